@@ -1,0 +1,142 @@
+//! Which part of a join a claim or a segment accounts for.
+//!
+//! A join is a box of cells, with one axis for partitions and one for each side's splits. The cell
+//! `(p, l, r)` stands for the matching pairs between left split `l` and right split `r` in
+//! partition `p`. Each split axis ends with one extra position, the *void*:
+//!
+//! ```text
+//!                  right splits   void
+//!                 +-------------+------+
+//!    left splits  |    pairs    | left rows that stand alone: unmatched, semi or anti
+//!                 +-------------+------+
+//!    void         | right rows that stand alone
+//!                 +-------------+------+
+//! ```
+//!
+//! So every row of the result belongs to exactly one cell, whatever the kind of join, and a result
+//! is exact when its segments tile the box.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Side, Sides, Span};
+
+/// The size of a job's box.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub partitions: u32,
+    /// How many splits each side has, which is also the position of its void.
+    pub splits: Sides<u32>,
+}
+
+impl Extent {
+    pub fn whole(self) -> Cover {
+        Cover {
+            partitions: Span::new(0, self.partitions),
+            splits: self.splits.map(|&count| Span::new(0, count + 1)),
+        }
+    }
+
+    /// The splits of `side` whose rows a claim over `cover` takes in.
+    pub fn splits_read(self, cover: Cover, side: Side) -> Span {
+        cover.splits[side].intersect(Span::new(0, self.splits[side]))
+    }
+
+    /// Whether `cover` decides the fate of its rows from `side` that stand alone. Exactly one
+    /// segment does so for each input row, so this is also where that row's intake is counted.
+    ///
+    /// To decide, a claim must see every key of the other side. It asks for the keys alone of the
+    /// splits that it does not read.
+    pub fn owns(self, cover: Cover, side: Side) -> bool {
+        cover.splits[side.other()].contains(self.splits[side.other()])
+    }
+}
+
+/// A smaller box inside a job's [`Extent`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cover {
+    pub partitions: Span,
+    pub splits: Sides<Span>,
+}
+
+impl Cover {
+    pub fn cells(self) -> u128 {
+        self.axes().iter().map(|span| u128::from(span.len())).product()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.cells() == 0
+    }
+
+    pub fn overlaps(self, other: Cover) -> bool {
+        self.axes().iter().zip(other.axes()).all(|(ours, theirs)| ours.overlaps(theirs))
+    }
+
+    pub fn encloses(self, other: Cover) -> bool {
+        self.axes().iter().zip(other.axes()).all(|(ours, theirs)| ours.encloses(theirs))
+    }
+
+    /// What is left of this cover without `other`, as at most six disjoint covers.
+    pub fn without(self, other: Cover) -> Vec<Cover> {
+        if !self.overlaps(other) {
+            return vec![self];
+        }
+        let mut rest = self.axes();
+        let mut pieces = Vec::new();
+        for (axis, cut) in other.axes().into_iter().enumerate() {
+            let span = rest[axis];
+            for outside in [Span::new(span.start, cut.start), Span::new(cut.end, span.end)] {
+                if !outside.is_empty() {
+                    rest[axis] = outside;
+                    pieces.push(Cover::from_axes(rest));
+                }
+            }
+            rest[axis] = span.intersect(cut);
+        }
+        pieces
+    }
+
+    fn axes(self) -> [Span; 3] {
+        [self.partitions, self.splits.left, self.splits.right]
+    }
+
+    fn from_axes([partitions, left, right]: [Span; 3]) -> Cover {
+        Cover { partitions, splits: Sides { left, right } }
+    }
+}
+
+impl fmt::Debug for Cover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{:?} l{:?} r{:?}", self.partitions, self.splits.left, self.splits.right)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn every_cover(size: u32) -> Vec<Cover> {
+        let spans = || (0..size).flat_map(move |a| (a + 1..=size).map(move |b| Span::new(a, b)));
+        spans()
+            .flat_map(|p| spans().flat_map(move |l| spans().map(move |r| [p, l, r])))
+            .map(Cover::from_axes)
+            .collect()
+    }
+
+    #[test]
+    fn without_leaves_exactly_the_other_cells() {
+        let covers = every_cover(3);
+        let cells: Vec<_> = covers.iter().filter(|cover| cover.cells() == 1).collect();
+        for &whole in &covers {
+            for &taken in &covers {
+                let pieces = whole.without(taken);
+                for &&cell in &cells {
+                    let expected = whole.encloses(cell) && !taken.encloses(cell);
+                    let found = pieces.iter().filter(|piece| piece.encloses(cell)).count();
+                    assert_eq!(found, usize::from(expected), "{whole:?} without {taken:?}");
+                }
+            }
+        }
+    }
+}

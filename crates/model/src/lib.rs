@@ -1,0 +1,21 @@
+//! The words that every other part of lazyjoin shares, each as a type.
+//!
+//! This crate holds data and arithmetic only. The glossary is in `ARCHITECTURE.md`.
+
+mod cover;
+mod ids;
+mod join;
+mod side;
+mod span;
+mod table;
+mod tally;
+mod units;
+
+pub use cover::{Cover, Extent};
+pub use ids::{Address, ClusterId, Incarnation, JobId, Mark, SegmentId, SplitId, WorkerId};
+pub use join::{How, JoinSpec, KeyPair, Partitioning, Policy};
+pub use side::{Side, Sides};
+pub use span::Span;
+pub use table::{Checksum, FileFacts, Location, Part, Schema, Table, TableFile};
+pub use tally::{SplitTotals, Tally};
+pub use units::{GIB, KIB, MIB};
