@@ -3,19 +3,25 @@
 //! This crate holds data and arithmetic only. The glossary is in `ARCHITECTURE.md`.
 
 mod cover;
+mod failure;
 mod ids;
+mod job;
 mod join;
 mod side;
 mod span;
+mod summary;
 mod table;
 mod tally;
 mod units;
 
 pub use cover::{Cover, Extent};
+pub use failure::Failure;
 pub use ids::{Address, ClusterId, Incarnation, JobId, Mark, SegmentId, SplitId, WorkerId};
+pub use job::{JobRequest, JoinRequest, Outcome, Redundancy, Site, Work};
 pub use join::{How, JoinSpec, KeyPair, Partitioning, Policy};
 pub use side::{Side, Sides};
 pub use span::Span;
+pub use summary::{Phases, Summary, Traffic, WorkerShare};
 pub use table::{Checksum, FileFacts, Location, Part, Schema, Table, TableFile};
 pub use tally::{SplitTotals, Tally};
 pub use units::{GIB, KIB, MIB};

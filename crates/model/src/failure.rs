@@ -1,0 +1,56 @@
+//! Why a request was refused, or a job failed, in words for the person who must mend it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("there is no table `{0}`; `lazyjoin tables` lists them")]
+    NoSuchTable(String),
+    #[error("there is no job `{0}`; check the id that `lazyjoin join` printed")]
+    NoSuchJob(String),
+    #[error("table `{0}` exists; pass --replace, or choose another name")]
+    TableExists(String),
+    #[error("job `{0}` was submitted with other arguments; choose another --job-id")]
+    JobNameTaken(String),
+    #[error("`{0}` cannot be a name; use 1 to 200 characters, without spaces or slashes")]
+    BadName(String),
+    /// The tables cannot be joined as asked. The text names the column.
+    #[error("{0}")]
+    BadJoin(String),
+    #[error("no worker has a Parquet file under `{0}`; give a folder inside the workers' --input")]
+    NoFiles(String),
+    #[error("`{0}` is outside the workers' --input; give a relative path that stays inside it")]
+    PathEscapes(String),
+    #[error("cannot read `{file}` on {worker}: {reason}; mend or remove it, and attach it again")]
+    BadFile { file: String, worker: Address, reason: String },
+    #[error(
+        "`{file}` on {worker} has changed since it was attached; restore it, or attach the table \
+         again with --replace"
+    )]
+    FileChanged { file: String, worker: Address },
+    #[error("the copies of `{file}` on {} and {} differ; make them equal", workers[0], workers[1])]
+    CopiesDiffer { file: String, workers: [Address; 2] },
+    #[error("`{}` and `{}` cannot be one table: {reason}", files[0], files[1])]
+    SchemasDisagree { files: [String; 2], reason: String },
+    #[error("the job was cancelled")]
+    Cancelled,
+    #[error("{0} jobs are already running or waiting; submit this one when some have ended")]
+    TooManyJobs(usize),
+    /// Each obstacle names files or machines.
+    #[error("no progress for {patience_seconds} s (--patience): {}", obstacles.join("; "))]
+    Stuck { patience_seconds: u64, obstacles: Vec<String> },
+    #[error(
+        "row counts or checksums disagreed twice ({0}); suspect a worker's memory or processor"
+    )]
+    Mismatch(String),
+}
+
+impl Failure {
+    /// Whether the fault lies in the request or its data, so that trying again cannot help.
+    pub fn is_bad_input(&self) -> bool {
+        use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs};
+        !matches!(self, Cancelled | TooManyJobs(_) | Stuck { .. } | Mismatch(_))
+    }
+}

@@ -1,0 +1,75 @@
+//! Jobs: the three ways to make a table, and how they end.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, JoinSpec, Policy, Sides, Summary};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobRequest {
+    /// The user's `--job-id`. A second request under the same name attaches to the first.
+    pub name: String,
+    pub into: String,
+    pub replace: bool,
+    /// How long the job may go without lasting progress before it fails.
+    pub patience: Duration,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Work {
+    Join(JoinRequest),
+    /// Registers the files under this folder of the workers' `--input`.
+    Attach {
+        folder: String,
+    },
+    /// The client uploads the files itself, and then names them.
+    Load,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub tables: Sides<String>,
+    pub spec: JoinSpec,
+    pub policy: Policy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Summary),
+    /// Nothing was published, and nothing ever will be.
+    Failed(Failure),
+}
+
+/// What a worker shares with others that can fail as one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Site {
+    pub machine: String,
+    pub rack: Option<String>,
+}
+
+/// How the copies of a stored file must be spread. It is fixed when a job starts, from every
+/// worker that the cluster has, so that an outage never weakens it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Redundancy {
+    TwoMachines,
+    /// For a cluster that has only one machine.
+    TwoWorkers,
+    /// For a join in one process.
+    OneCopy,
+}
+
+impl Redundancy {
+    /// Whether copies on these distinct workers are enough.
+    pub fn is_met<'a>(self, holders: impl IntoIterator<Item = &'a Site>) -> bool {
+        let mut holders = holders.into_iter();
+        let Some(first) = holders.next() else { return false };
+        match self {
+            Redundancy::TwoMachines => holders.any(|site| site.machine != first.machine),
+            Redundancy::TwoWorkers => holders.next().is_some(),
+            Redundancy::OneCopy => true,
+        }
+    }
+}

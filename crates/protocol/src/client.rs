@@ -1,0 +1,179 @@
+//! From a client to a coordinator: a [`Request`], then a [`Reply`], as often as it likes.
+//!
+//! Every request is safe to send again when its reply was lost.
+
+use std::time::Duration;
+
+use lazyjoin_model::{
+    Address, ClusterId, Failure, JobId, JobRequest, Outcome, Redundancy, Schema, Site, Table,
+    TableFile, WorkerId,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Forms the quorum. Any coordinator takes this; all other requests need the leader.
+    Init,
+    Status,
+    Tables,
+    Table(String),
+    /// Drops this version of a table, and succeeds too if it is already gone or replaced.
+    Drop {
+        table: String,
+        version: JobId,
+    },
+    /// Answered with the job as it stands, which may be an earlier one of that name.
+    Submit(JobRequest),
+    /// Answered when the job ends, or after `wait`, whichever is first. For a load, this is also
+    /// the sign that its client is alive.
+    Job {
+        name: String,
+        wait: Duration,
+    },
+    /// Answered with the ended job, which is committed if the cancel came too late.
+    Cancel(String),
+    /// Names the files of a load, all uploaded. Answered with the job as it stands.
+    Loaded {
+        name: String,
+        schema: Schema,
+        files: Vec<TableFile>,
+    },
+}
+
+impl Request {
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Request::Status | Request::Tables | Request::Table(_) | Request::Job { .. })
+    }
+}
+
+pub type Reply = Result<Response, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Formed(ClusterId),
+    Status(Status),
+    Tables(Vec<TableStatus>),
+    /// With the whole roster, in which to look up the holders.
+    Table(Table, Vec<WorkerStatus>),
+    Dropped,
+    Job(JobStatus),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request had no effect. Ask the leader, if one is named, or else ask again soon.
+    #[error("this coordinator does not lead")]
+    Elsewhere { leader: Option<Address> },
+    /// The request had no effect.
+    #[error("the quorum has not been formed; run `lazyjoin init`")]
+    Unformed,
+    /// `init` cannot go ahead yet, for this reason. Ask again soon.
+    #[error("{0}")]
+    NotReady(String),
+    /// The request may or may not have had its effect. Ask again.
+    #[error("the coordinator lost the lead while it handled the request")]
+    Interrupted,
+    #[error("these credentials are read-only")]
+    Forbidden,
+    /// The request had no effect, and would fail again.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub cluster: ClusterId,
+    pub leader: Address,
+    pub workers: Vec<WorkerStatus>,
+    /// The jobs that have not ended.
+    pub jobs: Vec<JobStatus>,
+    /// The tables that are short of copies.
+    pub short: Vec<TableStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub id: WorkerId,
+    pub address: Address,
+    pub site: Site,
+    pub state: WorkerState,
+    pub inbound_bytes_per_second: Option<u64>,
+    pub outbound_bytes_per_second: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WorkerState {
+    Up,
+    /// Heard from, but given no work: it is draining, or its disk is stalled.
+    Resting,
+    /// Not heard from for a moment. Its work goes to others.
+    Silent,
+    /// Not heard from for so long that its copies are being made again.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub name: String,
+    pub version: JobId,
+    pub rows: u64,
+    pub bytes: u64,
+    pub files: u64,
+    /// Stored files with too few copies on workers that have shown them, and files with none.
+    pub files_short: u64,
+    pub files_unavailable: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub id: JobId,
+    pub request: JobRequest,
+    /// How the job's stored files must be spread.
+    pub redundancy: Redundancy,
+    pub state: JobState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    Running(Progress),
+    Ended(Outcome),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub phase: Phase,
+    /// From 0 to 1. It can fall, when work is lost.
+    pub fraction: f32,
+    pub time_left: Option<Duration>,
+    pub slow_links: Vec<SlowLink>,
+    pub warnings: Vec<String>,
+}
+
+/// The earliest phase that has not ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    #[default]
+    Waiting,
+    Scanning,
+    Shuffling,
+    Copying,
+    Committing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowLink {
+    pub worker: Address,
+    pub direction: Direction,
+    pub bytes_per_second: u64,
+    /// The rate of a typical link in the cluster.
+    pub typical_bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    Inbound,
+    Outbound,
+}

@@ -1,0 +1,42 @@
+//! To a worker's data port, from another worker or a client.
+//!
+//! A connection carries one request at a time, and may then be used for another.
+
+use bytes::Bytes;
+use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, Side, Sides, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+
+/// The most bytes in one [`Piece::Bytes`].
+pub const PIECE_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DataRequest {
+    /// Answered by any number of blocks, each a [`Piece::Block`] and then its bytes, and an end.
+    Pull(Pull),
+    /// Answered by the file's bytes and an end. The reader checks them against `facts` itself.
+    Read { location: Location, facts: FileFacts },
+    /// Followed by the file's bytes and an end from the client. Answered by an end once the file
+    /// has the checksum in `facts` and is synced.
+    Write { segment: SegmentId, facts: FileFacts },
+}
+
+/// Asks for the blocks of some cells. The answer counts only when it is whole, and then it also
+/// states that any cell without a block is empty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pull {
+    pub job: JobId,
+    pub partitions: Span,
+    /// The splits whose whole rows are wanted.
+    pub rows: Sides<Vec<u32>>,
+    /// The splits whose keys alone are wanted.
+    pub keys: Sides<Vec<u32>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    Block { side: Side, keys_only: bool, partition: u32, bytes: u32 },
+    Bytes(Bytes),
+    End(Result<(), Fault>),
+}

@@ -1,0 +1,10 @@
+//! The messages between clients, coordinators and workers. `lazyjoin-wire` carries them.
+//!
+//! Each conversation has a connection of its own, so control never queues behind data.
+
+pub mod client;
+pub mod data;
+mod fault;
+pub mod session;
+
+pub use fault::Fault;

@@ -1,0 +1,264 @@
+//! Between a worker and the leading coordinator.
+//!
+//! ```text
+//! worker                                   coordinator
+//!   Hello              ------------->
+//!                      <-------------      Greeting
+//!   Holdings           ------------->      (only after a welcome)
+//!   Vec<Event> ...     <------------>      Vec<Order> ...
+//! ```
+//!
+//! Within a session, messages arrive in order or the session ends. A worker carries on with its
+//! claims and copies between sessions, and [`Holdings`] lets the next leader take them over. Scans
+//! under way and unanswered questions end with their session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazyjoin_model::{
+    Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, Location, Mark,
+    Part, Schema, SegmentId, Sides, Site, Span, SplitId, SplitTotals, Tally, Traffic, WorkerId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub address: Address,
+    pub site: Site,
+    pub incarnation: Incarnation,
+    /// The newest mark on the worker's disk.
+    pub mark: Option<Mark>,
+    pub capacity: Capacity,
+}
+
+/// What a worker has to work with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// The memory of one join, which a decoded partition should fit in.
+    pub join_memory_bytes: u64,
+    /// Memory and scratch for runs, and for the blocks of open claims.
+    pub run_bytes_max: u64,
+    pub block_bytes_max: u64,
+    /// How many splits it scans at once.
+    pub scans: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Greeting {
+    /// A worker hangs up if its mark is of another cluster, or of a later term.
+    Welcome { worker: WorkerId, cluster: ClusterId, term: u64 },
+    /// This coordinator does not lead. It has noted the worker's mark.
+    Elsewhere { leader: Option<Address> },
+    /// The worker's mark is of another cluster than this one.
+    Stranger { cluster: ClusterId },
+}
+
+/// The work that a worker still has from earlier sessions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub jobs: Vec<JobHoldings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobHoldings {
+    pub job: JobId,
+    pub window: Span,
+    pub scanned: Vec<Scanned>,
+    /// Every claim that has neither failed nor been released, with its segment if it has one.
+    pub claims: Vec<(Claim, Option<Written>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// How often to send a heartbeat. The leader repeats this as its own sign of life, at least
+    /// once a second.
+    Pace(Duration),
+    /// Additions to the roster.
+    Peers(Arc<[(WorkerId, Address)]>),
+    /// Starts a job. A worker that has it open keeps its runs and claims.
+    Open(Arc<Brief>),
+    /// An order for a job that is not open is ignored.
+    Job(JobId, JobOrder),
+    /// Drops a job's runs, claims and copies under way, but none of its stored segments.
+    Close(JobId),
+    /// Fetches a segment and syncs it. Ends in [`Event::Copied`], at once if it is already here.
+    Copy {
+        segment: SegmentId,
+        facts: FileFacts,
+        from: WorkerId,
+    },
+    AbandonCopy(SegmentId),
+    /// The only two orders that delete stored data. Both follow a tombstone in the quorum's log.
+    DeleteJob(JobId),
+    DeleteSegments(Vec<SegmentId>),
+    /// Ends in an [`Event::Answer`] with the same number. Questions do not wait for each other.
+    Ask(u64, Question),
+}
+
+/// What a worker needs to know about a join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Brief {
+    pub job: JobId,
+    pub spec: JoinSpec,
+    pub schemas: Sides<Schema>,
+    pub seed: u64,
+    pub extent: Extent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobOrder {
+    /// The partitions whose rows scans keep: all of them, unless scratch is short. A different
+    /// window than before drops all runs, scans and sources.
+    Window(Span),
+    /// Scans are done in the order given. Ends in [`JobEvent::Scanned`] or `ScanFailed`.
+    Scan(Scan),
+    /// Drops a split's runs, or its scan if that is not done.
+    Forget(SplitId),
+    /// Replaces what was known about these splits.
+    Sources(Arc<[Sources]>),
+    /// Ends in [`JobEvent::Written`] or `ClaimFailed`. A claim never fails for want of a source:
+    /// it waits for one.
+    Claim(Claim),
+    /// Stops a claim if it is under way, and forgets it. Its segment, if any, stays in the store.
+    Release(SegmentId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub split: SplitId,
+    pub location: Location,
+    pub facts: FileFacts,
+    pub part: Part,
+}
+
+/// The workers that can serve a split's blocks, the best first. A receiver uses a later one only
+/// while it cannot reach those before. When the first changes, it gives up any pull of the split
+/// that is under way from a worker who is no longer listed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sources {
+    pub split: SplitId,
+    pub workers: Vec<WorkerId>,
+    /// The split's Parquet bytes in KiB, from which a receiver judges the size of a pull.
+    pub kib: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub id: SegmentId,
+    pub cover: Cover,
+    /// An estimate of the size of all its blocks.
+    pub bytes: u64,
+    /// A claim that would yield more rows fails with [`Fault::TooLarge`], to be cut smaller.
+    pub result_rows_max: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    Heartbeat(Heartbeat),
+    Job(JobId, JobEvent),
+    /// On success, the copy is synced and has the right checksum.
+    Copied(SegmentId, Result<(), Fault>),
+    /// A stored segment was found missing or damaged, and is no longer served.
+    Lost(SegmentId),
+    Answer(u64, Answer),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobEvent {
+    Scanned(Scanned),
+    /// Also sent later, if the runs of a scanned split turn out to be damaged and are dropped.
+    ScanFailed(SplitId, Fault),
+    /// The worker has room for more pulls than its claims give it. It says so once, and again
+    /// only after a new claim or a new session.
+    Hungry,
+    /// All of the claim's blocks are here.
+    Fetched(SegmentId),
+    /// The segment is synced.
+    Written(SegmentId, Written),
+    ClaimFailed(SegmentId, Fault),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scanned {
+    pub split: SplitId,
+    /// The window at the time of the scan.
+    pub window: Span,
+    pub totals: SplitTotals,
+    /// The size of its runs, had every partition been kept.
+    pub run_bytes: u64,
+    /// The partitions that took far more than an even share of `run_bytes`, and how much.
+    pub heavy: Vec<(u32, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub facts: FileFacts,
+    /// The whole rows that the claim took in from each side.
+    pub intake: Sides<Tally>,
+}
+
+/// What happened since the last heartbeat. It never waits for the disk or for a busy thread.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub interval: Duration,
+    pub flows: Vec<Flow>,
+    /// The peers whose last transfer failed or stalled, within the last few seconds.
+    pub unreachable: Vec<WorkerId>,
+    /// For each claim being fetched and each copy under way, the fraction that has arrived.
+    pub progress: Vec<(SegmentId, f32)>,
+    /// Totals since the job was opened.
+    pub traffic: Vec<(JobId, Traffic)>,
+    /// A write or a sync has been under way for several seconds.
+    pub disk_stalled: bool,
+    /// The worker is about to stop, and wants no new work.
+    pub draining: bool,
+}
+
+/// What a worker received from one peer, blocks and copies together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    pub from: WorkerId,
+    pub bytes: u64,
+    /// How long at least one request to that peer was waiting on the network.
+    pub waited_micros: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    /// Lists the Parquet files under a folder of `--input`, and reads each to its end.
+    Describe { folder: String },
+    /// Lists the stored segments of one job, or of all.
+    Inventory(Option<JobId>),
+    /// Asks which of these segments are not here, whole and synced. One that this incarnation has
+    /// neither written nor checked is read against its checksum first.
+    Confirm(Vec<(SegmentId, FileFacts)>),
+    /// Syncs a mark, unless a newer one is there.
+    Witness(Mark),
+    /// Syncs a committed job's manifest, as JSON, beside its segments.
+    Keep { job: JobId, manifest: Arc<str> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Described(Described),
+    /// With the `bytes` and `checksum` that each had when it was stored. A file whose length is no
+    /// longer that is left out.
+    Inventory(Vec<(SegmentId, u64, lazyjoin_model::Checksum)>),
+    Lacking(Vec<SegmentId>),
+    Synced,
+    /// `file` is the path that the fault concerns, if there is one.
+    Failed {
+        file: Option<String>,
+        fault: Fault,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Described {
+    /// The distinct schemas among the files.
+    pub schemas: Vec<Schema>,
+    /// Each path relative to `--input`, with its facts and the position of its schema.
+    pub files: Vec<(String, FileFacts, u32)>,
+}
