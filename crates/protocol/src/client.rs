@@ -56,7 +56,7 @@ pub enum Response {
     /// With the whole roster, in which to look up the holders.
     Table(Table, Vec<WorkerStatus>),
     Dropped,
-    Job(JobStatus),
+    Job(Box<JobStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
