@@ -1,0 +1,101 @@
+//! An established connection, whose peer has proved its role.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::socket::{Socket, Transport};
+use crate::{Meter, Purpose, Receiver, Role, Sender, WireError};
+
+/// A [`Sender`] and a [`Receiver`], whose methods say what each promises. Nothing here times out:
+/// only the caller knows how long its peer may take.
+pub struct Connection {
+    sender: Sender,
+    receiver: Receiver,
+    socket: Arc<Socket>,
+    peer: Peer,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Peer {
+    pub address: SocketAddr,
+    pub role: Role,
+    pub purpose: Purpose,
+}
+
+impl Connection {
+    pub(crate) fn new(transport: Box<dyn Transport>, socket: Arc<Socket>, peer: Peer) -> Self {
+        let (read, write) = tokio::io::split(transport);
+        let sender = Sender::new(write, socket.clone());
+        Self { sender, receiver: Receiver::new(read), socket, peer }
+    }
+
+    /// The role of the peer.
+    pub fn role(&self) -> Role {
+        self.peer.role
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.peer.purpose
+    }
+
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer.address
+    }
+
+    /// From now on counts this connection's bytes on `meter`, and on no earlier one.
+    pub fn attach_meter(&self, meter: Meter) {
+        self.socket.attach_meter(meter);
+    }
+
+    pub fn set_frame_limit(&mut self, bytes_max: usize) {
+        self.receiver.set_frame_limit(bytes_max);
+    }
+
+    pub fn split(self) -> (Sender, Receiver) {
+        (self.sender, self.receiver)
+    }
+
+    /// Both halves at once, for a connection that stays whole.
+    pub fn halves(&mut self) -> (&mut Sender, &mut Receiver) {
+        (&mut self.sender, &mut self.receiver)
+    }
+
+    pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), WireError> {
+        self.sender.send(message).await
+    }
+
+    pub async fn send_bytes(&mut self, frame: &[u8]) -> Result<(), WireError> {
+        self.sender.send_bytes(frame).await
+    }
+
+    pub fn queue<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), WireError> {
+        self.sender.queue(message)
+    }
+
+    pub fn queue_bytes(&mut self, frame: &[u8]) -> Result<(), WireError> {
+        self.sender.queue_bytes(frame)
+    }
+
+    pub async fn flush(&mut self) -> Result<(), WireError> {
+        self.sender.flush().await
+    }
+
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        self.receiver.recv().await
+    }
+
+    pub async fn recv_bytes(&mut self) -> Result<Bytes, WireError> {
+        self.receiver.recv_bytes().await
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Connection").field(&self.peer).finish()
+    }
+}

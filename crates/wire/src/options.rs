@@ -1,0 +1,56 @@
+//! Every socket option and system limit that lazyjoin sets.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::Purpose;
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+
+/// Keepalive only frees what a vanished peer left behind. Failures are found by heartbeats.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(15));
+
+/// Raises this process's limit on open files as far as it is allowed, and returns the new limit.
+/// Call it before [`Listener::bind`](crate::Listener::bind), which budgets from the limit.
+pub fn raise_descriptor_limit() -> u64 {
+    rlimit::increase_nofile_limit(1 << 20).unwrap_or_else(|_| descriptor_limit())
+}
+
+pub(crate) fn descriptor_limit() -> u64 {
+    rlimit::Resource::NOFILE.get_soft().unwrap_or(1024)
+}
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+pub(crate) fn tune(stream: &TcpStream, purpose: Purpose) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    if purpose == Purpose::Data {
+        tune_for_bulk(&socket);
+    }
+    Ok(())
+}
+
+/// Both options are refinements, and a host may forbid either.
+#[cfg(target_os = "linux")]
+fn tune_for_bulk(socket: &SockRef<'_>) {
+    /// With little unsent data in the kernel, bytes written are close to bytes really sent.
+    const UNSENT_BYTES_MAX: u32 = 64 * 1024;
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
+    socket.set_tcp_congestion(b"cubic").ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+fn tune_for_bulk(_: &SockRef<'_>) {}

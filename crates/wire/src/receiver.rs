@@ -1,0 +1,83 @@
+//! The receiving half of a connection. Memory follows the bytes that arrive, never the length that
+//! a header promises.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, ReadHalf};
+
+use crate::WireError;
+use crate::sender::HEADER_BYTES;
+use crate::socket::Transport;
+
+pub const FRAME_BYTES_MAX_DEFAULT: usize = 4 * 1024 * 1024;
+
+/// A frame's buffer starts at most this large, and then at most doubles.
+const FIRST_ALLOCATION_BYTES: usize = 64 * 1024;
+
+pub struct Receiver {
+    stream: ReadHalf<Box<dyn Transport>>,
+    frame_bytes_max: usize,
+    header: [u8; HEADER_BYTES],
+    header_bytes: usize,
+    frame: Vec<u8>,
+}
+
+impl Receiver {
+    pub(crate) fn new(stream: ReadHalf<Box<dyn Transport>>) -> Self {
+        Self {
+            stream,
+            frame_bytes_max: FRAME_BYTES_MAX_DEFAULT,
+            header: [0; HEADER_BYTES],
+            header_bytes: 0,
+            frame: Vec::new(),
+        }
+    }
+
+    /// Sets the largest frame that this end accepts. It starts at [`FRAME_BYTES_MAX_DEFAULT`].
+    pub fn set_frame_limit(&mut self, bytes_max: usize) {
+        self.frame_bytes_max = bytes_max;
+    }
+
+    /// The next message. Cancelling the call loses nothing.
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        let frame = self.recv_bytes().await?;
+        match postcard::take_from_bytes(&frame)? {
+            (message, []) => Ok(message),
+            _ => Err(postcard::Error::DeserializeBadEncoding.into()),
+        }
+    }
+
+    /// The next frame. Cancelling the call loses nothing.
+    pub async fn recv_bytes(&mut self) -> Result<Bytes, WireError> {
+        while self.header_bytes < HEADER_BYTES {
+            let read = self.stream.read(&mut self.header[self.header_bytes..]).await;
+            self.header_bytes += self.progress(read)?;
+        }
+        let bytes = u32::from_be_bytes(self.header) as usize;
+        if bytes > self.frame_bytes_max {
+            return Err(WireError::FrameTooLarge { bytes, bytes_max: self.frame_bytes_max });
+        }
+        while self.frame.len() < bytes {
+            let missing = bytes - self.frame.len();
+            if self.frame.len() == self.frame.capacity() {
+                self.frame.reserve_exact(missing.min(self.frame.len().max(FIRST_ALLOCATION_BYTES)));
+            }
+            let read = self.stream.read_buf(&mut (&mut self.frame).limit(missing)).await;
+            self.progress(read)?;
+        }
+        self.header_bytes = 0;
+        Ok(std::mem::take(&mut self.frame).into())
+    }
+
+    /// Frames delimit themselves, so an end without TLS's farewell is as good as one with it.
+    fn progress(&self, read: io::Result<usize>) -> Result<usize, WireError> {
+        match read {
+            Ok(bytes @ 1..) => Ok(bytes),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+            _ if self.header_bytes == 0 => Err(WireError::Closed),
+            _ => Err(WireError::Truncated),
+        }
+    }
+}
