@@ -1,0 +1,189 @@
+//! Which parcel each row is about, and how a parcel's number is spelled as a tracking string.
+//!
+//! Parcels are numbered from zero. A scan of a number beyond the last parcel matches nothing.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::dice::Dice;
+
+/// How the keys of the nightly data are spread. All but `sorted` have 1% null keys and 2% scans with no parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keys {
+    /// Zipf with exponent 0.9, as on a real night.
+    Zipf,
+    /// Every parcel is equally likely.
+    Uniform,
+    /// One parcel has 40% of the scans.
+    Hot,
+    /// One parcel has 80% of the last third of the scans, and none before.
+    HotLate,
+    /// One key has 40% of the parcels, and two scans.
+    HotSmall,
+    /// One key has 1% of the scans and 500 parcels, so the result is six times the scans.
+    HotBoth,
+    /// A third of the scans have a null key.
+    Nulls,
+    /// Both tables are in key order.
+    Sorted,
+    /// All keys are equal under Java's string hash, and agree in the top and bottom bits of unseeded xxh3.
+    Colliding,
+    /// Only 2% of the scans have a parcel.
+    FewMatches,
+    /// Uniform keys, and rare rows with a blob of 2 to 4 MiB that make up most of the bytes.
+    Blobs,
+    /// One key has 24 rows of 1 MiB on each side, on top of the bytes asked for.
+    WideHot,
+}
+
+const ZIPF_EXPONENT: f64 = 0.9;
+const HOT_BOTH_PARCELS: u64 = 500;
+const WIDE_HOT_ROWS: u64 = 24;
+const WIDE_HOT_BYTES: u64 = 1 << 20;
+const BLOB_PERIOD_ROWS: u64 = 30_000;
+const BLOB_MEAN_BYTES: u64 = 3 << 20;
+/// The number that repeats where a shape has a hot key.
+const HOT: u64 = 0;
+
+/// The keys of one data set.
+pub struct KeySpace {
+    keys: Keys,
+    dice: Dice,
+    pub scans: u64,
+    pub parcels: u64,
+    zipf_low: f64,
+    zipf_high: f64,
+}
+
+impl Keys {
+    pub(super) fn has_blobs(self) -> bool {
+        matches!(self, Self::Blobs | Self::WideHot)
+    }
+
+    pub(super) fn blob_bytes_per_row(self) -> f64 {
+        if self == Self::Blobs { BLOB_MEAN_BYTES as f64 / BLOB_PERIOD_ROWS as f64 } else { 0.0 }
+    }
+}
+
+impl KeySpace {
+    pub fn new(keys: Keys, dice: Dice, scans: u64, parcels: u64) -> Self {
+        let integral = |rank: f64| rank.powf(1.0 - ZIPF_EXPONENT);
+        Self {
+            keys,
+            dice,
+            scans,
+            parcels,
+            zipf_low: integral(0.5),
+            zipf_high: integral(parcels as f64 + 0.5),
+        }
+    }
+
+    pub fn of_scan(&self, row: u64, dice: &mut Dice) -> Option<u64> {
+        match self.keys {
+            Keys::Sorted => {
+                return Some(
+                    (u128::from(row) * u128::from(self.parcels) / u128::from(self.scans)) as u64,
+                );
+            }
+            Keys::HotSmall if is_among(2, row, self.scans) => return Some(HOT),
+            Keys::WideHot if is_among(WIDE_HOT_ROWS, row, self.scans) => return Some(HOT),
+            _ => {}
+        }
+        let null = if self.keys == Keys::Nulls { 1.0 / 3.0 } else { 0.01 };
+        let unknown = if self.keys == Keys::FewMatches { 0.97 } else { 0.02 };
+        let hot = match self.keys {
+            Keys::Hot => 0.4,
+            Keys::HotLate if row >= self.scans / 3 * 2 => 0.8,
+            Keys::HotBoth => 0.01,
+            _ => 0.0,
+        };
+        match dice.fraction() {
+            roll if roll < null => None,
+            roll if roll < null + unknown => Some(self.parcels + dice.below(self.parcels)),
+            roll if roll < null + unknown + hot => Some(HOT),
+            _ if self.keys == Keys::Zipf => Some(self.zipf(dice)),
+            _ => Some(1 + dice.below(self.parcels - 1)),
+        }
+    }
+
+    pub fn of_parcel(&self, row: u64, dice: &mut Dice) -> u64 {
+        let hot = match self.keys {
+            Keys::HotSmall => dice.chance(0.4),
+            Keys::HotBoth => is_among(HOT_BOTH_PARCELS, row, self.parcels),
+            Keys::WideHot => is_among(WIDE_HOT_ROWS, row, self.parcels),
+            _ => false,
+        };
+        if hot { HOT } else { row }
+    }
+
+    /// The blob of a row in either table, if it has one.
+    pub fn blob(&self, row: u64, key: Option<u64>, dice: &mut Dice) -> Option<Vec<u8>> {
+        let bytes = match self.keys {
+            Keys::Blobs if row % BLOB_PERIOD_ROWS == 1 => {
+                BLOB_MEAN_BYTES * (1000 + dice.below(1000)) / 1500
+            }
+            Keys::WideHot if key == Some(HOT) => WIDE_HOT_BYTES,
+            _ => return None,
+        };
+        Some(dice.noise(bytes))
+    }
+
+    /// Spells `number` into `text`. Different numbers have different spellings.
+    pub fn spell<'a>(&self, number: u64, text: &'a mut Vec<u8>) -> &'a str {
+        const SHIPPERS: u64 = 60_000;
+        const SERIALS: u64 = 10_000_000_000;
+        const SERIAL_STRIDE: u128 = 6_180_339_887;
+        text.clear();
+        match self.keys {
+            Keys::Colliding => spell_colliding(number, text),
+            Keys::Sorted => spell_tracking(self.dice.fork(0).bits(), number, text),
+            _ => {
+                let shipper = self.dice.fork(self.dice.fork(number).skewed_below(SHIPPERS)).bits();
+                let serial = (u128::from(number) * SERIAL_STRIDE % u128::from(SERIALS)) as u64;
+                spell_tracking(shipper, serial, text);
+            }
+        }
+        str::from_utf8(text).expect("tracking strings are ASCII")
+    }
+
+    /// Inverts the continuous form of the distribution, then scatters the ranks over the parcels' files.
+    fn zipf(&self, dice: &mut Dice) -> u64 {
+        const PRIME: u128 = 2_305_843_009_213_693_951;
+        let point = self.zipf_low + dice.fraction() * (self.zipf_high - self.zipf_low);
+        let rank = (point.powf(1.0 / (1.0 - ZIPF_EXPONENT)) + 0.5) as u128;
+        (rank * PRIME % u128::from(self.parcels)) as u64
+    }
+}
+
+/// Whether `row` is one of about `count` rows spread evenly over a table.
+fn is_among(count: u64, row: u64, rows: u64) -> bool {
+    row.is_multiple_of(rows.div_ceil(count))
+}
+
+fn spell_tracking(shipper: u64, serial: u64, text: &mut Vec<u8>) {
+    const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPRSTVWXYZQ";
+    text.extend(b"1Z");
+    text.extend((0..6).map(|place| ALPHABET[(shipper >> (5 * place)) as usize % 32]));
+    text.extend((0..10).rev().map(|place| b'0' + (serial / 10u64.pow(place) % 10) as u8));
+}
+
+/// The three pairs hash alike under `31 * h + c`, so any two strings of as many pairs do too.
+/// The last pairs are searched for a spelling whose xxh3 also starts and ends with three zero bits.
+fn spell_colliding(number: u64, text: &mut Vec<u8>) {
+    const PAIRS: [&[u8; 2]; 3] = [b"Aa", b"BB", b"C#"];
+    const NUMBER_PAIRS: u32 = 18;
+    const SEARCHED_PAIRS: u32 = 6;
+    let pairs = |value: u64, count: u32| {
+        (0..count).flat_map(move |place| PAIRS[(value / 3u64.pow(place) % 3) as usize])
+    };
+    assert!(number < 3u64.pow(NUMBER_PAIRS), "too many parcels for colliding keys");
+    text.extend(pairs(number, NUMBER_PAIRS));
+    for attempt in 0..3u64.pow(SEARCHED_PAIRS) {
+        text.truncate(2 * NUMBER_PAIRS as usize);
+        text.extend(pairs(attempt, SEARCHED_PAIRS));
+        if xxh3_64(text).rotate_left(3).trailing_zeros() >= 6 {
+            break;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The nightly data: scans and parcels at 15 to 1 in Parquet bytes, in files of uneven size.
+
+use std::ops::Range;
+use std::path::Path;
+
+use arrow_array::{ArrayRef, RecordBatch};
+
+use super::dice::Dice;
+use super::files::{ROW_GROUP_ROWS, encode, write_table};
+use super::keys::{KeySpace, Keys};
+use super::parcels::Parcels;
+use super::scans::Scans;
+use super::{Dataset, Table};
+use crate::Result;
+
+pub(super) const KEY: &str = "parcel_id";
+pub(super) const MIDNIGHT_MICROS: i64 = 1_772_323_200_000_000;
+pub(super) type Columns = Vec<(&'static str, ArrayRef)>;
+
+/// A recipe for the nightly data.
+#[derive(Clone, Copy, Debug)]
+pub struct Nightly {
+    /// Both tables together. The files come within a few percent of this.
+    pub bytes: u64,
+    /// Both tables together. An eighth of them hold parcels.
+    pub files: usize,
+    pub keys: Keys,
+    pub seed: u64,
+}
+
+/// One table's part of the recipe.
+struct Share<'a> {
+    name: &'static str,
+    bytes: u64,
+    files: usize,
+    columns: &'a (dyn Fn(&KeySpace, Range<u64>, bool) -> Columns + Sync),
+}
+
+impl Nightly {
+    /// Writes `dir/scans` and `dir/parcels`.
+    pub fn generate(&self, dir: &Path) -> Result<Dataset> {
+        let dice = Dice::new(self.seed);
+        let (scans, parcels) = (Scans::new(dice.fork(1)), Parcels::new(dice.fork(2)));
+        let parcel_files = (self.files / 8).max(1);
+        let left = Share {
+            name: "scans",
+            bytes: self.bytes / 16 * 15,
+            files: self.files.saturating_sub(parcel_files).max(1),
+            columns: &|space, rows, with_blobs| scans.columns(space, rows, with_blobs),
+        };
+        let right = Share {
+            name: "parcels",
+            bytes: self.bytes / 16,
+            files: parcel_files,
+            columns: &|space, rows, with_blobs| parcels.columns(space, rows, with_blobs),
+        };
+
+        // Bytes a row depend on the number of rows, so a guess is refined by encoding samples.
+        let space_of = |scans: u64, parcels: u64| {
+            KeySpace::new(self.keys, dice.fork(3), scans.max(2), parcels.max(2))
+        };
+        let mut space = space_of(left.bytes / 40, right.bytes / 40);
+        for _ in 0..2 {
+            let (scans, parcels) = rayon::join(
+                || left.rows_that_fit(&space, space.scans, self.keys),
+                || right.rows_that_fit(&space, space.parcels, self.keys),
+            );
+            space = space_of(scans?, parcels?);
+        }
+
+        let (left, right) = rayon::join(
+            || {
+                left.write(
+                    dir,
+                    &space,
+                    uneven_ranges(space.scans, left.files, dice.fork(4)),
+                    self.keys,
+                )
+            },
+            || {
+                right.write(
+                    dir,
+                    &space,
+                    uneven_ranges(space.parcels, right.files, dice.fork(5)),
+                    self.keys,
+                )
+            },
+        );
+        Ok(Dataset { left: left?, right: right?, key: KEY.into() })
+    }
+}
+
+impl Share<'_> {
+    fn batch(&self, space: &KeySpace, rows: Range<u64>, with_blobs: bool) -> RecordBatch {
+        let nullable = (self.columns)(space, rows, with_blobs)
+            .into_iter()
+            .map(|(name, array)| (name, array, true));
+        RecordBatch::try_from_iter_with_nullable(nullable).expect("columns of equal length")
+    }
+
+    fn rows_that_fit(&self, space: &KeySpace, rows: u64, keys: Keys) -> Result<u64> {
+        let sample_rows = (rows / self.files as u64).clamp(1, ROW_GROUP_ROWS as u64);
+        let mut sample = Vec::new();
+        encode(&mut sample, [self.batch(space, 0..sample_rows, false)].into_iter())?;
+        Ok((self.bytes as f64
+            / (sample.len() as f64 / sample_rows as f64 + keys.blob_bytes_per_row()))
+            as u64)
+    }
+
+    fn write(
+        &self,
+        dir: &Path,
+        space: &KeySpace,
+        ranges: Vec<Range<u64>>,
+        keys: Keys,
+    ) -> Result<Table> {
+        write_table(dir, self.name, ranges.len(), |file| {
+            let Range { start, end } = ranges[file];
+            let starts = (start..end.max(start + 1)).step_by(ROW_GROUP_ROWS);
+            starts.map(move |first| {
+                self.batch(space, first..end.min(first + ROW_GROUP_ROWS as u64), keys.has_blobs())
+            })
+        })
+    }
+}
+
+/// Cuts `0..rows` into ranges, of which the longest is up to eight times the shortest.
+fn uneven_ranges(rows: u64, count: usize, mut dice: Dice) -> Vec<Range<u64>> {
+    let mut cuts = vec![0.0];
+    for index in 0..count {
+        cuts.push(cuts[index] + 8f64.powf(dice.fraction()));
+    }
+    let row_at = |cut: f64| (cut / cuts[count] * rows as f64).round() as u64;
+    cuts.windows(2).map(|pair| row_at(pair[0])..row_at(pair[1])).collect()
+}
