@@ -1,0 +1,59 @@
+//! The requests that are over in one answer.
+
+use std::time::Duration;
+
+use lazyjoin_model::{ClusterId, Table};
+use lazyjoin_protocol::client::{Request, Response, Status, TableStatus, WorkerStatus};
+
+use crate::leader::Limits;
+use crate::{Client, Error};
+
+impl Client {
+    /// Forms the quorum unless it is formed, and waits up to `patience` for its members to start.
+    pub async fn init(&self, patience: Duration) -> Result<ClusterId, Error> {
+        match self.ask(Request::Init, Limits::of(patience)).await? {
+            Response::Formed(cluster) => Ok(cluster),
+            _ => Err(Error::Misanswered),
+        }
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        match self.ask(Request::Status, Limits::BRIEF).await? {
+            Response::Status(status) => Ok(status),
+            _ => Err(Error::Misanswered),
+        }
+    }
+
+    pub async fn tables(&self) -> Result<Vec<TableStatus>, Error> {
+        match self.ask(Request::Tables, Limits::BRIEF).await? {
+            Response::Tables(tables) => Ok(tables),
+            _ => Err(Error::Misanswered),
+        }
+    }
+
+    /// The committed version of a table, and the roster in which to look up its holders.
+    pub async fn table(&self, name: &str) -> Result<(Table, Vec<WorkerStatus>), Error> {
+        self.table_within(name, Limits::BRIEF).await
+    }
+
+    pub(crate) async fn table_within(
+        &self,
+        name: &str,
+        limits: Limits,
+    ) -> Result<(Table, Vec<WorkerStatus>), Error> {
+        match self.ask(Request::Table(name.to_owned()), limits).await? {
+            Response::Table(table, roster) => Ok((table, roster)),
+            _ => Err(Error::Misanswered),
+        }
+    }
+
+    /// Drops the version that the table has now, so that a retry never drops a later one.
+    pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
+        let (table, _) = self.table(name).await?;
+        let request = Request::Drop { table: name.to_owned(), version: table.job };
+        match self.ask(request, Limits::BRIEF).await? {
+            Response::Dropped => Ok(()),
+            _ => Err(Error::Misanswered),
+        }
+    }
+}

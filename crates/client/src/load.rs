@@ -1,0 +1,134 @@
+//! Making a table of files on this machine.
+//!
+//! A load is a job like any other, whose work the client does. It publishes nothing until the
+//! client names the files, so any error before that is a plain failure.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures::{StreamExt, stream};
+use lazyjoin_model::{Failure, FileFacts, Schema, Summary};
+use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
+use lazyjoin_rows::{FileError, describe, unify};
+
+use crate::jobs::{PROGRESS_INTERVAL, limits_of};
+use crate::upload::Upload;
+use crate::{Client, Error};
+
+const READS_AT_ONCE: usize = 8;
+
+/// Parquet files that have each been read to the end, and that can be one table.
+pub struct Files {
+    schema: Schema,
+    pub(crate) files: Vec<(PathBuf, FileFacts)>,
+}
+
+impl Files {
+    /// Each path is a file, or a folder that is searched for `*.parquet`.
+    pub async fn inspect(paths: &[PathBuf]) -> Result<Files, Error> {
+        let mut seen = BTreeSet::new();
+        let mut found = Vec::new();
+        for path in paths {
+            let known = seen.len();
+            if search(path, &mut seen, &mut found)? == 0 && seen.len() > known {
+                return Err(Error::NoFiles(path.clone()));
+            }
+        }
+
+        let read = |path: PathBuf| tokio::task::spawn_blocking(|| (describe(&path), path));
+        let mut descriptions = stream::iter(found).map(read).buffered(READS_AT_ONCE);
+        let mut table: Option<Files> = None;
+        while let Some(read) = descriptions.next().await {
+            let (description, path) = read.expect("describing a file does not panic");
+            let description =
+                description.map_err(|cause| Error::BadFile { path: path.clone(), cause })?;
+            let table = table
+                .get_or_insert_with(|| Files { schema: description.schema.clone(), files: vec![] });
+            if table.schema != description.schema {
+                table.schema = unify(&table.schema, &description.schema).map_err(|reason| {
+                    let files = [&table.files[0].0, &path].map(|path| path.display().to_string());
+                    Failure::SchemasDisagree { files, reason: reason.to_string() }
+                })?;
+            }
+            table.files.push((path, description.facts));
+        }
+        table.ok_or_else(|| Error::NoFiles(paths.first().cloned().unwrap_or_default()))
+    }
+}
+
+/// Returns how many files it added. Whatever is reached twice, by links or otherwise, counts once.
+fn search(
+    path: &Path,
+    seen: &mut BTreeSet<PathBuf>,
+    found: &mut Vec<PathBuf>,
+) -> Result<usize, Error> {
+    let unreadable = |cause| Error::BadFile { path: path.to_owned(), cause: FileError::Io(cause) };
+    if !seen.insert(path.canonicalize().map_err(unreadable)?) {
+        return Ok(0);
+    }
+    if !path.is_dir() {
+        found.push(path.to_owned());
+        return Ok(1);
+    }
+    let entries = fs::read_dir(path).map_err(unreadable)?.map(|entry| Ok(entry?.path()));
+    let entries: BTreeSet<PathBuf> = entries.collect::<Result<_, _>>().map_err(unreadable)?;
+    let wanted = entries.iter().filter(|entry| {
+        let name = entry.file_name().unwrap_or_default().to_string_lossy();
+        // Spark and Hive keep unfinished files and their own notes under such names.
+        !name.starts_with(['.', '_']) && (name.ends_with(".parquet") || entry.is_dir())
+    });
+    wanted.map(|entry| search(entry, seen, found)).sum()
+}
+
+impl Client {
+    /// Does the work of a submitted [`Work::Load`](lazyjoin_model::Work::Load), and waits for
+    /// its commit. On an error of its own it cancels the job.
+    pub async fn load(
+        &self,
+        job: JobStatus,
+        files: &Files,
+        mut on_progress: impl FnMut(&Progress),
+    ) -> Result<Summary, Error> {
+        if matches!(job.state, JobState::Ended(_)) {
+            return self.follow(job, on_progress).await;
+        }
+        let (name, limits) = (&job.request.name, limits_of(&job.request));
+        let upload = Upload::new(self, &job, files);
+        let show_life = async {
+            loop {
+                on_progress(&upload.progress());
+                let poll = Request::Job { name: name.clone(), wait: PROGRESS_INTERVAL };
+                let polled = self.ask_about_job(poll, limits).await?;
+                if matches!(polled.state, JobState::Ended(_)) {
+                    return Ok(polled);
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            uploaded = upload.run() => match uploaded {
+                Ok(stored) => {
+                    let schema = files.schema.clone();
+                    let loaded = Request::Loaded { name: name.clone(), schema, files: stored };
+                    self.ask_about_job(loaded, limits).await
+                }
+                Err(error) => Err(error),
+            },
+            ended = show_life => ended,
+        };
+        let job = match outcome {
+            Ok(job) => job,
+            Err(error) if error.is_in_doubt() => return Err(error.leaving_unknown(name)),
+            // A job that this cancel does not reach fails by itself, for want of a client.
+            Err(error) => match self.cancel(name).await {
+                Ok(job) if is_committed(&job) => job,
+                _ => return Err(error),
+            },
+        };
+        self.follow(job, on_progress).await
+    }
+}
+
+fn is_committed(job: &JobStatus) -> bool {
+    matches!(job.state, JobState::Ended(lazyjoin_model::Outcome::Committed(_)))
+}

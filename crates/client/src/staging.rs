@@ -1,0 +1,138 @@
+//! A folder that appears whole or not at all.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+
+use crate::Error;
+
+const REMOVE_ATTEMPTS: usize = 8;
+
+/// A hidden folder beside a destination, in which that is built. Dropping it removes it.
+pub struct Staging {
+    root: PathBuf,
+    /// As the user spelled it.
+    destination: PathBuf,
+    replace: bool,
+}
+
+impl Staging {
+    /// Fails if the destination exists, unless it is to be replaced.
+    pub fn beside(destination: &Path, replace: bool) -> Result<Staging, Error> {
+        let exists = destination.components().as_path().symlink_metadata().is_ok();
+        if exists && !replace || destination.file_name().is_none() {
+            return Err(Error::OutputExists(destination.to_owned()));
+        }
+        let failed = Error::writing(destination);
+        let absolute = std::path::absolute(destination).map_err(&failed)?;
+        // Missing parents are made only on success, so that a failure leaves no trace.
+        let nearest = absolute.ancestors().skip(1).find(|folder| folder.exists());
+        let root = tempfile::Builder::new()
+            .prefix(".lazyjoin-")
+            .tempdir_in(nearest.expect("the root exists"))
+            .map_err(&failed)?;
+        let staging = Staging { root: root.keep(), destination: destination.to_owned(), replace };
+        fs::create_dir(staging.contents()).map_err(&failed)?;
+        Ok(staging)
+    }
+
+    /// Where file number `index` of the result belongs. It must be synced before `publish`.
+    pub fn part(&self, index: usize) -> PathBuf {
+        self.contents().join(format!("part-{index:05}.parquet"))
+    }
+
+    /// A place on the same file system for anything that is not to be published.
+    pub fn workspace(&self) -> PathBuf {
+        self.root.join("work")
+    }
+
+    /// Moves the parts into place in one step, durably.
+    pub fn publish(&self) -> Result<(), Error> {
+        self.move_into_place().map_err(|cause| match cause.kind() {
+            io::ErrorKind::AlreadyExists | io::ErrorKind::DirectoryNotEmpty => {
+                Error::OutputExists(self.destination.clone())
+            }
+            _ => Error::writing(&self.destination)(cause),
+        })
+    }
+
+    fn move_into_place(&self) -> io::Result<()> {
+        let from = self.contents();
+        let to: PathBuf = std::path::absolute(&self.destination)?.components().collect();
+        let parent = to.parent().expect("a path with a file name has a parent");
+        File::open(&from)?.sync_all()?;
+        fs::create_dir_all(parent)?;
+        let rename = |flags| renameat_with(CWD, &from, CWD, &to, flags);
+        let exists = to.symlink_metadata().is_ok();
+        match rename(RenameFlags::NOREPLACE) {
+            Err(_) if exists && self.replace => rename(RenameFlags::EXCHANGE)?,
+            // NFS lacks the flag, but even a plain rename never replaces a folder that holds files.
+            Err(Errno::INVAL | Errno::NOSYS) if !exists => fs::rename(&from, &to)?,
+            outcome => outcome?,
+        }
+        let home = self.root.parent().expect("the root was made inside a folder");
+        let mut changed = parent.ancestors().take_while(|folder| folder.starts_with(home));
+        changed.try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    fn contents(&self) -> PathBuf {
+        self.root.join("contents")
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        // An abandoned transfer may still create its file while the folder is being emptied.
+        for _ in 0..REMOVE_ATTEMPTS {
+            if fs::remove_dir_all(&self.root).is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names_in(folder: &Path) -> Vec<String> {
+        let entries = fs::read_dir(folder).unwrap();
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    fn staged(destination: &Path, replace: bool, part: usize) -> Staging {
+        let staging = Staging::beside(destination, replace).unwrap();
+        fs::write(staging.part(part), "rows").unwrap();
+        staging
+    }
+
+    #[test]
+    fn what_is_not_published_leaves_no_trace() {
+        let home = tempfile::tempdir().unwrap();
+        drop(staged(&home.path().join("new/parents/out"), false, 0));
+        assert_eq!(names_in(home.path()), [""; 0]);
+    }
+
+    #[test]
+    fn a_folder_that_appears_meanwhile_is_left_alone() {
+        let home = tempfile::tempdir().unwrap();
+        let out = home.path().join("out/");
+        let staging = staged(&out, false, 0);
+        fs::create_dir(&out).unwrap();
+        assert!(matches!(staging.publish(), Err(Error::OutputExists(_))));
+        assert_eq!(names_in(&out), [""; 0]);
+    }
+
+    #[test]
+    fn replacing_keeps_nothing_of_the_old_folder() {
+        let home = tempfile::tempdir().unwrap();
+        let out = home.path().join("parent/out/");
+        staged(&out, true, 0).publish().unwrap();
+        staged(&out, true, 1).publish().unwrap();
+        assert_eq!(names_in(&out), ["part-00001.parquet"]);
+        assert_eq!(names_in(&home.path().join("parent")), ["out"]);
+    }
+}
