@@ -2,6 +2,9 @@
 
 use std::fmt::Display;
 use std::io;
+use std::time::Duration;
+
+use crate::Node;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -9,6 +12,16 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
+    #[error("`{command}` failed: {output}")]
+    Command { command: String, output: String },
+    #[error("gave up waiting for {what} after {after:.0?}")]
+    TimedOut { what: String, after: Duration },
+    #[error("{node} ended by itself. Its log ends:\n{log}")]
+    NodeEnded { node: Node, log: String },
+    #[error("links cannot be shaped here, which takes `ip`, `tc` and user namespaces: {0}")]
+    CannotShape(Box<Error>),
+    #[error("the result is wrong: {0}")]
+    WrongResult(String),
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
     #[error(transparent)]

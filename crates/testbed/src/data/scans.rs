@@ -50,7 +50,7 @@ impl Scans {
     pub fn new(mut dice: Dice) -> Self {
         let depots = (0..DEPOTS)
             .map(|number| {
-                let code = format!("{}-{number:03}", dice.name()[..3].to_uppercase());
+                let code = format!("{:.3}-{number:03}", dice.name().to_uppercase());
                 Depot {
                     code,
                     latitude: 36.0 + 22.0 * dice.fraction(),
@@ -80,7 +80,7 @@ impl Scans {
             let depot_number = dice.skewed_below(DEPOTS);
             let depot = &self.depots[depot_number as usize];
             depots.append_value(&depot.code);
-            ids.push(dice.below(10_000_000_000) as i64);
+            ids.push(dice.below(1 << 52) as i64);
             statuses.append_value(dice.pick(&STATUSES));
             scanners.push((depot_number * 1000 + dice.below(SCANNERS_PER_DEPOT)) as i32);
             latitudes.push(near(depot.latitude, &mut dice));

@@ -1,0 +1,117 @@
+//! The independent judge of results: DuckDB, through a Python script, in an environment that installs itself.
+
+use std::fs::{self, File};
+use std::path::{self, Path, PathBuf};
+use std::process::Command;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use crate::data::Dataset;
+use crate::error::Doing;
+use crate::process::run_tool;
+use crate::workdir::create_dir;
+use crate::{Error, Result, Workdir};
+
+const SCRIPT: &str = include_str!("../checker/check.py");
+const REQUIREMENTS: &str = include_str!("../checker/requirements.txt");
+const DEFAULT_VENV: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv");
+
+pub struct Checker {
+    python: PathBuf,
+    work_dir: PathBuf,
+}
+
+/// A join of two folders of Parquet files.
+#[derive(Clone, Debug, Serialize)]
+pub struct Query {
+    left: PathBuf,
+    right: PathBuf,
+    on: Vec<String>,
+    how: String,
+}
+
+/// A digest of the right answer to a query. It can be stored, and used for any number of results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expected {
+    pub rows: u64,
+    #[serde(flatten)]
+    digest: Map<String, Value>,
+}
+
+/// What DuckDB spends on a query, when it writes the result in key order as zstd Parquet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reference {
+    pub rows: u64,
+    pub bytes: u64,
+    pub cpu_seconds: f64,
+}
+
+impl Query {
+    /// `how` is spelled as for `lazyjoin join --how`.
+    pub fn new(left: &Path, right: &Path, on: &[&str], how: &str) -> Self {
+        let on = on.iter().map(|&key| key.into()).collect();
+        Self { left: absolute(left), right: absolute(right), on, how: how.into() }
+    }
+
+    pub fn of(data: &Dataset, how: &str) -> Self {
+        Self::new(&data.left.dir, &data.right.dir, &[&data.key], how)
+    }
+}
+
+impl Checker {
+    /// Installs DuckDB if need be, in the repository's `.venv` or in `$LAZYJOIN_TESTBED_VENV`.
+    pub fn install() -> Result<Self> {
+        let venv = absolute(Path::new(
+            &std::env::var_os("LAZYJOIN_TESTBED_VENV").unwrap_or(DEFAULT_VENV.into()),
+        ));
+        create_dir(&venv)?;
+        let lock = File::create(venv.join("checker.lock")).doing("create the checker's lock")?;
+        lock.lock().doing("take the checker's lock")?;
+
+        let (python, installed) = (venv.join("bin/python"), venv.join("checker-requirements.txt"));
+        if !fs::read_to_string(&installed).is_ok_and(|text| text == REQUIREMENTS) {
+            let (mut create, mut pip) = (Command::new("python3"), Command::new(&python));
+            create.args(["-m", "venv"]).arg(&venv);
+            pip.args(["-m", "pip", "install", "--quiet"]).args(REQUIREMENTS.lines());
+            for step in [create, pip] {
+                run_tool(step, |_| Ok(String::new()))?;
+            }
+            fs::write(installed, REQUIREMENTS).doing("record what was installed")?;
+        }
+        Ok(Self { python, work_dir: std::env::temp_dir() })
+    }
+
+    /// Puts DuckDB's temporary files under `work_dir`.
+    pub fn working_in(self, work_dir: &Path) -> Self {
+        Self { work_dir: work_dir.into(), ..self }
+    }
+
+    pub fn expect(&self, query: &Query) -> Result<Expected> {
+        self.ask(json!({ "action": "expect", "query": query }))
+    }
+
+    /// Fails with [`Error::WrongResult`] unless the Parquet files under `result` hold exactly what is expected.
+    pub fn check(&self, result: &Path, expected: &Expected) -> Result<()> {
+        let problems: Vec<String> = self
+            .ask(json!({ "action": "check", "result": absolute(result), "expected": expected }))?;
+        if problems.is_empty() { Ok(()) } else { Err(Error::WrongResult(problems.join("; "))) }
+    }
+
+    pub fn reference(&self, query: &Query) -> Result<Reference> {
+        self.ask(json!({ "action": "reference", "query": query }))
+    }
+
+    fn ask<Reply: DeserializeOwned>(&self, request: Value) -> Result<Reply> {
+        let dir = Workdir::new_in(&self.work_dir)?;
+        let mut python = Command::new(&self.python);
+        python.args(["-c", SCRIPT]).current_dir(dir.path());
+        serde_json::from_str(&run_tool(python, |_| Ok(request.to_string()))?)
+            .doing("read the checker's reply")
+    }
+}
+
+fn absolute(path: &Path) -> PathBuf {
+    path::absolute(path).unwrap_or_else(|_| path.into())
+}

@@ -1,0 +1,84 @@
+//! Scatters input files over the workers, so that each sees only its own copies.
+
+use std::cmp::Reverse;
+use std::fs;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+
+use super::Cluster;
+use crate::Result;
+use crate::data::{Dataset, Table, TableFile};
+use crate::error::Doing;
+use crate::workdir::create_dir;
+
+impl Cluster {
+    /// Puts `copies` copies of each file on different workers, and attaches both tables under their own names.
+    /// Returns the holders of each file.
+    ///
+    /// The copies are hard links where possible: to damage only one, replace it and do not write to it.
+    pub fn attach(&self, data: &Dataset, copies: usize, seed: u64) -> Result<Vec<Vec<usize>>> {
+        let mut files: Vec<(&Table, &TableFile)> = data
+            .tables()
+            .into_iter()
+            .flat_map(|table| table.files.iter().map(move |file| (table, file)))
+            .collect();
+        files.sort_by_key(|(_, file)| Reverse(file.bytes));
+        let holders = deal(files.len(), self.spec.workers, copies, seed);
+        files
+            .par_iter()
+            .zip(&holders)
+            .try_for_each(|((table, file), holders)| self.place(table, file, holders))?;
+        for table in data.tables() {
+            self.run(&["attach", &table.name, &table.name])?.succeeded()?;
+        }
+        Ok(holders)
+    }
+
+    fn place(&self, table: &Table, file: &TableFile, holders: &[usize]) -> Result<()> {
+        let mut source = table.dir.join(&file.name);
+        for &worker in holders {
+            let dir = self.input_dir(worker).join(&table.name);
+            create_dir(&dir)?;
+            let copy = dir.join(&file.name);
+            fs::hard_link(&source, &copy)
+                .or_else(|_| fs::copy(&source, &copy).map(drop))
+                .doing(format_args!("copy {}", source.display()))?;
+            source = copy;
+        }
+        Ok(())
+    }
+}
+
+/// Deals files like cards, reseating the workers for each round, so that all hold as many and no two hold the same set.
+fn deal(files: usize, workers: usize, copies: usize, seed: u64) -> Vec<Vec<usize>> {
+    assert!((1..=workers).contains(&copies), "cannot put {copies} copies on {workers} workers");
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut seats: Vec<usize> = (0..workers).collect();
+    let holders = |file: usize| {
+        if file.is_multiple_of(workers) {
+            seats.shuffle(&mut random);
+        }
+        (0..copies).map(|copy| seats[(file + copy) % workers]).collect()
+    };
+    (0..files).map(holders).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn copies_are_apart_balanced_and_scattered() {
+        let holders = super::deal(320, 20, 2, 1);
+        assert!(holders.iter().all(|pair| pair[0] != pair[1]));
+        for worker in 0..20 {
+            let shared: Vec<_> = holders.iter().filter(|pair| pair.contains(&worker)).collect();
+            let partners: BTreeSet<_> = shared.iter().copied().flatten().collect();
+            assert_eq!(shared.len(), 32);
+            assert!(partners.len() > 10);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The life of each node: starting, killing, pausing, and losing its disk.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::MutexGuard;
+use std::{fmt, io};
+
+use rustix::process::Signal;
+
+use super::Cluster;
+use crate::error::Doing;
+use crate::process::Process;
+use crate::{Error, Result, Usage};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Worker(usize),
+    Coordinator(usize),
+}
+
+#[derive(Default)]
+pub(super) struct Life {
+    /// Present from `start_node` until `kill`, even if the process has ended by itself.
+    process: Option<Process>,
+    earlier_usage: Usage,
+}
+
+const LOG_TAIL_LINES: usize = 20;
+
+impl Cluster {
+    /// Starts a node, always with the same command line. Does nothing if it is running.
+    pub fn start_node(&self, node: Node) -> Result<()> {
+        let mut life = self.life(node);
+        if !life.is_running() {
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(self.log_path(node))
+                .doing("open a log")?;
+            let mut command = self.node_command(node);
+            command.stdout(log.try_clone().doing("open a log")?).stderr(log);
+            life.process = Some(Process::spawn(command)?);
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL, and returns once the process is gone.
+    pub fn kill(&self, node: Node) {
+        let mut life = self.life(node);
+        if let Some(mut process) = life.process.take() {
+            life.earlier_usage = life.earlier_usage.and(process.usage());
+        }
+    }
+
+    pub fn restart(&self, node: Node) -> Result<()> {
+        self.kill(node);
+        self.start_node(node)
+    }
+
+    pub fn pause(&self, node: Node) {
+        self.signal(node, Signal::STOP);
+    }
+
+    pub fn resume(&self, node: Node) {
+        self.signal(node, Signal::CONT);
+    }
+
+    /// Sends SIGTERM, and does not wait.
+    pub fn terminate(&self, node: Node) {
+        self.signal(node, Signal::TERM);
+    }
+
+    /// Kills a node and deletes its `--data`. Its `--input` stays.
+    pub fn wipe(&self, node: Node) -> Result<()> {
+        self.kill(node);
+        match fs::remove_dir_all(self.data_dir(node)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome.doing(format_args!("wipe the disk of {node}")),
+        }
+    }
+
+    /// A paused node is running.
+    pub fn is_running(&self, node: Node) -> bool {
+        self.life(node).is_running()
+    }
+
+    pub fn process_id(&self, node: Node) -> Option<u32> {
+        self.life(node).process.as_ref().map(Process::id)
+    }
+
+    /// Fails with the log of a node that has ended without being killed.
+    pub fn ensure_none_ended(&self) -> Result<()> {
+        let ended = |&&node: &&Node| {
+            self.life(node).process.as_mut().is_some_and(|process| process.ended().is_some())
+        };
+        let Some(&node) = self.nodes.keys().find(ended) else { return Ok(()) };
+        let log = self.log(node);
+        let lines: Vec<&str> = log.lines().collect();
+        Err(Error::NodeEnded {
+            node,
+            log: lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"),
+        })
+    }
+
+    /// Over all of the node's lives.
+    pub fn usage(&self, node: Node) -> Usage {
+        let mut life = self.life(node);
+        life.process.as_mut().map(Process::usage).unwrap_or_default().and(life.earlier_usage)
+    }
+
+    /// All that the node has printed, in all of its lives.
+    pub fn log(&self, node: Node) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path(node)).unwrap_or_default()).into_owned()
+    }
+
+    pub fn data_dir(&self, node: Node) -> PathBuf {
+        self.dir().join(node.to_string()).join("data")
+    }
+
+    pub fn input_dir(&self, worker: usize) -> PathBuf {
+        self.dir().join(Node::Worker(worker).to_string()).join("input")
+    }
+
+    fn log_path(&self, node: Node) -> PathBuf {
+        self.log_dir().join(format!("{node}.log"))
+    }
+
+    fn node_command(&self, node: Node) -> Command {
+        let mut command = self.lazyjoin(self.host(node));
+        match node {
+            Node::Coordinator(_) => {
+                command.args(["coordinator", "--peers", &self.coordinator_addresses()])
+            }
+            Node::Worker(index) => command
+                .args(["worker", "--memory", &format!("{}MiB", self.spec.memory_bytes >> 20)])
+                .args(["--threads", &self.spec.threads.to_string(), "--input"])
+                .arg(self.input_dir(index))
+                .args(&self.spec.worker_args),
+        };
+        command
+            .args(["--listen", &self.address(node).to_string(), "--data"])
+            .arg(self.data_dir(node));
+        command
+    }
+
+    fn signal(&self, node: Node, signal: Signal) {
+        if let Some(process) = &mut self.life(node).process {
+            process.signal(signal);
+        }
+    }
+
+    fn life(&self, node: Node) -> MutexGuard<'_, Life> {
+        self.nodes[&node].lock().expect("no panic while changing a node")
+    }
+}
+
+impl Life {
+    fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| process.ended().is_none())
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Worker(index) => write!(formatter, "worker-{index}"),
+            Self::Coordinator(index) => write!(formatter, "coordinator-{index}"),
+        }
+    }
+}

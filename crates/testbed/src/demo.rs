@@ -1,0 +1,93 @@
+//! The nightly job in small: one slow link, joined the usual way and then the lazy way.
+
+use std::io::Write;
+use std::path::Path;
+
+use crate::data::{Dataset, Keys, Nightly};
+use crate::error::Doing;
+use crate::network::{Direction, Links, Network, Rate};
+use crate::{Cluster, ClusterSpec, NaiveJoin, Result, Workdir};
+
+const WORKERS: usize = 8;
+const RATE: Rate = Rate::mbit(16.0);
+const SLOW_RATE: Rate = Rate::mbit(1.6);
+const DATA: Nightly = Nightly { bytes: 32_000_000, files: 64, keys: Keys::Zipf, seed: 1 };
+
+/// Runs the demonstration with the `lazyjoin` executable at `binary`, and tells it to `out`.
+pub fn demo(binary: &Path, out: &mut dyn Write) -> Result<()> {
+    let dir = Workdir::new_in(&std::env::temp_dir())?;
+    let data = DATA.generate(dir.path())?;
+    let mut demo = Demo { binary, expected: NaiveJoin::of(&data)?, data, out };
+    let (scans, parcels, megabytes) =
+        (demo.data.left.rows(), demo.data.right.rows(), demo.data.bytes() / 1_000_000);
+    demo.say(&format!("Joining {scans} scans to {parcels} parcels ({megabytes} MB of Parquet)\n"))?;
+    demo.say(&format!("on 3 coordinators and {WORKERS} workers, each a process of its own.\n"))?;
+
+    let links = Links::new(RATE, 1500);
+    if let Err(reason) = Network::new(1, links) {
+        demo.say(&format!(
+            "\nNote: {reason}\nSo no link is slow, and the two placements will look alike.\n\n"
+        ))?;
+        demo.join("even", None, false)?;
+        return demo.join("lazy", None, false).map(drop);
+    }
+
+    demo.say(&format!("\nA calm night: every link runs at {RATE}/s.\n"))?;
+    let calm = demo.join("lazy", Some(links), false)?;
+    demo.say(&format!(
+        "\nA bad night: one worker receives at {SLOW_RATE}/s, and nobody is told.\n"
+    ))?;
+    let even = demo.join("even", Some(links), true)?;
+    let lazy = demo.join("lazy", Some(links), true)?;
+    demo.say(&format!(
+        "\nWith the usual even split, the bad night took {:.1} times as long as the calm one.\n\
+         With lazy placement it took {:.1} times as long.\n",
+        even / calm,
+        lazy / calm,
+    ))
+}
+
+struct Demo<'a> {
+    binary: &'a Path,
+    data: Dataset,
+    expected: NaiveJoin,
+    out: &'a mut dyn Write,
+}
+
+impl Demo<'_> {
+    /// Joins on a fresh cluster, checks the result, and returns the seconds that the join took.
+    fn join(&mut self, placement: &str, links: Option<Links>, one_link_slow: bool) -> Result<f64> {
+        self.say(&format!("  --placement {placement} ... "))?;
+        let cluster = Cluster::start(ClusterSpec {
+            links,
+            threads: 1,
+            ..ClusterSpec::new(self.binary, WORKERS)
+        })?;
+        cluster.attach(&self.data, 2, DATA.seed)?;
+        if let (Some(network), true) = (cluster.network(), one_link_slow) {
+            network.shape(&[0], Direction::In, Some(SLOW_RATE))?;
+        }
+        let outcome = cluster
+            .spawn_join(&self.data, "result", &["--placement", placement])?
+            .wait()?
+            .succeeded()?;
+        let seconds = outcome.elapsed.as_secs_f64();
+        self.say(&format!("{seconds:5.1} s"))?;
+        if let Some(network) = cluster.network() {
+            let counters = network.counters()?;
+            let received: u64 = counters[..WORKERS].iter().map(|link| link.inbound).sum();
+            if one_link_slow {
+                let percent = 100.0 * counters[0].inbound as f64 / received as f64;
+                self.say(&format!(", the slow link carried {percent:.1}% of the bytes"))?;
+            }
+            network.lift()?;
+        }
+        self.expected.check(&cluster.export("result")?)?;
+        self.say(&format!(", all {} rows are right\n", self.expected.rows()))?;
+        Ok(seconds)
+    }
+
+    fn say(&mut self, text: &str) -> Result<()> {
+        self.out.write_all(text.as_bytes()).and_then(|()| self.out.flush()).doing("print")
+    }
+}

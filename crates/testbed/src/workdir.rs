@@ -1,0 +1,47 @@
+//! A temporary directory that goes away even if this process is killed.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{self, Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use crate::Result;
+use crate::error::Doing;
+
+/// Waits for its standard input to close. It tries again because dying nodes may still be creating files.
+const JANITOR: &str = r#"trap '' HUP INT TERM; read -r _; for try in 1 2 3; do rm -rf -- "$0"; [ -e "$0" ] || break; sleep 1; done"#;
+
+pub struct Workdir {
+    path: PathBuf,
+    janitor: Child,
+}
+
+impl Workdir {
+    pub fn new_in(parent: &Path) -> Result<Self> {
+        let path = path::absolute(parent)
+            .and_then(|parent| {
+                fs::create_dir_all(&parent)?;
+                tempfile::Builder::new().prefix("lazyjoin-testbed-").tempdir_in(parent)
+            })
+            .doing(format_args!("create a directory in {}", parent.display()))?;
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR]).arg(path.path()).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Ok(Self { janitor: janitor.spawn().doing("start sh")?, path: path.keep() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+impl Drop for Workdir {
+    fn drop(&mut self) {
+        // Waiting closes the janitor's standard input first.
+        let _ = self.janitor.wait();
+    }
+}
+
+pub(crate) fn create_dir(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).doing(format_args!("create {}", path.display()))
+}

@@ -1,0 +1,48 @@
+//! The generated data is what the benchmarks say it is.
+
+use std::fs;
+
+use lazyjoin_testbed::NaiveJoin;
+use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
+use tempfile::TempDir;
+
+fn generate(keys: Keys, seed: u64) -> (Dataset, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Nightly { bytes: 8_000_000, files: 8, keys, seed }.generate(dir.path()).unwrap(), dir)
+}
+
+#[test]
+fn sizes_are_as_asked() {
+    let (data, _dir) = generate(Keys::Zipf, 1);
+    assert!((7_600_000..8_400_000).contains(&data.bytes()));
+    assert!((14.0..16.0).contains(&(data.left.bytes() as f64 / data.right.bytes() as f64)));
+    assert!((35..45).contains(&(data.left.bytes() / data.left.rows())));
+}
+
+#[test]
+fn the_seed_decides_the_bytes() {
+    let first_file = |seed| {
+        let (data, _dir) = generate(Keys::Zipf, seed);
+        fs::read(data.left.dir.join(&data.left.files[0].name)).unwrap()
+    };
+    assert!(first_file(1) == first_file(1));
+    assert!(first_file(1) != first_file(2));
+}
+
+#[test]
+fn each_shape_matches_as_often_as_it_says() {
+    for (keys, rows_per_scan) in [
+        (Keys::Zipf, 0.97),
+        (Keys::Hot, 0.97),
+        (Keys::Colliding, 0.97),
+        (Keys::Sorted, 1.0),
+        (Keys::Nulls, 0.647),
+        (Keys::FewMatches, 0.02),
+        (Keys::HotBoth, 5.9),
+    ] {
+        let (data, _dir) = generate(keys, 1);
+        let found = NaiveJoin::of(&data).unwrap().rows() as f64 / data.left.rows() as f64;
+        let tolerance = if matches!(keys, Keys::HotBoth | Keys::FewMatches) { 0.1 } else { 0.005 };
+        assert!((found / rows_per_scan - 1.0).abs() < tolerance, "{keys:?}: {found}");
+    }
+}

@@ -1,0 +1,131 @@
+//! Proves with the kernel's counters that links are limited, and with packets that cuts cut.
+//!
+//! Only ceilings on rates are asserted, which no load on the machine can break.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lazyjoin_testbed::network::{
+    Counters, Cut, Direction, Host, Links, Network, Protocol, Rate, Tenants,
+};
+
+const RATE: Rate = Rate::mbit(8.0);
+const FLOOD: Rate = Rate::mbit(80.0);
+const BURST_BYTES: f64 = 20_000.0;
+
+fn network(hosts: usize) -> Network {
+    Network::new(hosts, Links::new(RATE, 1500)).unwrap()
+}
+
+/// Floods each pair both ways until `measure` has grown by a megabyte, and returns its growth in bytes a second.
+fn rate_under_flood(
+    network: &Network,
+    pairs: &[(Host, Host)],
+    measure: impl Fn(&[Counters]) -> u64,
+) -> f64 {
+    let start = |&(host, far_end): &_| {
+        Tenants::start(network, host, far_end, Protocol::Udp, FLOOD).unwrap()
+    };
+    let _floods: Vec<Tenants> = pairs.iter().map(start).collect();
+    let began = Instant::now();
+    let before = measure(&network.counters().unwrap());
+    loop {
+        let bytes = measure(&network.counters().unwrap()) - before;
+        if bytes > 1_000_000 {
+            return (bytes as f64 - BURST_BYTES) / began.elapsed().as_secs_f64();
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "nothing flows");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_link_is_limited_each_way_and_can_change_while_running() {
+    let network = network(2);
+    network.shape(&[0], Direction::In, Some(RATE)).unwrap();
+    assert!(
+        rate_under_flood(&network, &[(0, 1)], |links| links[0].inbound) <= RATE.bytes_per_second()
+    );
+    let link = network.counters().unwrap()[0];
+    assert!(link.outbound > link.inbound, "only one way was limited");
+
+    let slower = RATE.times(0.5);
+    network.shape(&[0], Direction::Out, Some(slower)).unwrap();
+    assert!(
+        rate_under_flood(&network, &[(0, 1)], |links| links[0].outbound)
+            <= slower.bytes_per_second()
+    );
+}
+
+#[test]
+fn a_rack_shares_its_uplink_but_not_among_itself() {
+    let network = network(4);
+    network.share_uplink(&[0, 1], RATE).unwrap();
+    let across = [(0, 2), (1, 3)];
+    let leaving = rate_under_flood(&network, &across, |links| links[2].inbound + links[3].inbound);
+    let entering = rate_under_flood(&network, &across, |links| links[0].inbound + links[1].inbound);
+    assert!(leaving.max(entering) <= RATE.bytes_per_second());
+
+    let network = self::network(2);
+    network.share_uplink(&[0, 1], Rate::mbit(0.001)).unwrap();
+    rate_under_flood(&network, &[(0, 1)], |links| links[0].inbound);
+}
+
+#[test]
+fn tcp_tenants_deliver_both_ways() {
+    let network = network(2);
+    let tenants = Tenants::start(&network, 0, 1, Protocol::Tcp, FLOOD).unwrap();
+    let began = Instant::now();
+    while tenants.delivered().inbound.min(tenants.delivered().outbound) < 1_000_000 {
+        assert!(began.elapsed() < Duration::from_secs(120), "nothing flows");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// The ordered pairs of three hosts between which a datagram gets through.
+fn reachable(network: &Network) -> Vec<(Host, Host)> {
+    let bind = |host| {
+        let socket = network.socket(host, Protocol::Udp).unwrap();
+        socket.bind(&SocketAddr::from((Network::address(host), 0)).into()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        UdpSocket::from(socket)
+    };
+    let gets_through = |&(from, to): &(Host, Host)| {
+        let receiver = bind(to);
+        bind(from).send_to(b"x", receiver.local_addr().unwrap()).unwrap();
+        receiver.recv(&mut [0]).is_ok()
+    };
+    [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].into_iter().filter(gets_through).collect()
+}
+
+#[test]
+fn cuts_stop_what_they_name_and_heal_one_by_one() {
+    let network = network(3);
+    network.cut(&[Cut::OneWay { from: 0, to: 1 }]).unwrap();
+    assert_eq!(reachable(&network), [(0, 2), (1, 0), (1, 2), (2, 0), (2, 1)]);
+    network.cut(&[Cut::Isolate(0), Cut::Pair(0, 1)]).unwrap();
+    assert_eq!(reachable(&network), [(1, 2), (2, 1)]);
+    network.heal(&[Cut::Isolate(0), Cut::OneWay { from: 0, to: 1 }]).unwrap();
+    assert_eq!(reachable(&network), [(0, 2), (1, 2), (2, 0), (2, 1)]);
+    network.lift().unwrap();
+    assert_eq!(reachable(&network).len(), 6);
+}
+
+#[test]
+fn a_cut_port_leaves_the_others_open() {
+    let network = network(2);
+    network.cut(&[Cut::Port(0, 1000)]).unwrap();
+    let connects = |port: u16| {
+        let address = SocketAddr::from((Network::address(0), port)).into();
+        let listener = network.socket(0, Protocol::Tcp).unwrap();
+        listener.bind(&address).and_then(|()| listener.listen(1)).unwrap();
+        network
+            .socket(1, Protocol::Tcp)
+            .unwrap()
+            .connect_timeout(&address, Duration::from_secs(2))
+            .is_ok()
+    };
+    assert!(!connects(1000));
+    assert!(connects(1001));
+}
