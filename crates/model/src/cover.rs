@@ -44,7 +44,7 @@ impl Extent {
     }
 
     /// Whether `cover` decides the fate of its rows from `side` that stand alone. Exactly one
-    /// segment does so for each input row, so this is also where that row's intake is counted.
+    /// segment does so for each input row.
     ///
     /// To decide, a claim must see every key of the other side. It asks for the keys alone of the
     /// splits that it does not read.
@@ -75,6 +75,11 @@ impl Cover {
 
     pub fn encloses(self, other: Cover) -> bool {
         self.axes().iter().zip(other.axes()).all(|(ours, theirs)| ours.encloses(theirs))
+    }
+
+    pub fn intersect(self, other: Cover) -> Cover {
+        let (ours, theirs) = (self.axes(), other.axes());
+        Cover::from_axes(std::array::from_fn(|axis| ours[axis].intersect(theirs[axis])))
     }
 
     /// What is left of this cover without `other`, as at most six disjoint covers.

@@ -1,7 +1,7 @@
 //! Counts and checksums of rows that do not depend on their order.
 
 use std::iter::Sum;
-use std::ops::{Add, AddAssign};
+use std::ops::{Add, AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,14 @@ impl Add for Tally {
 impl AddAssign for Tally {
     fn add_assign(&mut self, other: Tally) {
         *self = *self + other;
+    }
+}
+
+impl Neg for Tally {
+    type Output = Tally;
+
+    fn neg(self) -> Tally {
+        Tally { rows: self.rows.wrapping_neg(), hash_sum: self.hash_sum.wrapping_neg() }
     }
 }
 

@@ -1,0 +1,75 @@
+//! What is written in the quorum's log.
+
+use lazyjoin_ledger::{Confirmations, Entry, Rejection};
+use lazyjoin_model::{
+    Failure, JobId, JobRequest, Member, Plan, Redundancy, SegmentId, Summary, Table, WorkerId,
+};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the log. It names its place in the sequence, so it is safe to propose again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub start: u64,
+    pub commands: Vec<Command>,
+}
+
+impl Batch {
+    pub fn end(&self) -> u64 {
+        self.start + self.commands.len() as u64
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Enrol(Member),
+    /// A join comes with its plan.
+    Submit {
+        job: JobId,
+        request: Box<JobRequest>,
+        redundancy: Redundancy,
+        plan: Option<Plan>,
+    },
+    Enter(JobId, Entry),
+    /// Publishes a join's manifest, if its ledger yields one.
+    Commit {
+        job: JobId,
+        confirmations: Confirmations,
+        summary: Box<Summary>,
+    },
+    /// Publishes the files of a load or an attach.
+    Publish {
+        table: Table,
+        summary: Box<Summary>,
+    },
+    /// Also the tombstone of whatever the job has stored.
+    Fail(JobId, Failure),
+    Drop {
+        table: String,
+        version: JobId,
+    },
+    /// Notes that a copy of a published segment was made, found or lost.
+    SetHolder {
+        segment: SegmentId,
+        worker: WorkerId,
+        holds: bool,
+    },
+}
+
+impl Command {
+    /// Whether a client may be told of it, or data deleted because of it. Such a command must
+    /// outlast any accident of the coordinators' disks, so workers witness it first.
+    pub fn is_momentous(&self) -> bool {
+        use Command::{Commit, Drop, Fail, Publish};
+        matches!(self, Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error("the job is not running")]
+    NotRunning,
+    #[error(transparent)]
+    Ledger(#[from] Rejection),
+    #[error(transparent)]
+    Request(#[from] Failure),
+}
