@@ -1,0 +1,150 @@
+//! Binds partitions to receivers, as late as will keep their links full.
+//!
+//! A receiver gets a claim when it says that it is running out of things to pull. So shares follow
+//! real speeds without any estimate. Estimates only hold a receiver back: from more than it could
+//! send on, and from a claim that it would finish after everyone else.
+
+use lazyjoin_model::{Cover, SegmentId, Span, WorkerId};
+use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::session::{Claim, JobOrder};
+
+use crate::claims::{Open, Stage};
+use crate::{Schedule, Step, View};
+
+/// No claim can finish before the scan does, so filling the links until then takes many open
+/// claims. This part of a share is what a lost receiver can waste.
+const OPEN_SHARE_MAX: f64 = 0.35;
+const OPEN_CLAIMS_MAX: usize = 96;
+/// Even the slowest link gets this many, or it could never show that it has recovered.
+const OPEN_CLAIMS_MIN: usize = 3;
+/// Claims that are fetched and not yet copied. More than this, and the receiver is held up by its
+/// processors or its outbound link rather than its inbound one.
+const UNSENT_CLAIMS_MAX: f64 = 8.0;
+/// Sizes are estimates, so part of a receiver's room for blocks is left free.
+const BLOCK_ROOM_USED: f64 = 0.6;
+
+impl Schedule {
+    pub(crate) fn bind_all(&mut self, view: View, out: &mut Vec<Step>) {
+        if self.senders.is_scanned() {
+            self.hot = self.sizes.hotter_than(self.outlook.claim_bytes, self.window.span);
+        }
+        let mut hungry: Vec<_> = view.fleet.live().filter(|&w| self.receivers[w].hungry).collect();
+        // If there is not enough for all, the fastest get it.
+        let speed = |worker| self.shares.speed_both_ways(view.fleet, worker);
+        hungry.sort_by(|&a, &b| speed(b).total_cmp(&speed(a)));
+        for worker in hungry {
+            self.offer(worker, view, out);
+        }
+    }
+
+    pub(crate) fn bind(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        let receiver = &self.receivers[worker];
+        // Before there is anything to pull, every receiver is hungry, the slow ones too.
+        let is_telling = self.senders.scanned_fraction() > 0.0;
+        if !receiver.hungry || receiver.cut_off || !view.fleet.takes_work(worker) || !is_telling {
+            return;
+        }
+        let Some(cover) = self.next_cover(self.size_for(worker, view)) else { return };
+        let cost = self.sizes.cost(cover);
+        let is_due = match self.shares.are_fixed() {
+            true => self.is_within_quota(worker, cost, view),
+            false => self.would_finish_in_time(worker, cost, view),
+        };
+        // Whatever the estimates say, somebody must do it.
+        let is_only_hope = self.claims.counted_len() == 0;
+        if !(is_due || is_only_hope) || !self.has_room(worker, cover, view) {
+            return;
+        }
+
+        let claim = Claim {
+            id: SegmentId { job: self.job, serial: self.next_serial },
+            cover,
+            bytes: self.sizes.bytes(cover) as u64,
+            result_rows_max: self.sizes.result_rows_max(cover, self.outlook.claim_bytes),
+        };
+        self.next_serial += 1;
+        self.open_claim(worker, claim, view);
+        self.receivers[worker].hungry = false;
+        self.outlook.unclaimed_bytes -= cost;
+        self.outlook.bound_bytes_total += cost;
+        self.order(worker, JobOrder::Claim(claim), out);
+    }
+
+    pub(crate) fn open_claim(&mut self, worker: WorkerId, claim: Claim, view: View) {
+        let (cost, stage) = (self.sizes.cost(claim.cover), Stage::Fetching { fraction: 0.0 });
+        self.receivers[worker].bound_bytes += cost;
+        self.claims.insert(Open { claim, worker, cost, stage, stage_since: view.fleet.now() });
+    }
+
+    /// Claims are smaller on slow links, and shrink towards the end.
+    fn size_for(&self, worker: WorkerId, view: View) -> f64 {
+        let outlook = &self.outlook;
+        let rest = outlook.unclaimed_bytes / outlook.speed_total.max(1.0) / 2.0;
+        let bytes = outlook.claim_bytes.min(rest.max(outlook.claim_bytes / 4.0));
+        let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
+        (bytes * self.shares.speed_both_ways(view.fleet, worker)).min(room as f64 / 6.0)
+    }
+
+    /// Hot partitions wait until the scan has shown where to cut them. Then they go first, since
+    /// their rows may all lie with a few senders.
+    fn next_cover(&mut self, bytes: f64) -> Option<Cover> {
+        let (unclaimed, window) = (self.claims.unclaimed(), self.window.span);
+        if !self.senders.is_scanned() {
+            return self.sizes.carve(unclaimed, window, bytes, self.outlook.claim_bytes);
+        }
+        while let Some(&partition) = self.hot.last() {
+            let partitions = window.intersect(Span::single(partition));
+            match self.sizes.carve(unclaimed, partitions, bytes, f64::INFINITY) {
+                Some(cover) => return Some(cover),
+                None => self.hot.pop(),
+            };
+        }
+        self.sizes.carve(unclaimed, window, bytes, f64::INFINITY)
+    }
+
+    fn has_room(&self, worker: WorkerId, cover: Cover, view: View) -> bool {
+        let Some(capacity) = view.fleet.capacity(worker) else { return false };
+        let (mut count, mut block_bytes, mut open_bytes, mut unsent_bytes) = (0, 0.0, 0.0, 0.0);
+        for open in self.claims.of(worker) {
+            count += 1;
+            open_bytes += open.cost;
+            unsent_bytes += if open.is_fetching() { 0.0 } else { open.cost };
+            block_bytes += match open.stage {
+                Stage::Copying(_) => 0.0,
+                _ => open.cost.min(2.0 * open.claim.bytes as f64),
+            };
+        }
+        let block_room = capacity.block_bytes_max as f64 * BLOCK_ROOM_USED;
+        if block_bytes > 0.0 && block_bytes + self.sizes.bytes(cover) > block_room {
+            return false;
+        }
+        let speed = self.shares.speed(view.fleet, worker, Direction::Outbound);
+        // A worker with many processors needs as many claims to keep them busy.
+        let unsent_max =
+            self.outlook.claim_bytes * UNSENT_CLAIMS_MAX.max(2.0 * f64::from(capacity.scans));
+        let open_max = (self.outlook.share_bytes * OPEN_SHARE_MAX).max(unsent_max);
+        count < OPEN_CLAIMS_MIN
+            || (count < OPEN_CLAIMS_MAX
+                && open_bytes < open_max * speed
+                && unsent_bytes < unsent_max * speed)
+    }
+
+    fn is_within_quota(&self, worker: WorkerId, cost: f64, view: View) -> bool {
+        let outlook = &self.outlook;
+        let part = self.shares.speed_both_ways(view.fleet, worker) / outlook.speed_total;
+        let quota = (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part;
+        self.receivers[worker].bound_bytes + cost.min(quota) / 4.0 <= quota
+    }
+
+    fn would_finish_in_time(&self, worker: WorkerId, cost: f64, view: View) -> bool {
+        let mut backlog = self.fixed_backlog(worker);
+        for open in self.claims.of(worker) {
+            backlog.add(open.unfetched_bytes(), self.uncopied_bytes(open));
+        }
+        backlog.add(cost, cost * self.outlook.result_ratio());
+        let afresh = self.seconds_afresh(cost, view);
+        // The claim must come in before its segment can go out, however idle the links are.
+        let alone = afresh / self.shares.speed_both_ways(view.fleet, worker);
+        self.seconds_for(worker, backlog, view).max(alone) <= self.outlook.seconds_left + afresh
+    }
+}

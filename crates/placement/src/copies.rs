@@ -1,0 +1,245 @@
+//! Where second copies go: of new segments, and of those that have lost a holder.
+//!
+//! Copies are about half of all traffic, and they can go to anyone. So they are what evens out
+//! the inbound links: each goes to the worker that will be done soonest with all that it has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::session::Order;
+
+use crate::shares::CRAWLING;
+use crate::{ByWorker, Fleet, Shares, Step, cheapest};
+
+/// Another rack is preferred, unless its links would take this many times as long.
+const SAME_RACK_PENALTY: f64 = 2.0;
+/// After this many failures, the source is more likely at fault than all of the targets.
+const FAILURES_MAX: usize = 3;
+/// A target that has copies to fetch and has advanced none for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default)]
+pub struct Copies {
+    wants: BTreeMap<SegmentId, Want>,
+    targets: ByWorker<Target>,
+    /// Rotates the choice among equals, so that copies are scattered.
+    turn: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Want {
+    facts: FileFacts,
+    redundancy: Redundancy,
+    holders: Vec<WorkerId>,
+    /// Workers that would only answer that they have it, and whose word does not count.
+    avoided: Vec<WorkerId>,
+    attempt: Option<Attempt>,
+    /// The targets that failed, the latest last.
+    failed: Vec<WorkerId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Attempt {
+    pub from: WorkerId,
+    pub to: WorkerId,
+    pub bytes_left: f64,
+    pub started_at: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Target {
+    /// What it has yet to receive, of copies and of everything else.
+    copy_bytes: f64,
+    other_bytes: f64,
+    /// Every copy that it was ever given, which is what a fixed share counts.
+    given_bytes: f64,
+    advanced_at: Duration,
+}
+
+impl Copies {
+    /// Sees to it that the segment, which `holders` have, is spread as `redundancy` demands.
+    pub fn want(
+        &mut self,
+        id: SegmentId,
+        facts: FileFacts,
+        redundancy: Redundancy,
+        holders: Vec<WorkerId>,
+    ) {
+        let (avoided, failed) = (Vec::new(), Vec::new());
+        let fresh = Want { facts, redundancy, holders: vec![], avoided, attempt: None, failed };
+        self.wants.entry(id).or_insert(fresh).holders = holders;
+    }
+
+    pub(crate) fn avoid(&mut self, id: SegmentId, workers: Vec<WorkerId>) {
+        self.wants.get_mut(&id).expect("the copy is wanted").avoided = workers;
+    }
+
+    /// Stops wanting a copy. `arrived` names the worker that has just made one, if any has.
+    pub fn end(&mut self, id: SegmentId, arrived: Option<WorkerId>, out: &mut Vec<Step>) {
+        if let Some(attempt) = self.take_attempt(id).filter(|attempt| Some(attempt.to) != arrived) {
+            out.push(Step::Order(attempt.to, Order::AbandonCopy(id)));
+        }
+        self.wants.remove(&id);
+    }
+
+    pub fn failed(&mut self, id: SegmentId, target: WorkerId, fault: &Fault, out: &mut Vec<Step>) {
+        if self.attempt(id).is_some_and(|attempt| attempt.to == target) {
+            self.take_attempt(id);
+            if matches!(fault, Fault::DiskFull | Fault::Disk(_)) {
+                out.push(Step::Strike(target, fault.to_string()));
+            } else if let Some(want) = self.wants.get_mut(&id) {
+                want.note_failure(target);
+            }
+        }
+    }
+
+    /// Gives up on the present target, so that the next review picks another.
+    pub(crate) fn redirect(&mut self, id: SegmentId, out: &mut Vec<Step>) {
+        if let Some((attempt, want)) = self.take_attempt(id).zip(self.wants.get_mut(&id)) {
+            out.push(Step::Order(attempt.to, Order::AbandonCopy(id)));
+            want.failed.retain(|&target| target != attempt.to);
+            want.note_failure(attempt.to);
+        }
+    }
+
+    /// The worker's orders may have been lost with its session.
+    pub fn forget(&mut self, worker: WorkerId) {
+        let ids: Vec<_> =
+            self.attempts().filter(|(_, a)| a.to == worker).map(|(id, _)| id).collect();
+        for id in ids {
+            self.take_attempt(id);
+        }
+    }
+
+    pub fn progress(&mut self, worker: WorkerId, id: SegmentId, fraction: f32, now: Duration) {
+        if let Some(want) = self.wants.get_mut(&id)
+            && let Some(attempt) = want.attempt.as_mut().filter(|attempt| attempt.to == worker)
+        {
+            let bytes_left = want.facts.bytes as f64 * f64::from(1.0 - fraction.clamp(0.0, 1.0));
+            let target = &mut self.targets[worker];
+            target.advanced_at =
+                if bytes_left < attempt.bytes_left { now } else { target.advanced_at };
+            target.copy_bytes += bytes_left - attempt.bytes_left;
+            attempt.bytes_left = bytes_left;
+        }
+    }
+
+    /// Gives up attempts that cannot succeed, and starts one for each copy that has none.
+    pub fn review(&mut self, fleet: &Fleet, roster: &Roster, shares: &Shares, out: &mut Vec<Step>) {
+        for id in Vec::from_iter(self.wants.keys().copied()) {
+            if let Some(Attempt { from, to, .. }) = self.attempt(id) {
+                if fleet.now() - self.targets[to].advanced_at > STUCK_AFTER {
+                    out.push(Step::Strike(to, "its copies do not advance".into()));
+                    self.redirect(id, out);
+                } else if !fleet.is_live(from) || !fleet.is_live(to) || fleet.is_disk_stalled(to) {
+                    self.take_attempt(id);
+                    out.push(Step::Order(to, Order::AbandonCopy(id)));
+                }
+            }
+            self.place(id, fleet, roster, shares, out);
+        }
+    }
+
+    pub(crate) fn place(
+        &mut self,
+        id: SegmentId,
+        fleet: &Fleet,
+        roster: &Roster,
+        shares: &Shares,
+        out: &mut Vec<Step>,
+    ) {
+        let Some(want) = self.wants.get(&id).filter(|want| want.attempt.is_none()) else { return };
+        let sources = want.holders.iter().copied().filter(|&holder| fleet.is_live(holder));
+        let Some(from) = cheapest(sources, |&w| -shares.speed(fleet, w, Direction::Outbound))
+        else {
+            return;
+        };
+        let (bytes, home) = (want.facts.bytes as f64, &roster[from].site);
+        let is_apart = |&to: &WorkerId| {
+            !want.holders.contains(&to)
+                && !want.avoided.contains(&to)
+                && want.redundancy.is_met([home, &roster[to].site])
+        };
+        let mut candidates: Vec<_> = fleet.willing().filter(is_apart).collect();
+        let turn = self.turn % candidates.len().max(1);
+        candidates.rotate_left(turn);
+
+        let cost = |&to: &WorkerId| {
+            let (target, speed) = (&self.targets[to], shares.speed(fleet, to, Direction::Inbound));
+            let backlog = match shares.are_fixed() {
+                true => target.given_bytes,
+                false => target.copy_bytes + target.other_bytes,
+            };
+            let shares_rack = home.rack.is_some() && home.rack == roster[to].site.rack;
+            let is_last_resort = want.failed.contains(&to)
+                || fleet.unreachable_from(to).contains(&from)
+                || (speed < CRAWLING && !shares.are_fixed());
+            (backlog + bytes) / speed
+                * if shares_rack { SAME_RACK_PENALTY } else { 1.0 }
+                * if is_last_resort { 1e9 } else { 1.0 }
+        };
+        let Some(to) = cheapest(candidates, cost) else { return };
+
+        out.push(Step::Order(to, Order::Copy { segment: id, facts: want.facts, from }));
+        let attempt = Attempt { from, to, bytes_left: bytes, started_at: fleet.now() };
+        self.wants.get_mut(&id).expect("it was just read").attempt = Some(attempt);
+        self.turn += 1;
+        let target = &mut self.targets[to];
+        target.advanced_at = if target.copy_bytes < 1.0 { fleet.now() } else { target.advanced_at };
+        target.copy_bytes += bytes;
+        target.given_bytes += bytes;
+    }
+
+    /// Notes that the worker has finished a copy, wanted or not.
+    pub fn arrived(&mut self, worker: WorkerId, now: Duration) {
+        self.targets[worker].advanced_at = now;
+    }
+
+    fn take_attempt(&mut self, id: SegmentId) -> Option<Attempt> {
+        let attempt = self.wants.get_mut(&id)?.attempt.take()?;
+        self.targets[attempt.to].copy_bytes -= attempt.bytes_left;
+        Some(attempt)
+    }
+
+    /// What the worker has yet to receive besides copies.
+    pub(crate) fn set_other_backlog(&mut self, worker: WorkerId, bytes: f64) {
+        self.targets[worker].other_bytes = bytes;
+    }
+
+    pub(crate) fn backlog(&self, worker: WorkerId) -> f64 {
+        self.targets[worker].copy_bytes.max(0.0)
+    }
+
+    pub(crate) fn attempt(&self, id: SegmentId) -> Option<Attempt> {
+        self.wants.get(&id)?.attempt
+    }
+
+    pub(crate) fn attempts(&self) -> impl Iterator<Item = (SegmentId, Attempt)> {
+        self.wants.iter().filter_map(|(&id, want)| Some((id, want.attempt?)))
+    }
+
+    pub fn wanted(&self) -> impl ExactSizeIterator<Item = SegmentId> {
+        self.wants.keys().copied()
+    }
+
+    pub fn is_wanted(&self, id: SegmentId) -> bool {
+        self.wants.contains_key(&id)
+    }
+
+    /// Whether nobody seems able to fetch the segment from its holders.
+    pub(crate) fn is_hopeless(&self, id: SegmentId) -> bool {
+        self.wants.get(&id).is_some_and(|want| want.failed.len() >= FAILURES_MAX)
+    }
+}
+
+impl Want {
+    fn note_failure(&mut self, target: WorkerId) {
+        if self.failed.len() > 2 * FAILURES_MAX {
+            self.failed.remove(0);
+        }
+        self.failed.push(target);
+    }
+}

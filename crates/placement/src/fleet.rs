@@ -1,0 +1,181 @@
+//! Which workers can be given work, and how fast their links are. All jobs share this.
+//!
+//! Slow is not dead: a slow worker gets less, and only a silent one gets nothing. Every judgement
+//! here is a guess that is undone as soon as the worker is heard from.
+
+use std::time::Duration;
+
+use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::client::{Direction, WorkerState};
+use lazyjoin_protocol::session::{Capacity, Heartbeat};
+
+use crate::ByWorker;
+use crate::links::Links;
+
+const SILENT_AFTER: Duration = Duration::from_millis(1500);
+const DOWN_AFTER: Duration = Duration::from_secs(10);
+/// Both of those grow by this many heartbeats, which come less often in a large cluster.
+const HEARTBEATS_MISSED: u32 = 8;
+const BENCH_MIN: Duration = Duration::from_millis(500);
+const BENCH_MAX: Duration = Duration::from_secs(8);
+const STRIKES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Default)]
+pub struct Fleet {
+    now: Duration,
+    ticked_at: Duration,
+    workers: ByWorker<Worker>,
+    links: Links,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Worker {
+    /// Present during a session.
+    capacity: Option<Capacity>,
+    heard_at: Duration,
+    silent: bool,
+    draining: bool,
+    disk_stalled: bool,
+    received_at: Duration,
+    unreachable: Vec<WorkerId>,
+    bench: Duration,
+    benched_until: Duration,
+    last_fault: Option<String>,
+}
+
+impl Fleet {
+    /// Time counts from the fleet's making, when every worker is taken to have last been heard.
+    pub fn set_now(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// How often workers send heartbeats and [`Fleet::tick`] is due: about a thousand heartbeats
+    /// a second in all, however large the cluster.
+    pub fn pace(&self) -> Duration {
+        Duration::from_millis((self.workers.values.len() as u64).clamp(100, 1000))
+    }
+
+    pub fn tick(&mut self) {
+        let (now, pace) = (self.now, self.pace());
+        // If this coordinator was itself held up, the workers' messages are waiting to be read.
+        let held_up = (now - self.ticked_at).saturating_sub(2 * pace);
+        self.ticked_at = now;
+        for worker in self.workers.values_mut() {
+            worker.heard_at = (worker.heard_at + held_up).min(now);
+            worker.silent = now - worker.heard_at > SILENT_AFTER + pace * HEARTBEATS_MISSED;
+        }
+        let round = (pace * 2).max(Duration::from_millis(400));
+        self.links.advance(now, round, self.live().count());
+    }
+
+    pub fn connect(&mut self, worker: WorkerId, capacity: Capacity) {
+        let (heard_at, received_at) = (self.now, self.now);
+        self.workers[worker] =
+            Worker { capacity: Some(capacity), heard_at, received_at, ..Worker::default() };
+        self.links.forget(worker);
+    }
+
+    pub fn disconnect(&mut self, worker: WorkerId) {
+        self.workers[worker].capacity = None;
+    }
+
+    pub fn hear(&mut self, id: WorkerId, heartbeat: &Heartbeat) {
+        let known = |peer: WorkerId| (peer.0 as usize) < self.workers.values.len() && peer != id;
+        let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
+        let unreachable = heartbeat.unreachable.iter().copied().filter(|&p| known(p)).collect();
+        self.links.observe(id, heartbeat.interval, &flows);
+
+        let worker = &mut self.workers[id];
+        worker.heard_at = self.now;
+        worker.silent = false;
+        worker.draining = heartbeat.draining;
+        worker.disk_stalled = heartbeat.disk_stalled;
+        worker.unreachable = unreachable;
+        if flows.iter().any(|flow| flow.bytes > 0) {
+            worker.received_at = self.now;
+        }
+    }
+
+    /// Gives the worker no new work for a while, and for longer each time that it fails again.
+    pub fn strike(&mut self, worker: WorkerId, fault: String) {
+        let worker = &mut self.workers[worker];
+        worker.last_fault = Some(fault);
+        // One cause often fails many tasks at once.
+        if self.now >= worker.benched_until {
+            let is_fresh = self.now - worker.benched_until > STRIKES_FORGOTTEN_AFTER;
+            worker.bench = if is_fresh { BENCH_MIN } else { worker.bench * 2 };
+            worker.bench = worker.bench.clamp(BENCH_MIN, BENCH_MAX);
+            worker.benched_until = self.now + worker.bench;
+        }
+    }
+
+    /// Tonight's slow links say nothing about tomorrow's.
+    pub fn forget_rates(&mut self) {
+        self.links = Links::default();
+    }
+
+    pub fn is_live(&self, worker: WorkerId) -> bool {
+        self.workers[worker].capacity.is_some() && !self.workers[worker].silent
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = WorkerId> {
+        self.workers.iter().map(|(worker, _)| worker).filter(|&worker| self.is_live(worker))
+    }
+
+    pub fn takes_work(&self, id: WorkerId) -> bool {
+        self.state(id) == WorkerState::Up && self.now >= self.workers[id].benched_until
+    }
+
+    pub fn willing(&self) -> impl Iterator<Item = WorkerId> {
+        self.live().filter(|&worker| self.takes_work(worker))
+    }
+
+    pub fn state(&self, id: WorkerId) -> WorkerState {
+        let worker = &self.workers[id];
+        match self.is_live(id) {
+            true if worker.draining || worker.disk_stalled => WorkerState::Resting,
+            true => WorkerState::Up,
+            false if self.silence(id) > DOWN_AFTER + self.pace() * HEARTBEATS_MISSED => {
+                WorkerState::Down
+            }
+            false => WorkerState::Silent,
+        }
+    }
+
+    pub fn silence(&self, worker: WorkerId) -> Duration {
+        self.now - self.workers[worker].heard_at
+    }
+
+    pub fn capacity(&self, worker: WorkerId) -> Option<Capacity> {
+        self.workers[worker].capacity
+    }
+
+    pub fn is_disk_stalled(&self, worker: WorkerId) -> bool {
+        self.workers[worker].disk_stalled
+    }
+
+    pub fn measured_rate(&self, worker: WorkerId, direction: Direction) -> Option<u64> {
+        self.links.measured(worker, direction)
+    }
+
+    pub(crate) fn links(&self) -> &Links {
+        &self.links
+    }
+
+    /// The peers from which `worker` lately failed to get bytes.
+    pub(crate) fn unreachable_from(&self, worker: WorkerId) -> &[WorkerId] {
+        &self.workers[worker].unreachable
+    }
+
+    pub(crate) fn received_at(&self, worker: WorkerId) -> Duration {
+        self.workers[worker].received_at
+    }
+
+    pub(crate) fn last_fault(&self, worker: WorkerId) -> Option<&str> {
+        self.workers[worker].last_fault.as_deref()
+    }
+}

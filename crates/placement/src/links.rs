@@ -1,0 +1,166 @@
+//! How fast each worker can receive and send, judged from the job's own traffic.
+//!
+//! Receivers report the bytes that they got from each sender and how long they waited for them.
+//! A slow flow alone does not say which end is at fault, and a link with little to carry looks
+//! slow whatever it could do. So an end is *blamed* for a flow only when the other end had room to
+//! spare, and its rate is lowered only when it is blamed for several flows at once, and for most
+//! of its waiting. Every other sample can only raise a rate.
+//!
+//! A slow disk or processor at a sender shows here as a slow outbound link, and has the same cure.
+
+use std::time::Duration;
+
+use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::session::Flow;
+
+use crate::ByWorker;
+
+/// A flow this far below what its other end could give it is held back by this end.
+const BLAME_BELOW: f64 = 0.6;
+const BLAMED_FLOWS_MIN: f64 = 2.5;
+const BLAMED_WAIT_MIN: f64 = 0.7;
+/// A link this close to the typical rate counts as typical, so that noise moves nothing.
+const TYPICAL_ABOVE: f64 = 0.8;
+/// A limited link that keeps up with its load is tried with this much more.
+const PROBE_GAIN: f64 = 1.4;
+/// Any figure would do: until something is measured, all links count as equal.
+const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
+
+#[derive(Clone, Debug, Default)]
+pub struct Links {
+    inbound: ByWorker<End>,
+    outbound: ByWorker<End>,
+    typical: Option<f64>,
+    round_started: Duration,
+}
+
+/// One direction of one worker's link.
+#[derive(Clone, Debug, Default)]
+struct End {
+    /// The best rate seen since the last sample that was taken with a backlog.
+    bytes_per_second: f64,
+    /// Whether that is known to be all that it can do, and well short of typical.
+    limited: bool,
+    /// How many flows shared it, on average.
+    flows: f64,
+    /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
+    current: Sample,
+    previous: Sample,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Sample {
+    seconds: f64,
+    bytes: f64,
+    waited_seconds: f64,
+    blamed_seconds: f64,
+}
+
+impl Links {
+    pub fn observe(&mut self, receiver: WorkerId, interval: Duration, flows: &[Flow]) {
+        self.inbound[receiver].current.seconds += interval.as_secs_f64();
+        for flow in flows.iter().filter(|flow| flow.waited_micros > 0) {
+            let (bytes, waited) = (flow.bytes as f64, f64::from(flow.waited_micros) / 1e6);
+            let is_below = |offer: f64| bytes / waited < offer * BLAME_BELOW;
+            let blame_sender = is_below(self.offer(&self.inbound[receiver]));
+            let blame_receiver = is_below(self.offer(&self.outbound[flow.from]));
+            self.outbound[flow.from].current.add(bytes, waited, blame_sender);
+            self.inbound[receiver].current.add(bytes, waited, blame_receiver);
+        }
+    }
+
+    /// What an end could give each of its flows.
+    fn offer(&self, end: &End) -> f64 {
+        self.typical.map_or(0.0, |typical| end.rate(typical) / end.flows.max(1.0))
+    }
+
+    /// Turns the samples into rates, if a round has passed.
+    pub fn advance(&mut self, now: Duration, round: Duration, workers: usize) {
+        let elapsed = now - self.round_started;
+        if elapsed < round {
+            return;
+        }
+        self.round_started = now;
+        // In a small cluster, all of a worker's peers together are only a few flows.
+        let flows_min = BLAMED_FLOWS_MIN.min(0.6 * workers.saturating_sub(1) as f64).max(0.6);
+        for end in self.outbound.values_mut() {
+            end.current.seconds = elapsed.as_secs_f64();
+        }
+        let mut rates = Vec::new();
+        for end in self.inbound.values_mut().chain(self.outbound.values_mut()) {
+            end.close_round(self.typical.unwrap_or(0.0), flows_min);
+            rates.extend(Some(end.bytes_per_second).filter(|&rate| rate > 0.0));
+        }
+        // The upper quartile stays with the healthy links even when half of all links are slow.
+        rates.sort_by(f64::total_cmp);
+        self.typical = rates.get(rates.len() * 3 / 4).copied();
+    }
+
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.inbound[worker] = End::default();
+        self.outbound[worker] = End::default();
+    }
+
+    pub fn typical(&self) -> f64 {
+        self.typical.unwrap_or(UNMEASURED_BYTES_PER_SECOND)
+    }
+
+    /// The link's rate over the typical one; at most 1.
+    pub fn speed(&self, worker: WorkerId, direction: Direction) -> f64 {
+        (self.end(worker, direction).rate(self.typical()) / self.typical()).clamp(0.005, 1.0)
+    }
+
+    /// In bytes a second, if the link has carried anything.
+    pub fn measured(&self, worker: WorkerId, direction: Direction) -> Option<u64> {
+        Some(self.end(worker, direction).bytes_per_second as u64).filter(|&rate| rate > 0)
+    }
+
+    fn end(&self, worker: WorkerId, direction: Direction) -> &End {
+        match direction {
+            Direction::Inbound => &self.inbound[worker],
+            Direction::Outbound => &self.outbound[worker],
+        }
+    }
+}
+
+impl End {
+    fn rate(&self, typical: f64) -> f64 {
+        if self.limited { self.bytes_per_second } else { typical }
+    }
+
+    fn close_round(&mut self, typical: f64, flows_min: f64) {
+        let (current, previous) = (self.current, self.previous);
+        if current.seconds == 0.0 {
+            return;
+        }
+        (self.previous, self.current) = (current, Sample::default());
+        self.flows = current.waited_seconds / current.seconds;
+
+        let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
+        if current.is_backlogged(flows_min) && previous.is_backlogged(flows_min) {
+            self.bytes_per_second = carried;
+            self.limited = true;
+        } else if self.limited && !current.is_backlogged(flows_min) {
+            let probe = carried.min(self.bytes_per_second) * PROBE_GAIN;
+            self.bytes_per_second = self.bytes_per_second.max(carried).max(probe);
+        } else {
+            self.bytes_per_second = self.bytes_per_second.max(carried);
+        }
+        self.limited &= self.bytes_per_second < typical * TYPICAL_ABOVE;
+    }
+}
+
+impl Sample {
+    fn add(&mut self, bytes: f64, waited_seconds: f64, blamed: bool) {
+        self.bytes += bytes;
+        self.waited_seconds += waited_seconds;
+        self.blamed_seconds += if blamed { waited_seconds } else { 0.0 };
+    }
+
+    fn is_backlogged(&self, flows_min: f64) -> bool {
+        self.seconds > 0.0
+            && self.blamed_seconds >= flows_min * self.seconds
+            && self.blamed_seconds >= BLAMED_WAIT_MIN * self.waited_seconds
+    }
+}

@@ -1,0 +1,158 @@
+//! What a schedule can tell the user: how far the job is, and what is holding it up.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
+
+use crate::claims::Stage;
+use crate::shares::{CRAWLING, SLOW};
+use crate::{Schedule, View};
+
+const NAMES_MAX: usize = 5;
+
+impl Schedule {
+    pub fn phase(&self, view: View) -> Phase {
+        if view.ledger.uncovered().is_empty() {
+            Phase::Committing
+        } else if !self.senders.is_scanned() {
+            Phase::Scanning
+        } else if self.claims.unclaimed().is_empty()
+            && !self.claims.counted().any(|c| c.is_fetching())
+        {
+            Phase::Copying
+        } else {
+            Phase::Shuffling
+        }
+    }
+
+    /// Whether some claim has yet to write its segment.
+    pub fn is_joining(&self) -> bool {
+        !self.claims.unclaimed().is_empty()
+            || self.claims.counted().any(|open| !matches!(open.stage, Stage::Copying(_)))
+    }
+
+    /// How much of the job is done, from 0 to 1.
+    pub fn fraction(&self, view: View) -> f64 {
+        let outlook = &self.outlook;
+        let whole = self.sizes.bytes(view.ledger.extent().whole()) * (1.0 + outlook.result_ratio());
+        let moved = 1.0 - (outlook.unfetched_bytes + outlook.uncopied_bytes) / whole.max(1.0);
+        0.05 * self.senders.scanned_fraction() + 0.95 * moved.clamp(0.0, 1.0)
+    }
+
+    pub fn progress(&self, view: View) -> Progress {
+        let (links, mut slow_links) = (view.fleet.links(), Vec::new());
+        let mut warnings = self.warnings();
+        let mut seconds_left = self.outlook.seconds_left;
+        for worker in view.fleet.live() {
+            for direction in [Direction::Inbound, Direction::Outbound] {
+                let speed = links.speed(worker, direction);
+                if speed < SLOW {
+                    slow_links.push(SlowLink {
+                        worker: view.roster[worker].address.clone(),
+                        direction,
+                        bytes_per_second: (speed * links.typical()) as u64,
+                        typical_bytes_per_second: links.typical() as u64,
+                    });
+                }
+            }
+            let speed = links.speed(worker, Direction::Outbound);
+            let seconds = self.fixed_backlog(worker).outbound_bytes / (speed * links.typical());
+            seconds_left = seconds_left.max(seconds);
+            if speed < CRAWLING && seconds > 1.5 * self.outlook.seconds_left + 1.0 {
+                warnings.extend(self.sole_source_warning(worker, view));
+            }
+        }
+        let is_measured =
+            view.fleet.live().any(|w| links.measured(w, Direction::Inbound).is_some());
+        Progress {
+            phase: self.phase(view),
+            fraction: self.fraction(view) as f32,
+            time_left: Duration::try_from_secs_f64(seconds_left).ok().filter(|_| is_measured),
+            slow_links,
+            warnings,
+        }
+    }
+
+    fn sole_source_warning(&self, worker: WorkerId, view: View) -> Option<String> {
+        let is_way_round = |&holder: &WorkerId| {
+            view.fleet.is_live(holder)
+                && view.fleet.links().speed(holder, Direction::Outbound) >= CRAWLING
+        };
+        let files = self.senders.files(view).filter(|(file, assignee)| {
+            *assignee == Some(worker) && !file.holders.iter().any(is_way_round)
+        });
+        let files = some_of(files.map(|(file, _)| format!("`{}`", file.location)))?;
+        let address = &view.roster[worker].address;
+        Some(format!(
+            "the join must wait for the slow uplink of {address}, since there is no copy of \
+             {files} behind a faster one"
+        ))
+    }
+
+    /// Why the job may be making no progress. It names files and machines.
+    pub fn obstacles(&self, view: View) -> Vec<String> {
+        let (fleet, name) = (view.fleet, |worker| view.roster[worker].address.to_string());
+        let all = || view.roster.iter().map(|(worker, _)| worker);
+        let mut obstacles = Vec::new();
+        let mut list = |what: &str, names: Option<String>| {
+            obstacles.extend(names.map(|names| format!("{what}: {names}")));
+        };
+
+        let missing = self.senders.files(view).filter(|(_, assignee)| assignee.is_none());
+        let missing = missing.map(|(file, _)| {
+            let holders = some_of(file.holders.iter().copied().map(name));
+            format!("`{}` (held by {})", file.location, holders.as_deref().unwrap_or("nobody"))
+        });
+        list("no live worker has a sound copy of", some_of(missing));
+        list("workers not heard from", some_of(all().filter(|&w| !fleet.is_live(w)).map(name)));
+        let unreachable = fleet.live().flat_map(|worker| fleet.unreachable_from(worker));
+        let unreachable = unreachable.copied().filter(|&worker| fleet.is_live(worker));
+        list("workers that deliver no data to some peers", some_of(unreachable.map(name)));
+        list(
+            "stalled disks",
+            some_of(fleet.live().filter(|&w| fleet.is_disk_stalled(w)).map(name)),
+        );
+        let faults =
+            fleet.live().filter_map(|w| Some(format!("{} ({})", name(w), fleet.last_fault(w)?)));
+        list("workers that failed", some_of(faults));
+
+        if !view.roster.spreads(view.ledger.redundancy(), fleet.willing()) {
+            let left = some_of(fleet.willing().map(name)).unwrap_or_else(|| "none".into());
+            obstacles.push(format!("too few machines are left to keep two copies: {left}"));
+        }
+        if obstacles.is_empty() {
+            let busy = some_of(self.claims.counted().map(|open| name(open.worker)));
+            let holders = || some_of(self.upkeep.doubted().map(name));
+            obstacles.push(format!(
+                "waiting for {}",
+                busy.or_else(holders).as_deref().unwrap_or("the workers")
+            ));
+        }
+        obstacles
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        self.warnings.iter().cloned().collect()
+    }
+
+    pub fn moves(&self) -> u64 {
+        self.moves + self.senders.moves()
+    }
+
+    pub fn scanned_bytes(&self, worker: WorkerId) -> u64 {
+        self.senders.scanned_bytes(worker)
+    }
+}
+
+/// The first few distinct names, and how many more there are.
+fn some_of(names: impl Iterator<Item = String>) -> Option<String> {
+    let names: BTreeSet<_> = names.collect();
+    let shown = Vec::from_iter(names.iter().take(NAMES_MAX).cloned()).join(", ");
+    match names.len() {
+        0 => None,
+        count if count <= NAMES_MAX => Some(shown),
+        count => Some(format!("{shown} and {} more", count - NAMES_MAX)),
+    }
+}

@@ -1,0 +1,363 @@
+//! One join's placement: its state, and what each event does to it.
+//!
+//! The decisions themselves are beside this file: `binding` gives out claims, `stragglers` takes
+//! them back, `upkeep` keeps accepted segments on two holders, and `window` copes with scarce
+//! scratch.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lazyjoin_ledger::{Entry, Segment};
+use lazyjoin_model::{
+    Failure, JobId, Location, Plan, Policy, SegmentId, Sides, Span, SplitId, Table, WorkerId,
+};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{
+    Heartbeat, JobEvent, JobHoldings, JobOrder, Order, Scanned, Written,
+};
+
+use crate::claims::{Claims, Open, Stage};
+use crate::outlook::Outlook;
+use crate::senders::{Senders, split_bytes};
+use crate::sizes::Sizes;
+use crate::stragglers::Patience;
+use crate::upkeep::Upkeep;
+use crate::window::Window;
+use crate::{ByWorker, Copies, Shares, Step, View};
+
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub(crate) job: JobId,
+    pub(crate) shares: Shares,
+    pub(crate) sizes: Sizes,
+    pub(crate) senders: Senders,
+    pub(crate) claims: Claims,
+    pub(crate) copies: Copies,
+    pub(crate) receivers: ByWorker<Receiver>,
+    pub(crate) outlook: Outlook,
+    pub(crate) patience: Patience,
+    pub(crate) upkeep: Upkeep,
+    pub(crate) window: Window,
+    /// The hot partitions that still have unclaimed cells, the largest last.
+    pub(crate) hot: Vec<u32>,
+    pub(crate) next_serial: u64,
+    pub(crate) moves: u64,
+    pub(crate) warnings: BTreeSet<String>,
+    /// Until the first review, workers are only saying what they hold.
+    is_started: bool,
+    announced_at: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Receiver {
+    pub hungry: bool,
+    /// Whether it cannot reach any holder of some split.
+    pub cut_off: bool,
+    /// The claims that it has, and that it has finished, which is what a fixed share counts.
+    pub bound_bytes: f64,
+    pub wrote_at: Duration,
+}
+
+impl Schedule {
+    /// Claims are numbered from `first_serial`, which must be beyond every number used before.
+    pub fn new(job: JobId, plan: &Plan, policy: Policy, first_serial: u64, view: View) -> Schedule {
+        let tables: Sides<&Table> = view.tables;
+        let bytes = Sides::from_fn(|side| {
+            plan.splits[side].iter().map(|&split| split_bytes(tables[side], split)).collect()
+        });
+        Schedule {
+            job,
+            shares: Shares::new(policy),
+            sizes: Sizes::new(plan.extent(), bytes, tables.left.rows() + tables.right.rows()),
+            senders: Senders::new(job, plan, tables),
+            claims: Claims::new(view.ledger.uncovered().clone()),
+            copies: Copies::default(),
+            receivers: ByWorker::default(),
+            outlook: Outlook::new(tables.left.bytes() + tables.right.bytes()),
+            patience: Patience::default(),
+            upkeep: Upkeep::default(),
+            window: Window::new(Span::new(0, plan.partitions)),
+            hot: Vec::new(),
+            next_serial: first_serial,
+            moves: 0,
+            warnings: BTreeSet::new(),
+            is_started: false,
+            announced_at: Duration::ZERO,
+        }
+    }
+
+    /// Looks at everything afresh. It is due with each of the fleet's ticks.
+    pub fn review(&mut self, view: View, out: &mut Vec<Step>) {
+        self.is_started = true;
+        self.slide_window(view, out);
+        self.senders.review(view, &self.shares, out);
+        self.announce(view, out);
+        self.foresee(view);
+        self.unstick(view, out);
+        self.keep_up(view, out);
+        self.copies.review(view.fleet, view.roster, &self.shares, out);
+        self.foresee(view);
+        self.bind_all(view, out);
+    }
+
+    /// A worker has begun a session and has the job open, with these holdings from before.
+    pub fn adopt(
+        &mut self,
+        worker: WorkerId,
+        holdings: Option<JobHoldings>,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        self.senders.forget(worker);
+        self.copies.forget(worker);
+        self.upkeep.trust(worker);
+        self.receivers[worker].hungry = false;
+        for id in Vec::from_iter(self.claims.of(worker).map(|open| open.claim.id)) {
+            self.drop_claim(id, out);
+        }
+        self.order(worker, JobOrder::Window(self.window.span), out);
+        out.push(Step::Order(worker, self.senders.all_sources()));
+
+        let Some(holdings) = holdings else { return };
+        for scanned in &holdings.scanned {
+            self.scanned(worker, scanned, view, out);
+        }
+        for (claim, written) in holdings.claims {
+            let is_in_reach =
+                written.is_some() || self.window.span.encloses(claim.cover.partitions);
+            let is_known = self.claims.get(claim.id).is_some();
+            if is_known || !is_in_reach || view.ledger.admits(claim.id, claim.cover).is_err() {
+                self.order(worker, JobOrder::Release(claim.id), out);
+                continue;
+            }
+            self.open_claim(worker, claim, view);
+            if let Some(written) = written {
+                self.written(claim.id, written, view, out);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, worker: WorkerId, event: JobEvent, view: View, out: &mut Vec<Step>) {
+        let is_ours =
+            |claims: &Claims, id| claims.get(id).is_some_and(|open| open.worker == worker);
+        match event {
+            JobEvent::Scanned(scanned) => {
+                self.scanned(worker, &scanned, view, out);
+                self.after_scan(worker, view, out);
+            }
+            JobEvent::ScanFailed(split, fault) => self.scan_failed(worker, split, fault, view, out),
+            JobEvent::Hungry => self.receivers[worker].hungry = true,
+            JobEvent::Fetched(id) if is_ours(&self.claims, id) => {
+                self.advance(id, Stage::Joining, view);
+            }
+            JobEvent::Written(id, written) if is_ours(&self.claims, id) => {
+                self.written(id, written, view, out);
+            }
+            JobEvent::ClaimFailed(id, fault) if is_ours(&self.claims, id) => {
+                self.claim_failed(id, fault, view, out);
+            }
+            // The claim was revoked while this was on its way.
+            JobEvent::Fetched(_) | JobEvent::Written(..) | JobEvent::ClaimFailed(..) => {}
+        }
+        self.offer(worker, view, out);
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, view: View) {
+        for &(id, reported) in heartbeat.progress.iter().filter(|(id, _)| id.job == self.job) {
+            match self.claims.get_mut(id).filter(|open| open.worker == worker) {
+                Some(Open { stage: Stage::Fetching { fraction }, .. }) => {
+                    *fraction = reported.clamp(0.0, 1.0);
+                }
+                _ => self.copies.progress(worker, id, reported, view.fleet.now()),
+            }
+        }
+        if heartbeat.traffic.iter().any(|(job, total)| *job == self.job && total.spilled_bytes > 0)
+        {
+            self.shares.memory_filled(view.fleet);
+        }
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        id: SegmentId,
+        result: Result<(), Fault>,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        if let Err(fault) = result {
+            return self.copies.failed(id, worker, &fault, out);
+        }
+        self.copies.arrived(worker, view.fleet.now());
+        if let Some(&Open { worker: writer, stage: Stage::Copying(_), .. }) = self.claims.get(id) {
+            if view.roster.spreads(view.ledger.redundancy(), [writer, worker]) {
+                self.accept(id, vec![writer, worker], out);
+                self.offer(writer, view, out);
+            }
+        } else if view.ledger.segment(id).is_some() {
+            self.copies.end(id, Some(worker), out);
+            self.upkeep.recheck();
+            out.push(Step::Enter(Entry::AddCopy(id, worker)));
+        }
+    }
+
+    /// The worker does not have its copy of this segment.
+    pub fn lost(&mut self, worker: WorkerId, id: SegmentId, view: View, out: &mut Vec<Step>) {
+        if self.claims.get(id).is_some_and(|open| open.worker == worker) {
+            self.revoke(id, out);
+        } else if view.ledger.segment(id).is_some_and(|accepted| accepted.is_held_by(worker)) {
+            self.upkeep.recheck();
+            out.push(Step::Enter(Entry::DropCopy(id, worker)));
+        }
+    }
+
+    /// The first serial that no claim of this schedule has.
+    pub fn next_serial(&self) -> u64 {
+        self.next_serial
+    }
+
+    fn scanned(&mut self, worker: WorkerId, scanned: &Scanned, view: View, out: &mut Vec<Step>) {
+        if view.ledger.totals(scanned.split) != Some(scanned.totals) {
+            out.push(Step::Enter(Entry::Totals(scanned.split, scanned.totals)));
+        }
+        self.sizes.note(scanned);
+        if scanned.window == self.window.span {
+            self.senders.scanned(worker, scanned.split, view, &self.shares);
+        }
+    }
+
+    fn after_scan(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        if !self.is_started {
+            return;
+        }
+        self.senders.dispatch(worker, view, &self.shares, out);
+        // Each announcement goes to every worker, so they are spaced out.
+        let is_due = view.fleet.now() >= self.announced_at + view.fleet.pace() / 4;
+        if self.senders.is_scanned() {
+            self.shares.memory_filled(view.fleet);
+        }
+        if is_due || self.senders.is_scanned() {
+            self.announce(view, out);
+            self.bind_all(view, out);
+        }
+    }
+
+    fn announce(&mut self, view: View, out: &mut Vec<Step>) {
+        self.announced_at = view.fleet.now();
+        self.senders.announce(out);
+    }
+
+    fn scan_failed(
+        &mut self,
+        worker: WorkerId,
+        split: SplitId,
+        fault: Fault,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        self.senders.unscanned(worker, split);
+        let location = &self.senders.file(split, view).location;
+        let (file, address) = (location.to_string(), view.roster[worker].address.clone());
+        match fault {
+            Fault::Unreadable(reason) => {
+                out.push(Step::Fail(Failure::BadFile { file, worker: address, reason }));
+            }
+            Fault::Missing | Fault::Changed | Fault::Escapes => {
+                self.warn(format!("`{file}` on {address} was not used: {fault}"));
+                if !self.senders.bar(worker, split, view) && matches!(location, Location::Input(_))
+                {
+                    out.push(Step::Fail(Failure::FileChanged { file, worker: address }));
+                }
+            }
+            Fault::ScratchFull | Fault::DiskFull => {
+                let can_go_elsewhere = self.senders.has_other_holder(worker, split, view);
+                if (fault == Fault::DiskFull && can_go_elsewhere) || !self.window.narrow() {
+                    out.push(Step::Strike(worker, fault.to_string()));
+                }
+            }
+            _ => out.push(Step::Strike(worker, fault.to_string())),
+        }
+    }
+
+    fn advance(&mut self, id: SegmentId, stage: Stage, view: View) {
+        let open = self.claims.get_mut(id).expect("the claim is open");
+        (open.stage, open.stage_since) = (stage, view.fleet.now());
+    }
+
+    fn written(&mut self, id: SegmentId, written: Written, view: View, out: &mut Vec<Step>) {
+        let open = *self.claims.get(id).expect("the claim is open");
+        let (now, redundancy) = (view.fleet.now(), view.ledger.redundancy());
+        if open.stage == Stage::Joining {
+            let began_at = open.stage_since.max(self.receivers[open.worker].wrote_at);
+            self.patience.note_join(now - began_at);
+        }
+        self.receivers[open.worker].wrote_at = now;
+        self.outlook.note_result(open.cost, written.facts.bytes);
+        self.advance(id, Stage::Copying(written), view);
+        if view.roster.spreads(redundancy, [open.worker]) {
+            return self.accept(id, vec![open.worker], out);
+        }
+        self.copies.want(id, written.facts, redundancy, vec![open.worker]);
+        if self.is_started {
+            self.copies.place(id, view.fleet, view.roster, &self.shares, out);
+        }
+    }
+
+    fn claim_failed(&mut self, id: SegmentId, fault: Fault, view: View, out: &mut Vec<Step>) {
+        let open = self.drop_claim(id, out);
+        match fault {
+            Fault::TooLarge { rows } => {
+                self.sizes.note_too_large(open.claim.cover, rows);
+                self.hot.extend(open.claim.cover.partitions.iter());
+                self.bind_all(view, out);
+            }
+            Fault::Unreadable(reason) => out.push(Step::Fail(Failure::BadJoin(reason))),
+            _ => out.push(Step::Strike(open.worker, fault.to_string())),
+        }
+    }
+
+    fn accept(&mut self, id: SegmentId, holders: Vec<WorkerId>, out: &mut Vec<Step>) {
+        for rival in self.claims.rivals(id) {
+            self.revoke(rival, out);
+        }
+        let open = self.claims.remove(id);
+        let Stage::Copying(Written { facts, intake }) = open.stage else {
+            unreachable!("only a written claim has copies")
+        };
+        let cover = open.claim.cover;
+        self.claims.unclaimed_mut().remove(cover);
+        self.copies.end(id, holders.last().copied(), out);
+        self.upkeep.note_accepted(&holders);
+        self.order(open.worker, JobOrder::Release(id), out);
+        out.push(Step::Enter(Entry::Accept(Segment { id, cover, facts, intake }, holders)));
+    }
+
+    pub(crate) fn revoke(&mut self, id: SegmentId, out: &mut Vec<Step>) {
+        let open = self.drop_claim(id, out);
+        self.order(open.worker, JobOrder::Release(id), out);
+    }
+
+    fn drop_claim(&mut self, id: SegmentId, out: &mut Vec<Step>) -> Open {
+        self.copies.end(id, None, out);
+        let open = self.claims.remove(id);
+        self.receivers[open.worker].bound_bytes -= open.cost;
+        open
+    }
+
+    pub(crate) fn offer(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        if self.is_started {
+            self.bind(worker, view, out);
+        }
+    }
+
+    pub(crate) fn order(&self, worker: WorkerId, order: JobOrder, out: &mut Vec<Step>) {
+        out.push(Step::Order(worker, Order::Job(self.job, order)));
+    }
+
+    pub(crate) fn warn(&mut self, warning: String) {
+        const WARNINGS_MAX: usize = 20;
+        if self.warnings.len() < WARNINGS_MAX {
+            self.warnings.insert(warning);
+        }
+    }
+}

@@ -1,0 +1,350 @@
+//! Which holder of each file scans and serves its splits.
+//!
+//! Every claim needs every split, so one slow sender holds up all of them. Each split therefore
+//! has an *assignee* that can change at any time: blocks are only a cache, and the other holder
+//! makes them again. Until it has, the old one goes on serving.
+
+mod balance;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use lazyjoin_model::{JobId, KIB, Plan, Side, Sides, Split, SplitId, Table, TableFile, WorkerId};
+use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::session::{JobOrder, Order, Scan, Sources};
+
+use crate::shares::CRAWLING;
+use crate::{ByWorker, Shares, Step, View};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Senders {
+    job: JobId,
+    /// In the order of scanning: the smaller side first.
+    splits: Vec<SplitState>,
+    first: Sides<usize>,
+    workers: ByWorker<Sender>,
+    total_bytes: f64,
+    /// The splits that some worker has scanned, and their bytes.
+    scanned: (usize, f64),
+    /// Splits whose sources have changed since they were last announced.
+    changed: BTreeSet<usize>,
+    /// Total load over total weight: the load of a typical sender.
+    fair_load: f64,
+    scan_time: Option<Duration>,
+    /// Splits that were taken from a worker that had begun them.
+    moves: u64,
+}
+
+#[derive(Clone, Debug)]
+struct SplitState {
+    id: SplitId,
+    split: Split,
+    bytes: f64,
+    assignee: Option<WorkerId>,
+    /// Scans under way, and when each was ordered.
+    scans: Vec<(WorkerId, Duration)>,
+    scanned_by: Vec<WorkerId>,
+    /// Holders whose copy is missing or changed.
+    barred: Vec<WorkerId>,
+    sources: Vec<WorkerId>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Sender {
+    /// The bytes of the splits that are assigned to it.
+    load: f64,
+    weight: f64,
+    /// Whether some receiver cannot reach it.
+    doubted: bool,
+    /// What it should scan, and then what it could scan for a holder that is behind.
+    queue: VecDeque<usize>,
+    stealable: Vec<usize>,
+    scans: u32,
+    scanned_bytes: f64,
+}
+
+impl Senders {
+    pub fn new(job: JobId, plan: &Plan, tables: Sides<&Table>) -> Senders {
+        let small =
+            if tables.left.bytes() < tables.right.bytes() { Side::Left } else { Side::Right };
+        let (mut splits, mut first) = (Vec::new(), Sides::default());
+        for side in [small, small.other()] {
+            first[side] = splits.len();
+            splits.extend(plan.splits[side].iter().zip(0..).map(|(&split, index)| SplitState {
+                id: SplitId { side, index },
+                split,
+                bytes: split_bytes(tables[side], split) as f64,
+                assignee: None,
+                scans: Vec::new(),
+                scanned_by: Vec::new(),
+                barred: Vec::new(),
+                sources: Vec::new(),
+            }));
+        }
+        Senders {
+            job,
+            total_bytes: splits.iter().map(|state| state.bytes).sum(),
+            splits,
+            first,
+            workers: ByWorker::default(),
+            scanned: (0, 0.0),
+            changed: BTreeSet::new(),
+            fair_load: 0.0,
+            scan_time: None,
+            moves: 0,
+        }
+    }
+
+    /// Reconsiders every assignee, and orders the scans that follow from that.
+    pub fn review(&mut self, view: View, shares: &Shares, out: &mut Vec<Step>) {
+        self.balance(view, shares);
+        self.fill_queues(view);
+        for at in 0..self.splits.len() {
+            self.list_sources(at, view, shares);
+        }
+        for worker in view.fleet.willing() {
+            self.dispatch(worker, view, shares, out);
+        }
+    }
+
+    fn fill_queues(&mut self, view: View) {
+        for sender in self.workers.values_mut() {
+            sender.queue.clear();
+            sender.stealable.clear();
+            sender.doubted = false;
+        }
+        for &peer in view.fleet.live().flat_map(|worker| view.fleet.unreachable_from(worker)) {
+            self.workers[peer].doubted = true;
+        }
+        for (at, state) in self.splits.iter().enumerate() {
+            let Some(assignee) = state.assignee else { continue };
+            for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
+                // A receiver that is cut off from the assignee needs a second source.
+                if holder == assignee || self.workers[assignee].doubted {
+                    self.workers[holder].queue.push_back(at);
+                } else if !state.is_begun() {
+                    self.workers[holder].stealable.push(at);
+                }
+            }
+        }
+    }
+
+    /// Keeps one scan waiting at the worker beyond those that it can run.
+    pub fn dispatch(&mut self, worker: WorkerId, view: View, shares: &Shares, out: &mut Vec<Step>) {
+        let capacity = view.fleet.capacity(worker).filter(|_| view.fleet.takes_work(worker));
+        while capacity.is_some_and(|capacity| self.workers[worker].scans <= capacity.scans)
+            && let Some(at) = self.next_scan(worker, shares)
+        {
+            let state = &mut self.splits[at];
+            state.scans.push((worker, view.fleet.now()));
+            self.workers[worker].scans += 1;
+            let TableFile { location, facts, .. } = state.file(view).clone();
+            let scan = Scan { split: state.id, location, facts, part: state.split.part };
+            out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
+        }
+    }
+
+    fn next_scan(&mut self, worker: WorkerId, shares: &Shares) -> Option<usize> {
+        while let Some(at) = self.workers[worker].queue.pop_front() {
+            let state = &self.splits[at];
+            let is_wanted = |assignee| assignee == worker || self.workers[assignee].doubted;
+            if !state.is_begun_by(worker) && state.assignee.is_some_and(is_wanted) {
+                return Some(at);
+            }
+        }
+        if shares.are_fixed() { None } else { self.steal(worker) }
+    }
+
+    pub fn scanned(&mut self, worker: WorkerId, id: SplitId, view: View, shares: &Shares) {
+        let at = self.position(id);
+        if let Some(ordered_at) = self.end_scan(worker, at) {
+            let took = view.fleet.now() - ordered_at;
+            self.scan_time = Some(self.scan_time.map_or(took, |mean| (mean * 7 + took) / 8));
+        }
+        let state = &mut self.splits[at];
+        if !state.scanned_by.contains(&worker) {
+            if state.scanned_by.is_empty() {
+                self.scanned = (self.scanned.0 + 1, self.scanned.1 + state.bytes);
+            }
+            state.scanned_by.push(worker);
+            self.workers[worker].scanned_bytes += state.bytes;
+        }
+        self.list_sources(at, view, shares);
+    }
+
+    /// The worker has neither a scan nor runs of this split.
+    pub fn unscanned(&mut self, worker: WorkerId, id: SplitId) {
+        self.unscan(worker, self.position(id));
+    }
+
+    /// The worker's copy of the file is of no use. Returns whether any other holder's may be.
+    pub fn bar(&mut self, worker: WorkerId, id: SplitId, view: View) -> bool {
+        let at = self.position(id);
+        self.splits[at].barred.push(worker);
+        self.splits[at].holders(view).next().is_some()
+    }
+
+    pub fn has_other_holder(&self, worker: WorkerId, id: SplitId, view: View) -> bool {
+        let mut holders = self.splits[self.position(id)].holders(view);
+        holders.any(|holder| holder != worker && view.fleet.is_live(holder))
+    }
+
+    /// Forgets all that the worker had, since it is about to say what it has.
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.workers[worker].scanned_bytes = 0.0;
+        for at in 0..self.splits.len() {
+            self.unscan(worker, at);
+            self.splits[at].barred.retain(|&holder| holder != worker);
+        }
+    }
+
+    /// Every worker has dropped its runs and sources.
+    pub fn restart(&mut self) {
+        for state in &mut self.splits {
+            state.scans.clear();
+            state.scanned_by.clear();
+            state.sources.clear();
+        }
+        self.workers.values_mut().for_each(|sender| sender.scans = 0);
+        self.scanned = (0, 0.0);
+        self.changed.clear();
+    }
+
+    fn unscan(&mut self, worker: WorkerId, at: usize) {
+        self.end_scan(worker, at);
+        let state = &mut self.splits[at];
+        if state.scanned_by == [worker] {
+            self.scanned = (self.scanned.0 - 1, self.scanned.1 - state.bytes);
+        }
+        state.scanned_by.retain(|&holder| holder != worker);
+    }
+
+    fn end_scan(&mut self, worker: WorkerId, at: usize) -> Option<Duration> {
+        let scans = &mut self.splits[at].scans;
+        let (_, ordered_at) = scans.remove(scans.iter().position(|scan| scan.0 == worker)?);
+        self.workers[worker].scans -= 1;
+        Some(ordered_at)
+    }
+
+    fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
+        let state = &mut self.splits[at];
+        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources {
+            return;
+        }
+        let is_good = |worker| {
+            view.fleet.is_live(worker)
+                && shares.speed(view.fleet, worker, Direction::Outbound) >= CRAWLING
+        };
+        let mut sources = state.scanned_by.clone();
+        sources.sort_by_key(|&worker| (Some(worker) != state.assignee, !is_good(worker)));
+        // Leaving a bad source out makes receivers give up the pulls that are stuck on it.
+        if let Some(&first) = sources.first().filter(|&&first| is_good(first)) {
+            let is_needed = self.workers[first].doubted;
+            sources.retain(|&worker| is_good(worker) || (is_needed && view.fleet.is_live(worker)));
+        }
+        if sources != state.sources {
+            state.sources = sources;
+            self.changed.insert(at);
+        }
+    }
+
+    /// Tells every worker of the sources that have changed.
+    pub fn announce(&mut self, out: &mut Vec<Step>) {
+        let changed = std::mem::take(&mut self.changed);
+        if !changed.is_empty() {
+            let sources = changed.into_iter().map(|at| self.splits[at].as_sources()).collect();
+            out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Sources(sources))));
+        }
+    }
+
+    /// For a worker that has missed announcements.
+    pub fn all_sources(&self) -> Order {
+        let listed = self.splits.iter().filter(|state| !state.sources.is_empty());
+        Order::Job(self.job, JobOrder::Sources(listed.map(SplitState::as_sources).collect()))
+    }
+
+    pub fn is_scanned(&self) -> bool {
+        self.scanned.0 == self.splits.len()
+    }
+
+    pub fn scanned_fraction(&self) -> f64 {
+        if self.is_scanned() { 1.0 } else { self.scanned.1 / self.total_bytes }
+    }
+
+    pub fn scanned_bytes(&self, worker: WorkerId) -> u64 {
+        self.workers[worker].scanned_bytes as u64
+    }
+
+    pub fn moves(&self) -> u64 {
+        self.moves
+    }
+
+    /// The part of every claim that this worker must send.
+    pub fn duty(&self, worker: WorkerId) -> f64 {
+        self.workers[worker].load.max(0.0) / self.total_bytes.max(1.0)
+    }
+
+    /// Whether every split has a live holder.
+    pub fn are_available(&self) -> bool {
+        self.splits.iter().all(|state| state.assignee.is_some())
+    }
+
+    /// Whether every split can be had from its assignee now.
+    pub fn are_ready(&self) -> bool {
+        self.splits
+            .iter()
+            .all(|state| state.assignee.is_some_and(|w| state.scanned_by.contains(&w)))
+    }
+
+    /// Whether there is a split that `receiver` can get from none of its live holders.
+    pub fn is_cut_off(&self, receiver: WorkerId, view: View) -> bool {
+        let mut unreachable = view.fleet.unreachable_from(receiver).to_vec();
+        unreachable.retain(|&peer| view.fleet.is_live(peer));
+        let is_open = |holder| view.fleet.is_live(holder) && !unreachable.contains(&holder);
+        !unreachable.is_empty()
+            && self.splits.iter().any(|s| s.assignee.is_some() && !s.holders(view).any(is_open))
+    }
+
+    /// Each split's file, with its assignee if it has one.
+    pub fn files<'a>(
+        &self,
+        view: View<'a>,
+    ) -> impl Iterator<Item = (&'a TableFile, Option<WorkerId>)> {
+        self.splits.iter().map(move |state| (state.file(view), state.assignee))
+    }
+
+    pub fn file<'a>(&self, id: SplitId, view: View<'a>) -> &'a TableFile {
+        self.splits[self.position(id)].file(view)
+    }
+
+    fn position(&self, id: SplitId) -> usize {
+        self.first[id.side] + id.index as usize
+    }
+}
+
+impl SplitState {
+    fn file<'a>(&self, view: View<'a>) -> &'a TableFile {
+        &view.tables[self.id.side].files[self.split.file as usize]
+    }
+
+    fn holders(&self, view: View) -> impl Iterator<Item = WorkerId> {
+        self.file(view).holders.iter().copied().filter(|holder| !self.barred.contains(holder))
+    }
+
+    fn is_begun(&self) -> bool {
+        !self.scans.is_empty() || !self.scanned_by.is_empty()
+    }
+
+    fn is_begun_by(&self, worker: WorkerId) -> bool {
+        self.scanned_by.contains(&worker) || self.scans.iter().any(|scan| scan.0 == worker)
+    }
+
+    fn as_sources(&self) -> Sources {
+        let kib = (self.bytes as u64).div_ceil(KIB).min(u32::MAX.into()) as u32;
+        Sources { split: self.id, workers: self.sources.clone(), kib }
+    }
+}
+
+pub(crate) fn split_bytes(table: &Table, split: Split) -> u64 {
+    (table.files[split.file as usize].facts.bytes / u64::from(split.part.count)).max(1)
+}

@@ -1,0 +1,219 @@
+//! How much work each part of a join is, and how to cut a claim of a given size from it.
+//!
+//! Sizes are in the input's Parquet bytes. Partitions are taken to be equal, apart from those that
+//! scans report as heavy and those whose result proved too large. Such a *hot* partition is cut
+//! along its splits: one side's if that side is large, and both, into a grid, if both are.
+
+use std::collections::BTreeMap;
+
+use lazyjoin_model::{Cover, Extent, Region, Side, Sides, Span};
+use lazyjoin_protocol::session::Scanned;
+
+/// A claim may yield this many times the rows of an ordinary one before it must be cut.
+const RESULT_ROWS_SLACK: f64 = 6.0;
+/// A smaller result is quicker to write than to cut.
+const RESULT_ROWS_MIN: f64 = 200_000.0;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Sizes {
+    extent: Extent,
+    sides: Sides<Axis>,
+    hot: BTreeMap<u32, Hot>,
+    bytes_per_row: f64,
+}
+
+#[derive(Clone, Debug)]
+struct Axis {
+    /// The bytes of all splits before each position, up to and past the void.
+    bytes_before: Vec<f64>,
+    noted: Vec<bool>,
+    noted_bytes: f64,
+    /// The part of `noted_bytes` that was shipped and is spread evenly over the partitions.
+    even_bytes: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Hot {
+    /// Bytes beyond the even share, for each split and in all.
+    excess: Sides<BTreeMap<u32, f32>>,
+    excess_total: Sides<f64>,
+    /// The size of its result for each product of left and right bytes, once a claim has found it
+    /// too large. It is zero for a suspect, which is claimed alone to find out.
+    yield_per_pair: Option<f64>,
+}
+
+impl Sizes {
+    pub fn new(extent: Extent, split_bytes: Sides<Vec<u64>>, rows: u64) -> Sizes {
+        let sides = split_bytes.map(|splits| {
+            let mut bytes_before = vec![0.0];
+            for &bytes in splits.iter().chain([&0]) {
+                bytes_before.push(bytes_before[bytes_before.len() - 1] + bytes as f64);
+            }
+            let noted = vec![false; splits.len()];
+            Axis { bytes_before, noted, noted_bytes: 0.0, even_bytes: 0.0 }
+        });
+        let bytes = sides.left.total() + sides.right.total();
+        let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
+        Sizes { extent, sides, hot: BTreeMap::new(), bytes_per_row }
+    }
+
+    pub fn note(&mut self, scanned: &Scanned) {
+        let (side, index) = (scanned.split.side, scanned.split.index);
+        let axis = &mut self.sides[side];
+        if std::mem::replace(&mut axis.noted[index as usize], true) {
+            return;
+        }
+        let bytes = axis.bytes(Span::single(index));
+        let rows = scanned.totals.shipped.rows as f64;
+        let shipped = bytes * rows / (rows + scanned.totals.dropped_rows as f64).max(1.0);
+        let even_share = shipped / f64::from(self.extent.partitions);
+        axis.noted_bytes += bytes;
+        axis.even_bytes += shipped;
+        for &(partition, run_bytes) in &scanned.heavy {
+            let share = run_bytes as f64 / scanned.run_bytes.max(1) as f64;
+            let excess = (shipped * share - even_share).max(0.0);
+            let hot = self.hot.entry(partition).or_default();
+            hot.excess[side].insert(index, excess as f32);
+            hot.excess_total[side] += excess;
+            axis.even_bytes -= excess;
+        }
+    }
+
+    /// A claim over `cover` would have yielded `rows`.
+    pub fn note_too_large(&mut self, cover: Cover, rows: u64) {
+        let pairs = self.side_bytes(cover, Side::Left) * self.side_bytes(cover, Side::Right);
+        let is_alone = cover.partitions.len() == 1;
+        let found = if is_alone { rows as f64 * self.bytes_per_row / pairs.max(1.0) } else { 0.0 };
+        for partition in cover.partitions.iter() {
+            let known = self.hot.entry(partition).or_default().yield_per_pair.get_or_insert(0.0);
+            *known = known.max(found);
+        }
+    }
+
+    /// What a claim over `cover` must receive.
+    pub fn bytes(&self, cover: Cover) -> f64 {
+        self.side_bytes(cover, Side::Left) + self.side_bytes(cover, Side::Right)
+    }
+
+    /// What it must receive or, if that is known to be more, yield.
+    pub fn cost(&self, cover: Cover) -> f64 {
+        let sides = Sides::from_fn(|side| self.side_bytes(cover, side));
+        let hot = self.hot.get(&cover.partitions.start).filter(|_| cover.partitions.len() == 1);
+        let yield_per_pair = hot.and_then(|hot| hot.yield_per_pair).unwrap_or(0.0);
+        (sides.left + sides.right).max(sides.left * sides.right * yield_per_pair)
+    }
+
+    fn side_bytes(&self, cover: Cover, side: Side) -> f64 {
+        let (axis, splits) = (&self.sides[side], self.extent.splits_read(cover, side));
+        let width = f64::from(cover.partitions.len()) / f64::from(self.extent.partitions);
+        if axis.noted_bytes == 0.0 || splits.is_empty() {
+            return axis.bytes(splits) * width;
+        }
+        let excess = |hot: &Hot| match splits.len() == self.extent.splits[side] {
+            true => hot.excess_total[side],
+            false => hot.excess[side].range(splits.iter()).map(|(_, &b)| f64::from(b)).sum(),
+        };
+        let excess: f64 = self.hot.range(cover.partitions.iter()).map(|(_, hot)| excess(hot)).sum();
+        // What has not been scanned is taken to be like what has.
+        let even = axis.bytes(splits) * width * axis.even_bytes.max(0.0);
+        (even + excess * axis.total()) / axis.noted_bytes
+    }
+
+    /// The most rows that a claim over `cover` may yield, where `ordinary` is an ordinary claim's
+    /// size. A cover that cannot be cut has no limit.
+    pub fn result_rows_max(&self, cover: Cover, ordinary: f64) -> u64 {
+        if cover.partitions.len() == 1 && self.halve(cover).is_none() {
+            return u64::MAX;
+        }
+        let rows = ordinary.max(self.cost(cover)) / self.bytes_per_row;
+        (rows * RESULT_ROWS_SLACK).max(RESULT_ROWS_MIN) as u64
+    }
+
+    /// The partitions in `window` that are larger than `bytes`, the largest last.
+    pub fn hotter_than(&self, bytes: f64, window: Span) -> Vec<u32> {
+        let costs = self.hot.range(window.iter()).map(|(&at, _)| (at, self.partition_cost(at)));
+        let mut costs: Vec<_> = costs.filter(|&(_, cost)| cost > bytes).collect();
+        costs.sort_by(|a, b| a.1.total_cmp(&b.1));
+        costs.into_iter().map(|(partition, _)| partition).collect()
+    }
+
+    fn partition_cost(&self, partition: u32) -> f64 {
+        self.cost(Cover { partitions: Span::single(partition), ..self.extent.whole() })
+    }
+
+    /// The first cells of `region` within `partitions`, about `bytes` of them. It passes over
+    /// partitions larger than `pass_over`.
+    pub fn carve(
+        &self,
+        region: &Region,
+        partitions: Span,
+        bytes: f64,
+        pass_over: f64,
+    ) -> Option<Cover> {
+        let is_wanted =
+            |at: &u32| !self.hot.contains_key(at) || self.partition_cost(*at) <= pass_over;
+        let (free, start) = region
+            .covers_in(partitions)
+            .find_map(|free| Some((free, free.partitions.iter().find(is_wanted)?)))?;
+        let single = |at| Cover { partitions: Span::single(at), ..free };
+        let is_suspect = |at| self.hot.get(&at).is_some_and(|hot| hot.yield_per_pair.is_some());
+
+        let mut cover = single(start);
+        let mut cost = self.cost(cover);
+        if self.hot.contains_key(&start) && cost > bytes {
+            return Some(self.shrink(cover, bytes));
+        }
+        for next in start + 1..free.partitions.end {
+            let more = self.cost(single(next));
+            if is_suspect(start) || is_suspect(next) || cost + more / 2.0 > bytes {
+                break;
+            }
+            cost += more;
+            cover.partitions.end = next + 1;
+        }
+        Some(cover)
+    }
+
+    fn shrink(&self, mut cover: Cover, bytes: f64) -> Cover {
+        // Cutting repeats the other side, which is only worth it well above an even partition.
+        let even = (self.sides.left.total() + self.sides.right.total())
+            / f64::from(self.extent.partitions);
+        while self.cost(cover) > 1.5 * bytes.max(2.0 * even)
+            && let Some(half) = self.halve(cover)
+        {
+            // If what is left is a side that cannot be cut, more cuts would only repeat it.
+            if self.cost(half) > 0.9 * self.cost(cover) && self.is_mostly_uncuttable(half) {
+                break;
+            }
+            cover = half;
+        }
+        cover
+    }
+
+    fn is_mostly_uncuttable(&self, cover: Cover) -> bool {
+        Side::BOTH.into_iter().any(|side| {
+            self.extent.splits_read(cover, side).len() == 1
+                && self.side_bytes(cover, side) > 0.8 * self.cost(cover)
+        })
+    }
+
+    /// Keeps the later half of the heavier side that can be cut. The later half has the void, whose
+    /// claim needs every key and so should start first.
+    fn halve(&self, mut cover: Cover) -> Option<Cover> {
+        let cuttable = |&side: &Side| self.extent.splits_read(cover, side).len() > 1;
+        let sides = Side::BOTH.into_iter().filter(cuttable);
+        let side = crate::cheapest(sides, |&side| -self.side_bytes(cover, side))?;
+        cover.splits[side].start += self.extent.splits_read(cover, side).len() / 2;
+        Some(cover)
+    }
+}
+
+impl Axis {
+    fn total(&self) -> f64 {
+        self.bytes_before[self.bytes_before.len() - 1]
+    }
+
+    fn bytes(&self, splits: Span) -> f64 {
+        self.bytes_before[splits.end as usize] - self.bytes_before[splits.start as usize]
+    }
+}

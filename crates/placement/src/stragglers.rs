@@ -1,0 +1,210 @@
+//! Takes back work that would end late, or never.
+//!
+//! Work on a worker that is gone, cut off or stuck moves under every policy. Work on one that is
+//! merely slow moves only under `lazy`.
+
+use std::time::Duration;
+
+use lazyjoin_model::{SegmentId, WorkerId};
+use lazyjoin_protocol::client::Direction;
+
+use crate::claims::{Open, Stage};
+use crate::shares::{CRAWLING, SLOW};
+use crate::{Schedule, Step, View};
+
+const STUCK_MIN: Duration = Duration::from_secs(15);
+const OVERDUE_MIN_SECONDS: f64 = 1.0;
+/// A move must gain at least this, since it throws away what was done.
+const GAIN_MIN_SECONDS: f64 = 0.3;
+/// A claim that has outgrown both its estimate and an ordinary claim by this much is cut anew.
+const OUTGROWN: f64 = 3.0;
+
+/// How long work may take before it is doubted.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Patience {
+    join_mean: Duration,
+    join_max: Duration,
+    /// Each doubt lengthens the next wait, so that work which is just long does get done.
+    doubts: i32,
+}
+
+impl Patience {
+    pub fn note_join(&mut self, took: Duration) {
+        self.join_mean = (self.join_mean * 15 + took) / 16;
+        self.join_max = self.join_max.max(took);
+    }
+
+    fn stretch(&self) -> f64 {
+        1.3_f64.powi(self.doubts.min(30))
+    }
+}
+
+impl Schedule {
+    pub(crate) fn unstick(&mut self, view: View, out: &mut Vec<Step>) {
+        let are_sources_ready = self.senders.are_ready();
+        for (worker, _) in view.roster.iter() {
+            let is_live = view.fleet.is_live(worker);
+            self.receivers[worker].cut_off = is_live && self.senders.is_cut_off(worker, view);
+            self.review_standing(worker, are_sources_ready, view, out);
+            let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
+            if is_live && is_slow && !self.shares.are_fixed() {
+                self.shed_excess(worker, view, out);
+            }
+        }
+        self.recut_outgrown(out);
+        if !self.shares.are_fixed() {
+            self.redirect_slow_copies(view, out);
+            self.race_the_last(are_sources_ready, view, out);
+        }
+    }
+
+    /// Frees the cells of a worker that cannot get on. Its claims run on as spares, and count again
+    /// if it recovers before anyone else takes them.
+    fn review_standing(
+        &mut self,
+        worker: WorkerId,
+        are_sources_ready: bool,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        let (fleet, receiver) = (view.fleet, self.receivers[worker].clone());
+        let stuck_after =
+            STUCK_MIN.max(self.patience.join_max * 4).mul_f64(self.patience.stretch());
+        let is_old = |at: Duration| fleet.now() - at > stuck_after;
+        let mut is_stuck = false;
+
+        for open in Vec::from_iter(self.claims.of(worker).copied()) {
+            let id = open.claim.id;
+            let is_idle = is_old(open.stage_since)
+                && match open.stage {
+                    // A claim adopted from another leader may be joining, for all that is known.
+                    Stage::Fetching { .. } => {
+                        are_sources_ready
+                            && is_old(fleet.received_at(worker).max(receiver.wrote_at))
+                    }
+                    Stage::Joining => is_old(receiver.wrote_at),
+                    Stage::Copying(_) => false,
+                };
+            let is_hopeless = is_idle || self.copies.is_hopeless(id);
+            let is_blocked = !fleet.is_live(worker)
+                || fleet.is_disk_stalled(worker)
+                || (receiver.cut_off && open.is_fetching());
+            if !self.claims.is_spare(id) && (is_hopeless || is_blocked) {
+                is_stuck |= is_hopeless;
+                self.claims.make_spare(id);
+                self.moves += 1;
+            } else if !is_hopeless && !is_blocked && fleet.takes_work(worker) {
+                self.claims.promote(id);
+            }
+        }
+        if is_stuck {
+            self.patience.doubts += 1;
+            out.push(Step::Strike(worker, "its claims do not advance".into()));
+        }
+    }
+
+    /// Revokes the claims that a slow worker would finish after the others could redo them.
+    fn shed_excess(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        let is_counted = |open: &&Open| !self.claims.is_spare(open.claim.id);
+        let left = |open: &Open| {
+            (open.claim.id, open.cost, open.unfetched_bytes(), self.uncopied_bytes(open))
+        };
+        let mut claims: Vec<_> = self.claims.of(worker).filter(is_counted).map(left).collect();
+        claims.sort_by(|a, b| (a.2 + a.3).total_cmp(&(b.2 + b.3)));
+
+        let mut backlog = self.fixed_backlog(worker);
+        for (id, cost, unfetched, uncopied) in claims {
+            backlog.add(unfetched, uncopied);
+            if self.seconds_for(worker, backlog, view) > self.deadline(cost, view) {
+                backlog.add(-unfetched, -uncopied);
+                self.revoke(id, out);
+                self.moves += 1;
+            }
+        }
+    }
+
+    fn redirect_slow_copies(&mut self, view: View, out: &mut Vec<Step>) {
+        let typical = view.fleet.links().typical();
+        for (id, attempt) in Vec::from_iter(self.copies.attempts()) {
+            let speed = self.shares.speed(view.fleet, attempt.to, Direction::Inbound);
+            let seconds = self.copies.backlog(attempt.to) / (speed * typical);
+            let afresh = self.seconds_afresh(attempt.bytes_left, view) + GAIN_MIN_SECONDS;
+            // Even with time to spare, a copy that crawls holds back the claims of its writer.
+            let spare_seconds = if speed < CRAWLING { 0.0 } else { self.outlook.seconds_left };
+            let is_late = speed < SLOW && seconds > afresh + spare_seconds;
+            if is_late && view.fleet.now() > attempt.started_at + 5 * view.fleet.pace() {
+                self.copies.redirect(id, out);
+                self.moves += 1;
+            }
+        }
+    }
+
+    /// With few transfers left, no link has the backlog by which it could be found slow. But most
+    /// workers are idle, so whatever is overdue can be raced for nothing.
+    fn race_the_last(&mut self, are_sources_ready: bool, view: View, out: &mut Vec<Step>) {
+        let is_end = self.claims.unclaimed().covers_in(self.window.span).next().is_none()
+            && self.claims.counted_len() <= view.fleet.live().count() / 2;
+        if !is_end {
+            return;
+        }
+        let is_overdue = |since: Duration, cost: f64| {
+            let usual =
+                self.seconds_afresh(cost, view) + 2.0 * self.patience.join_mean.as_secs_f64();
+            let allowed = (2.0 * usual).max(OVERDUE_MIN_SECONDS) * self.patience.stretch();
+            (view.fleet.now() - since).as_secs_f64() > allowed
+        };
+        // A second claim would only wait for the same sender, and slow the first.
+        let is_source_slow = view.fleet.live().any(|worker| {
+            self.senders.duty(worker) > 0.0
+                && self.shares.speed(view.fleet, worker, Direction::Outbound) < CRAWLING
+        });
+        let can_refetch = are_sources_ready && !is_source_slow;
+        let claims: Vec<SegmentId> = (self.claims.counted())
+            .filter(|open| can_refetch && is_overdue(open.stage_since, open.cost))
+            .filter(|open| self.is_worth_racing(open, view))
+            .map(|open| open.claim.id)
+            .collect();
+        let repairs: Vec<SegmentId> = (self.copies.attempts())
+            .filter(|(id, _)| self.claims.get(*id).is_none())
+            .filter(|(_, attempt)| is_overdue(attempt.started_at, self.copies.backlog(attempt.to)))
+            .map(|(id, _)| id)
+            .collect();
+
+        self.patience.doubts += i32::from(!claims.is_empty() || !repairs.is_empty());
+        self.moves += (claims.len() + repairs.len()) as u64;
+        for id in claims {
+            let worker = self.claims.get(id).expect("it was just listed").worker;
+            self.claims.make_spare(id);
+            out.push(Step::Strike(worker, "it is holding up the end".into()));
+        }
+        for id in repairs {
+            self.copies.redirect(id, out);
+        }
+    }
+
+    /// A copy that will be done before a new claim could be is left alone.
+    fn is_worth_racing(&self, open: &Open, view: View) -> bool {
+        let Stage::Copying(written) = open.stage else { return true };
+        let Some(attempt) = self.copies.attempt(open.claim.id) else { return false };
+        let seconds = (view.fleet.now() - attempt.started_at).as_secs_f64();
+        let done_bytes = (written.facts.bytes as f64 - attempt.bytes_left).max(1.0);
+        let afresh = self.seconds_afresh(open.cost, view) + self.patience.join_mean.as_secs_f64();
+        seconds * attempt.bytes_left / done_bytes > afresh + GAIN_MIN_SECONDS
+    }
+
+    /// A key can turn hot after its partition was bound.
+    fn recut_outgrown(&mut self, out: &mut Vec<Step>) {
+        let outgrown = self.claims.all().filter(|open| {
+            let expected = self.outlook.claim_bytes.max(open.claim.bytes as f64);
+            open.is_fetching() && self.sizes.bytes(open.claim.cover) > OUTGROWN * expected
+        });
+        for id in Vec::from_iter(outgrown.map(|open| open.claim.id)) {
+            self.revoke(id, out);
+        }
+    }
+
+    /// The latest that a claim may end, in seconds from now, before it is better redone elsewhere.
+    fn deadline(&self, cost: f64, view: View) -> f64 {
+        self.outlook.seconds_left + 2.0 * self.seconds_afresh(cost, view) + GAIN_MIN_SECONDS
+    }
+}
