@@ -36,7 +36,7 @@ pub struct Pull {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
-    Block { side: Side, keys_only: bool, partition: u32, bytes: u32 },
+    Block { side: Side, keys_only: bool, partition: u32, rows: u32, bytes: u32 },
     Bytes(Bytes),
     End(Result<(), Fault>),
 }

@@ -1,0 +1,125 @@
+//! Scans and joins. Each has one workspace while it runs, and waits for nothing but the disk.
+
+use std::io::{self, BufWriter};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+
+use lazyjoin_model::{Partitioning, SegmentId, Span};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Scan, Scanned, Written};
+use lazyjoin_rows::{
+    Allowance, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
+};
+
+use crate::disk::{read_fault, write_fault};
+use crate::node::Node;
+use crate::pool::{Lane, Pending};
+use crate::reading::{Reading, cancellation};
+use crate::spool::Handle;
+use crate::store::Draft;
+use crate::traffic::Counters;
+
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+pub struct ScanWork {
+    pub scan: Scan,
+    pub shape: Shape,
+    pub partitioning: Partitioning,
+    pub window: Span,
+    pub counters: Counters,
+}
+
+pub type ScanOutcome = Result<(Scanned, Vec<StoredRun>), Fault>;
+
+impl ScanWork {
+    pub fn queue(self, node: &Arc<Node>) -> Pending<ScanOutcome> {
+        let (shared, queued) = (node.clone(), Instant::now());
+        node.compute.run_in(Lane::Steady, move |cancelled| {
+            let (split, waited) = (self.scan.split, queued.elapsed());
+            let (scanned, runs) = self.run(&shared, cancelled)?;
+            let (rows, run_bytes) = (scanned.totals.shipped.rows, scanned.run_bytes);
+            let took = queued.elapsed() - waited;
+            tracing::debug!(%split, rows, run_bytes, runs = runs.len(), ?waited, ?took, "scan");
+            Ok((scanned, runs))
+        })
+    }
+
+    fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
+        let ScanWork { scan, shape, partitioning, window, counters } = self;
+        let mut reading = Reading::open(node.clone(), scan.location, scan.facts)?;
+        let sums = match node.sums.get(scan.facts.checksum) {
+            Some(sums) => sums,
+            None => node.sums.insert(reading.verify(cancelled)?),
+        };
+        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums };
+        let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
+        let mut runs = Vec::new();
+        let sink = |run, bytes| {
+            runs.push(node.runs.stow(run, bytes, &counters).map_err(io::Error::other)?);
+            Ok(())
+        };
+        let scanned = lazyjoin_rows::scan(&shape, partitioning, split, window, allowance, sink);
+        let lazyjoin_rows::Scanned { totals, run_bytes, heavy } =
+            scanned.map_err(|error| match error {
+                ScanError::File(FileError::Changed) => reading.condemn(Fault::Changed),
+                ScanError::File(error) => file_fault(error),
+                ScanError::Sink(error) => write_fault(error),
+                ScanError::Cancelled => cancellation(),
+            })?;
+        Ok((Scanned { split: scan.split, window, totals, run_bytes, heavy }, runs))
+    }
+}
+
+pub fn file_fault(error: FileError) -> Fault {
+    match error {
+        FileError::Io(error) => read_fault(error),
+        FileError::Changed => Fault::Changed,
+        error => Fault::Unreadable(error.to_string()),
+    }
+}
+
+pub struct JoinWork {
+    pub segment: SegmentId,
+    /// Joins start in this order.
+    pub serial: u64,
+    pub shape: Shape,
+    pub intake: Intake<Handle>,
+}
+
+impl JoinWork {
+    /// The workspace is free for the next join while this one's segment is synced.
+    pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
+        let (segment, blocks, shared) = (self.segment, self.intake.blocks.len(), node.clone());
+        let block_bytes: u64 = self.intake.blocks.iter().map(|block| block.handle.bytes()).sum();
+        let queued = Instant::now();
+        let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
+            (queued.elapsed(), self.write(&shared, cancelled))
+        });
+        let (waited, written) = joining.await;
+        let (draft, Joined { facts, sums, intake }) = written?;
+        let (took, syncing) = (queued.elapsed() - waited, Instant::now());
+        node.disk.chores.run(move || draft.commit(segment, &facts)).await?;
+        node.sums.insert(sums);
+        let (rows, bytes, sync) = (facts.rows, facts.bytes, syncing.elapsed());
+        tracing::debug!(%segment, blocks, block_bytes, rows, bytes, ?waited, ?took, ?sync, "join");
+        Ok(Written { facts, intake })
+    }
+
+    fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
+        let draft = Draft::create(node.store.clone())?;
+        let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
+        let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
+        let allowance = Allowance { memory_bytes, cancelled };
+        let joined =
+            lazyjoin_rows::join(&self.shape, self.intake, Handle::read, allowance, &mut out);
+        let joined = joined.map_err(|error| match error {
+            JoinError::Write(error) => write_fault(error),
+            JoinError::TooLarge { rows_estimate } => Fault::TooLarge { rows: rows_estimate },
+            JoinError::Unwritable(_) => Fault::Unreadable(error.to_string()),
+            JoinError::Read(_) | JoinError::Corrupt { .. } => Fault::Disk(error.to_string()),
+            JoinError::Cancelled => cancellation(),
+        })?;
+        Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?, joined))
+    }
+}

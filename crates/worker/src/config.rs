@@ -1,0 +1,48 @@
+//! What an operator says about a worker, and why a worker may refuse to run.
+
+use std::io;
+use std::path::PathBuf;
+
+use lazyjoin_model::{Address, MIB};
+use lazyjoin_wire::WireError;
+
+use crate::MEMORY_BYTES_MIN;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// `HOST:PORT`. With port 0, the system picks one.
+    pub listen: String,
+    /// How others reach this worker, if not at `listen`.
+    pub advertise: Option<Address>,
+    pub coordinators: Vec<Address>,
+    /// Holds the store and scratch. It may be missing, empty or old.
+    pub data: PathBuf,
+    /// The only folder from which attached files are read.
+    pub input: Option<PathBuf>,
+    /// The process stays within this plus 64 MiB.
+    pub memory_bytes: u64,
+    /// By default, three quarters of the space that is free under `data`.
+    pub scratch_bytes: Option<u64>,
+    /// The most scans and joins at once. Fewer run if memory is short.
+    pub threads: usize,
+    /// By default, the advertised host.
+    pub machine: Option<String>,
+    pub rack: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("--memory must be at least {}MiB", MEMORY_BYTES_MIN / MIB)]
+    MemoryTooSmall,
+    #[error("a worker needs coordinators; pass --coordinators, or set LAZYJOIN_COORDINATORS")]
+    NoCoordinators,
+    #[error("cannot use {} as --data: {cause}", path.display())]
+    Data { path: PathBuf, cause: io::Error },
+    #[error("another process is using {}; give each worker its own --data", path.display())]
+    DataInUse { path: PathBuf },
+    #[error(transparent)]
+    Listen(#[from] WireError),
+    /// Every coordinator turned the worker away from the start, in a way that no retry can mend.
+    #[error("no coordinator will have this worker: {0}")]
+    Refused(String),
+}

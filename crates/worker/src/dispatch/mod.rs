@@ -1,0 +1,228 @@
+//! The one task that owns the state of every job. It turns orders into tasks, and their outcomes
+//! into events. It never waits for a disk, a peer or a pool, so neither do heartbeats.
+
+mod claims;
+mod copies;
+mod jobs;
+mod tasks;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lazyjoin_model::{Address, JobId, SegmentId, WorkerId};
+use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::Id;
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
+
+use crate::node::{Damage, Node};
+use crate::pulling::{Limits, PullId, Pulling};
+use crate::questions;
+use crate::session::Signal;
+use crate::transfer::Peer;
+use claims::PullTask;
+use copies::{COPIES_IN_FLIGHT, CopyTask};
+use jobs::Job;
+use tasks::{Done, Task, Tasks};
+
+/// How often pulls are looked at while there are any to make.
+const TICK: Duration = Duration::from_millis(25);
+/// Until the leader says otherwise.
+const PACE_DEFAULT: Duration = Duration::from_millis(500);
+const PACE_MIN: Duration = Duration::from_millis(10);
+const PACE_MAX: Duration = Duration::from_secs(60);
+/// Behind so many unsent events, a heartbeat is put off and its figures go into a later one.
+const BACKLOG_MAX: usize = 16;
+/// Beyond this the oldest news is dropped, and the next leader learns it from an inventory.
+const UNSENT_MAX: usize = 4096;
+
+pub struct Dispatcher {
+    node: Arc<Node>,
+    tasks: Tasks,
+    session: Option<mpsc::Sender<Event>>,
+    /// News of stored segments that came between sessions, which holdings do not carry.
+    unsent: VecDeque<Event>,
+    me: Option<WorkerId>,
+    roster: HashMap<WorkerId, Address>,
+    pace: Duration,
+    last_beat: Instant,
+    last_beat_sent: Instant,
+    /// Numbers scans and claims in the order of their arrival.
+    serial: u64,
+    jobs: BTreeMap<JobId, Job>,
+    pulling: Pulling,
+    pulls: BTreeMap<PullId, PullTask>,
+    copies: BTreeMap<SegmentId, CopyTask>,
+    copy_turns: Arc<Semaphore>,
+    questions: HashMap<Id, Task>,
+}
+
+impl Dispatcher {
+    pub fn new(node: Arc<Node>) -> Dispatcher {
+        let limits = Limits {
+            block_bytes_max: node.budget.capacity().block_bytes_max,
+            local_pulls: node.budget.merges,
+            joins: node.budget.workspaces,
+        };
+        Dispatcher {
+            node,
+            tasks: Tasks::default(),
+            session: None,
+            unsent: VecDeque::new(),
+            me: None,
+            roster: HashMap::new(),
+            pace: PACE_DEFAULT,
+            last_beat: Instant::now(),
+            last_beat_sent: Instant::now(),
+            serial: 0,
+            jobs: BTreeMap::new(),
+            pulling: Pulling::new(limits),
+            pulls: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            copy_turns: Arc::new(Semaphore::new(COPIES_IN_FLIGHT)),
+            questions: HashMap::new(),
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut signals: mpsc::Receiver<Signal>,
+        mut damage: mpsc::UnboundedReceiver<Damage>,
+    ) -> ! {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(signal) = signals.recv() => self.heed(signal),
+                Some(damage) = damage.recv() => self.report_damage(damage),
+                (task, done) = self.tasks.next() => {
+                    // A task may have found a segment damaged before it fetched a new copy.
+                    while let Ok(damage) = damage.try_recv() {
+                        self.report_damage(damage);
+                    }
+                    self.finish(task, done);
+                }
+                _ = ticks.tick(), if self.pulling.is_busy() => self.observe_pulls(),
+                () = sleep_until((self.last_beat + self.pace).into()) => self.beat(),
+            }
+            self.drive_pulls();
+        }
+    }
+
+    fn heed(&mut self, signal: Signal) {
+        match signal {
+            Signal::Began { me, holdings, events } => {
+                (self.me, self.session) = (Some(me), Some(events));
+                self.pulling.begin_session(me);
+                let jobs = self.jobs.values().map(Job::holdings).collect();
+                holdings.send(Holdings { jobs }).ok();
+                let fetched: Vec<_> = self.jobs.values().flat_map(Job::fetched_again).collect();
+                for event in std::mem::take(&mut self.unsent).into_iter().chain(fetched) {
+                    self.emit(event);
+                }
+                self.beat();
+            }
+            Signal::Orders(orders) => orders.into_iter().for_each(|order| self.obey(order)),
+            Signal::Ended => {
+                self.session = None;
+                self.questions.clear();
+                self.jobs.values_mut().for_each(|job| job.scans.clear());
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Pace(pace) => self.pace = pace.clamp(PACE_MIN, PACE_MAX),
+            Order::Peers(peers) => self.roster.extend(peers.iter().cloned()),
+            Order::Open(brief) => self.open(brief),
+            Order::Job(job, order) => self.obey_for_job(job, order),
+            Order::Close(job) => self.close(job),
+            Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
+            Order::AbandonCopy(segment) => drop(self.copies.remove(&segment)),
+            Order::DeleteJob(job) => {
+                self.close(job);
+                self.node.store.delete_job(job);
+            }
+            Order::DeleteSegments(segments) => {
+                for &segment in &segments {
+                    self.copies.remove(&segment);
+                    self.release(segment);
+                }
+                self.node.store.delete_segments(&segments);
+            }
+            Order::Ask(number, question) => {
+                let answer = questions::answer(self.node.clone(), question);
+                let task = self.tasks.spawn(answer, move |answer| Done::Answer(number, answer));
+                self.questions.insert(task.id(), task);
+            }
+        }
+    }
+
+    /// A task may end just as it is dropped, so an outcome counts only if its task is still known.
+    fn finish(&mut self, task: Id, done: Done) {
+        match done {
+            Done::Scan(job, split, outcome) => self.finish_scan(task, job, split, outcome),
+            Done::Pull(pull, outcome) => self.finish_pull(pull, outcome),
+            Done::Join(claim, outcome) => self.finish_join(task, claim, outcome),
+            Done::Copy(segment, outcome) => self.finish_copy(task, segment, outcome),
+            Done::Answer(number, answer) => {
+                if self.questions.remove(&task).is_some() {
+                    self.emit(Event::Answer(number, answer));
+                }
+            }
+        }
+    }
+
+    fn report_damage(&mut self, damage: Damage) {
+        match damage {
+            Damage::Segment(segment) => {
+                tracing::warn!(%segment, "a stored segment is missing or damaged");
+                self.forget_written(segment);
+                self.emit(Event::Lost(segment));
+            }
+            Damage::Runs { job, split, scan, fault } => self.drop_runs(job, split, scan, fault),
+        }
+    }
+
+    fn beat(&mut self) {
+        let now = Instant::now();
+        self.last_beat = now;
+        self.node.links.close_old(now);
+        let backlog = |events: &mpsc::Sender<Event>| events.max_capacity() - events.capacity();
+        if self.session.as_ref().is_some_and(|events| backlog(events) > BACKLOG_MAX) {
+            return;
+        }
+        let heartbeat = Heartbeat {
+            interval: now - std::mem::replace(&mut self.last_beat_sent, now),
+            flows: self.node.links.take_flows(now),
+            unreachable: self.pulling.unreachable(now),
+            progress: self.pulling.progress().chain(self.copy_progress()).collect(),
+            traffic: self.jobs.iter().map(|(&id, job)| (id, job.counters.total())).collect(),
+            disk_stalled: self.node.disk.is_stalled(now),
+            draining: false,
+        };
+        self.emit(Event::Heartbeat(heartbeat));
+    }
+
+    fn emit(&mut self, event: Event) {
+        let unsent = match &self.session {
+            Some(events) => events.try_send(event).err().map(|error| error.into_inner()),
+            None => Some(event),
+        };
+        let Some(event) = unsent else { return };
+        // A session with a gap in it must end, and it does once its queue is closed.
+        self.session = None;
+        if matches!(event, Event::Lost(_) | Event::Copied(..)) {
+            if self.unsent.len() == UNSENT_MAX {
+                self.unsent.pop_front();
+            }
+            self.unsent.push_back(event);
+        }
+    }
+
+    fn peer(&self, id: WorkerId) -> Peer {
+        Peer { id, address: self.roster.get(&id).cloned(), strikes: self.pulling.strikes(id) }
+    }
+}

@@ -1,0 +1,39 @@
+//! A worker: budgets, scratch, transfers and stored copies, around `lazyjoin-rows`.
+//!
+//! ```text
+//!  session <--orders, events--> dispatch --asks--> pulling (pure)
+//!                                  | starts
+//!          scan --> runs --> serve ==network==> transfer --> spool --> join --> store
+//! ```
+//!
+//! One task, the dispatcher, owns the state of every job and never waits for anything but its next
+//! message. All that can block, on a processor or on a disk, runs on the threads of a `pool`.
+
+mod budget;
+mod compute;
+mod config;
+mod disk;
+mod dispatch;
+mod input;
+mod mark;
+mod node;
+mod pool;
+mod pulling;
+mod questions;
+mod quota;
+mod reading;
+mod runs;
+mod scratch;
+mod serve;
+mod session;
+mod spool;
+mod store;
+mod sums;
+mod traffic;
+mod transfer;
+mod worker;
+
+pub use budget::MEMORY_BYTES_MIN;
+pub use config::{Config, WorkerError};
+pub use store::segment_path;
+pub use worker::Worker;

@@ -1,0 +1,81 @@
+//! What all of a worker's tasks and threads share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lazyjoin_model::{JobId, SegmentId, SplitId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_wire::Security;
+use tokio::sync::mpsc;
+
+use crate::budget::Budget;
+use crate::disk::Disk;
+use crate::input::Input;
+use crate::mark::Witness;
+use crate::pool::Pool;
+use crate::quota::Quota;
+use crate::runs::Runs;
+use crate::scratch::Shelf;
+use crate::store::Store;
+use crate::sums::SumsCache;
+use crate::transfer::Links;
+
+/// Scans and joins can wait; a piece that is not encoded in time leaves a link idle.
+const COMPUTE_NICENESS: i32 = 10;
+
+pub struct Node {
+    pub budget: Budget,
+    /// For scans, joins and whatever else reads a whole file. Each thread has one workspace.
+    pub compute: Pool,
+    pub merges: Pool,
+    pub buffers: Quota,
+    pub disk: Arc<Disk>,
+    pub input: Input,
+    pub store: Arc<Store>,
+    pub witness: Witness,
+    pub sums: SumsCache,
+    pub runs: Runs,
+    pub blocks: Shelf,
+    pub links: Links,
+    pub damage: mpsc::UnboundedSender<Damage>,
+}
+
+/// Found by a reader, for the dispatcher to report. There is at most one for each failed read.
+#[derive(Debug)]
+pub enum Damage {
+    Segment(SegmentId),
+    /// `scan` tells these runs from those of a later scan of the split.
+    Runs {
+        job: JobId,
+        split: SplitId,
+        scan: u64,
+        fault: Fault,
+    },
+}
+
+impl Node {
+    /// Blocks, to read the mark.
+    pub fn new(
+        budget: Budget,
+        disk: Arc<Disk>,
+        input: Option<PathBuf>,
+        security: Security,
+        damage: mpsc::UnboundedSender<Damage>,
+    ) -> Node {
+        Node {
+            budget,
+            compute: Pool::new("compute", budget.workspaces, COMPUTE_NICENESS),
+            merges: Pool::new("merge", budget.merges, 0),
+            buffers: Quota::new(budget.buffer_bytes),
+            input: Input(input),
+            store: Arc::new(Store::new(disk.clone(), damage.clone())),
+            witness: Witness::load(disk.clone()),
+            sums: SumsCache::new(budget.sums_bytes),
+            runs: Runs::new(&budget, disk.clone()),
+            blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
+            links: Links::new(security),
+            disk,
+            damage,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The policy: which pull comes next, and when to ask for another claim.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use lazyjoin_model::{JobId, KIB, WorkerId};
+
+use super::Pulling;
+use super::needs::{Batch, Needs};
+
+/// Fewer leave a link idle, and many more drown a slow one.
+pub const PULLS_IN_FLIGHT: usize = 8;
+/// How many pulls that are much slower than the rest may run besides those.
+pub const STRAGGLERS_MAX: usize = 6;
+/// With few peers, each may serve up to this many at once. With many, each serves one.
+const PULLS_PER_PEER_MAX: usize = 4;
+/// How many pulls should be ready to start, to last until a new claim can arrive.
+const PULLS_READY: usize = 4;
+
+/// A smaller pull is worth delaying while its batch can still grow.
+const SMALL_PULL_BYTES: u64 = 16 * KIB;
+/// Small pulls start only while fewer than this many pulls are in flight, and only this often.
+const PULLS_WHEN_IDLE: usize = 2;
+pub const SMALL_PULL_GAP: Duration = Duration::from_millis(20);
+
+/// A worker that cannot keep up with its joins should leave the claims to others.
+const UNJOINED_CLAIMS_PER_JOIN: usize = 8;
+/// These bound the memory that describes open claims, though a few are always allowed.
+const OPEN_CLAIMS: std::ops::Range<usize> = 4..256;
+const WANTED_SPLITS_MAX: u64 = 200_000;
+
+pub struct Choice {
+    /// A position among the claims.
+    pub claim: usize,
+    pub from: WorkerId,
+    pub is_small: bool,
+}
+
+/// How busy the worker is with pulls from others.
+struct Load {
+    /// The peers that are the first source of something, and those of them that deliver well.
+    senders: usize,
+    healthy: usize,
+    occupied: usize,
+}
+
+impl Load {
+    fn slots(&self) -> usize {
+        PULLS_IN_FLIGHT.min(self.healthy.max(1) * PULLS_PER_PEER_MAX)
+    }
+
+    fn per_peer(&self, pulls: usize) -> usize {
+        pulls.div_ceil(self.healthy.max(1))
+    }
+}
+
+impl Pulling {
+    pub(super) fn choose(&self, now: Instant) -> Option<Choice> {
+        if !self.is_busy() {
+            return None;
+        }
+        let load = self.load();
+        let local_max = if load.senders == 0 { self.limits.local_pulls } else { 1 };
+        let rested = self.small_pull_began.is_none_or(|began| now - began >= SMALL_PULL_GAP);
+        let small_allowed = rested && load.occupied < PULLS_WHEN_IDLE;
+        let per_peer = if load.occupied < load.slots() { load.per_peer(load.slots()) } else { 0 };
+        // Each peer gets a first pull before any gets a second.
+        (1.min(per_peer)..=per_peer).find_map(|pulls_max| {
+            let is_free = |peer| {
+                let pulls_max = if peer == self.me { local_max } else { pulls_max };
+                pulls_max > 0 && self.is_healthy(peer) && self.pulls_from(peer) < pulls_max
+            };
+            self.best(&load, is_free).filter(|choice| small_allowed || !choice.is_small)
+        })
+    }
+
+    /// From the oldest claim that has a pull worth making, or else the largest of the small pulls.
+    fn best(&self, load: &Load, is_free: impl Fn(WorkerId) -> bool) -> Option<Choice> {
+        let mut largest_small: Option<(u64, Choice)> = None;
+        for (claim, needs) in self.claims.iter().enumerate() {
+            let mut free = needs.batches().filter(|batch| is_free(batch.from));
+            // Sizes are compared coarsely, or every receiver would go to the same sender.
+            let size = |batch: &&Batch| Reverse(needs.expected_bytes(batch).checked_ilog2());
+            let batch = if needs.is_growing() { free.min_by_key(size) } else { free.next() };
+            let Some(batch) = batch else { continue };
+            let (bytes, is_small) = (needs.expected_bytes(batch), is_small(needs, batch, load));
+            let choice = Choice { claim, from: batch.from, is_small };
+            if !is_small {
+                return Some(choice);
+            } else if largest_small.as_ref().is_none_or(|&(largest, _)| bytes > largest) {
+                largest_small = Some((bytes, choice));
+            }
+        }
+        largest_small.map(|(_, choice)| choice)
+    }
+
+    pub(super) fn hungry_job(&self) -> Option<JobId> {
+        let mut jobs = self.jobs.iter().filter(|(_, job)| job.may_say_hungry).map(|(&id, _)| id);
+        jobs.find(|&job| self.has_room(job)).filter(|_| self.is_running_short())
+    }
+
+    fn has_room(&self, job: JobId) -> bool {
+        let block_bytes: u64 = self.claims.iter().map(Needs::block_bytes).sum();
+        let room = self.limits.block_bytes_max.saturating_sub(block_bytes);
+        // So that a job whose claims are stuck cannot shut another out.
+        let Some(newest) = self.claims.iter().rfind(|needs| needs.claim.id.job == job) else {
+            return room > 0;
+        };
+        let unjoined = self.claims.iter().filter(|needs| needs.is_fetched()).count();
+        let wanted: u64 = self.claims.iter().map(|needs| u64::from(needs.wanted_count)).sum();
+        let open_max = if wanted < WANTED_SPLITS_MAX { OPEN_CLAIMS.end } else { OPEN_CLAIMS.start };
+        newest.claim.bytes <= room
+            && unjoined < UNJOINED_CLAIMS_PER_JOIN * self.limits.joins
+            && self.claims.len() < open_max
+    }
+
+    /// Whether too few good pulls are in flight or ready. A backlog at one peer does not count,
+    /// since it cannot fill the link.
+    fn is_running_short(&self) -> bool {
+        let load = self.load();
+        let is_alone = load.senders == 0;
+        let enough =
+            if is_alone { self.limits.local_pulls + 1 } else { load.slots() + PULLS_READY };
+        let ready = self.claims.iter().flat_map(|needs| {
+            needs.batches().filter(|batch| !is_small(needs, batch, &load)).map(|batch| batch.from)
+        });
+        let peers = self.flights.values().map(|flight| flight.batch.from).chain(ready);
+        let mut counts = BTreeMap::<WorkerId, usize>::new();
+        let mut supply = peers.filter(|&peer| (peer == self.me) == is_alone).filter(|&peer| {
+            let count = counts.entry(peer).or_default();
+            *count += 1;
+            *count <= load.per_peer(enough) && self.is_healthy(peer)
+        });
+        (is_alone || load.healthy > 0) && supply.nth(enough - 1).is_none()
+    }
+
+    fn load(&self) -> Load {
+        let remote = || self.flights.values().filter(|flight| flight.batch.from != self.me);
+        let stragglers = remote().filter(|flight| flight.straggles).count();
+        let occupied = remote().count() - stragglers.min(STRAGGLERS_MAX);
+        let of_job = |job: &super::Job| {
+            let senders = || job.routes.senders().filter(|&peer| peer != self.me);
+            // Beyond so many, the count changes nothing.
+            let healthy = senders().filter(|&peer| self.is_healthy(peer));
+            (healthy.take(PULLS_IN_FLIGHT + PULLS_READY).count(), senders().count())
+        };
+        let (healthy, senders) = self.jobs.values().map(of_job).max().unwrap_or_default();
+        Load { senders, healthy, occupied }
+    }
+
+    fn is_healthy(&self, peer: WorkerId) -> bool {
+        !self.reach.avoids(peer)
+            && !self.flights.values().any(|flight| flight.straggles && flight.batch.from == peer)
+    }
+
+    fn pulls_from(&self, peer: WorkerId) -> usize {
+        self.flights.values().filter(|flight| flight.batch.from == peer).count()
+    }
+}
+
+/// In a large cluster every pull is tiny, so one is small only if it is also well short of what a
+/// sender will have for the claim in the end.
+fn is_small(needs: &Needs, batch: &Batch, load: &Load) -> bool {
+    let share = needs.claim.bytes / (load.senders as u64 + 1);
+    needs.is_growing() && needs.expected_bytes(batch) < SMALL_PULL_BYTES.min(share / 2)
+}

@@ -1,0 +1,247 @@
+//! What one claim still needs, sorted into the pulls that would fetch it.
+
+use std::collections::BTreeMap;
+
+use lazyjoin_model::{Extent, How, Side, Sides, Span, SplitId, WorkerId};
+use lazyjoin_protocol::data::Pull;
+use lazyjoin_protocol::session::{Claim, Sources};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::reach::Reach;
+
+/// A guess at how many times larger whole rows are than their keys.
+const ROWS_OVER_KEYS: u64 = 4;
+
+/// The sources of one job's splits.
+pub struct Routes {
+    /// For each split, its workers and its KiB.
+    sources: Sides<Vec<(Box<[WorkerId]>, u32)>>,
+    /// For how many splits each worker is the first source.
+    firsts: BTreeMap<WorkerId, u32>,
+}
+
+/// Where a split would be pulled from now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Route {
+    from: WorkerId,
+    kib: u32,
+}
+
+impl Routes {
+    pub fn new(extent: Extent) -> Routes {
+        let sources = extent.splits.map(|&count| vec![Default::default(); count as usize]);
+        Routes { sources, firsts: BTreeMap::new() }
+    }
+
+    /// Nothing, if the job has no such split.
+    pub fn listed(&self, split: SplitId) -> Option<&[WorkerId]> {
+        self.sources[split.side].get(split.index as usize).map(|(workers, _)| &workers[..])
+    }
+
+    pub fn set(&mut self, Sources { split, workers, kib }: &Sources) {
+        let entry = &mut self.sources[split.side][split.index as usize];
+        let (old, _) = std::mem::replace(entry, (workers[..].into(), *kib));
+        if let Some(&first) = workers.first() {
+            *self.firsts.entry(first).or_default() += 1;
+        }
+        if let Some(first) = old.first() {
+            let count = self.firsts.get_mut(first).expect("every first source is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.firsts.remove(first);
+            }
+        }
+    }
+
+    /// The best source that is not avoided, or else the first, where the split then waits.
+    pub fn choose(&self, split: SplitId, reach: &Reach) -> Option<Route> {
+        let (workers, kib) = &self.sources[split.side][split.index as usize];
+        let from = *workers.iter().find(|&&peer| !reach.avoids(peer)).or(workers.first())?;
+        Some(Route { from, kib: *kib })
+    }
+
+    pub fn senders(&self) -> impl Iterator<Item = WorkerId> {
+        self.firsts.keys().copied()
+    }
+}
+
+/// The splits of one claim that one pull would ask one sender for.
+pub struct Batch {
+    pub from: WorkerId,
+    pub splits: Vec<SplitId>,
+    /// In proportion to the bytes expected.
+    weight: u64,
+}
+
+pub struct Needs {
+    pub claim: Claim,
+    /// The splits whose whole rows are wanted. Of any other, it is the keys.
+    read: Sides<Span>,
+    /// Whether each split is wanted, but neither had nor in a pull.
+    waiting: Sides<Vec<bool>>,
+    /// The waiting splits that have a source, in this receiver's own order of senders.
+    batches: BTreeMap<(u64, WorkerId), Batch>,
+    order_seed: u64,
+    pub wanted_count: u32,
+    had_count: u32,
+    sourceless_count: u32,
+    batched_weight: u64,
+    /// Of the splits in pulls or had, and of the latter alone.
+    taken_weight: u64,
+    had_weight: u64,
+    had_bytes: u64,
+}
+
+impl Needs {
+    /// Nothing is batched before [`Needs::route_all`].
+    pub fn new(claim: Claim, extent: Extent, how: How, me: WorkerId) -> Needs {
+        let read = Sides::from_fn(|side| extent.splits_read(claim.cover, side));
+        let waiting: Sides<Vec<bool>> = Sides::from_fn(|side| {
+            let all_keys = extent.owns(claim.cover, side.other()) && how.emits_alone(side.other());
+            (0..extent.splits[side]).map(|index| all_keys || read[side].contains(index)).collect()
+        });
+        let wanted = waiting.left.iter().chain(&waiting.right).filter(|&&wanted| wanted);
+        Needs {
+            claim,
+            read,
+            wanted_count: wanted.count() as u32,
+            waiting,
+            batches: BTreeMap::new(),
+            order_seed: me.0.into(),
+            had_count: 0,
+            sourceless_count: 0,
+            batched_weight: 0,
+            taken_weight: 0,
+            had_weight: 0,
+            had_bytes: 0,
+        }
+    }
+
+    pub fn route_all(&mut self, routes: &Routes, reach: &Reach) {
+        self.batches.clear();
+        (self.sourceless_count, self.batched_weight) = (0, 0);
+        for side in Side::BOTH {
+            for index in 0..self.waiting[side].len() as u32 {
+                if self.waiting[side][index as usize] {
+                    let split = SplitId { side, index };
+                    self.add(split, routes.choose(split, reach));
+                }
+            }
+        }
+    }
+
+    pub fn redirect(&mut self, split: SplitId, before: Option<Route>, after: Option<Route>) {
+        if before != after && self.waiting[split.side][split.index as usize] {
+            self.remove(split, before);
+            self.add(split, after);
+        }
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.values()
+    }
+
+    pub fn take(&mut self, from: WorkerId) -> Batch {
+        let batch = self.batches.remove(&self.key(from)).expect("the batch was chosen from here");
+        self.set_waiting(&batch, false);
+        self.batched_weight -= batch.weight;
+        self.taken_weight += batch.weight;
+        batch
+    }
+
+    pub fn request(&self, batch: &Batch) -> Pull {
+        let (mut rows, mut keys) = <(Sides<Vec<u32>>, Sides<Vec<u32>>)>::default();
+        for &SplitId { side, index } in &batch.splits {
+            let list = if self.read[side].contains(index) { &mut rows } else { &mut keys };
+            list[side].push(index);
+        }
+        Pull { job: self.claim.id.job, partitions: self.claim.cover.partitions, rows, keys }
+    }
+
+    pub fn put_back(&mut self, batch: Batch, routes: &Routes, reach: &Reach) {
+        self.set_waiting(&batch, true);
+        self.taken_weight -= batch.weight;
+        for split in batch.splits {
+            self.add(split, routes.choose(split, reach));
+        }
+    }
+
+    pub fn receive(&mut self, batch: Batch, bytes: u64) {
+        self.had_count += batch.splits.len() as u32;
+        self.had_weight += batch.weight;
+        self.had_bytes += bytes;
+    }
+
+    pub fn is_fetched(&self) -> bool {
+        self.had_count == self.wanted_count
+    }
+
+    /// Whether its batches may still grow, because some of its splits have no source yet.
+    pub fn is_growing(&self) -> bool {
+        self.sourceless_count > 0
+    }
+
+    /// The room that its blocks will take.
+    pub fn block_bytes(&self) -> u64 {
+        if self.is_fetched() { self.had_bytes } else { self.had_bytes.max(self.claim.bytes) }
+    }
+
+    pub fn expected_bytes(&self, batch: &Batch) -> u64 {
+        (self.claim.bytes as f64 * batch.weight as f64 / self.total_weight()) as u64
+    }
+
+    /// `flights` are this claim's pulls, each with the bytes that have come.
+    pub fn fraction<'a>(&self, flights: impl Iterator<Item = (&'a Batch, u64)>) -> f32 {
+        let arriving = flights.map(|(batch, bytes)| {
+            batch.weight as f64 * (bytes as f64 / self.expected_bytes(batch).max(1) as f64).min(1.0)
+        });
+        ((self.had_weight as f64 + arriving.sum::<f64>()) / self.total_weight()) as f32
+    }
+
+    /// Takes the splits without a source to be like the others.
+    fn total_weight(&self) -> f64 {
+        let known = (self.batched_weight + self.taken_weight).max(1) as f64;
+        let known_count = (self.wanted_count - self.sourceless_count).max(1);
+        known * f64::from(self.wanted_count) / f64::from(known_count)
+    }
+
+    fn set_waiting(&mut self, batch: &Batch, waiting: bool) {
+        for split in &batch.splits {
+            let was =
+                std::mem::replace(&mut self.waiting[split.side][split.index as usize], waiting);
+            assert_ne!(was, waiting, "{split} of {} would be fetched twice", self.claim.id);
+        }
+    }
+
+    fn add(&mut self, split: SplitId, route: Option<Route>) {
+        let Some(Route { from, kib }) = route else { return self.sourceless_count += 1 };
+        let weight = self.weight(split, kib);
+        let empty = || Batch { from, splits: Vec::new(), weight: 0 };
+        let batch = self.batches.entry(self.key(from)).or_insert_with(empty);
+        batch.splits.push(split);
+        batch.weight += weight;
+        self.batched_weight += weight;
+    }
+
+    fn remove(&mut self, split: SplitId, route: Option<Route>) {
+        let Some(Route { from, kib }) = route else { return self.sourceless_count -= 1 };
+        let (key, weight) = (self.key(from), self.weight(split, kib));
+        let batch = self.batches.get_mut(&key).expect("a waiting split is batched by its route");
+        batch.splits.retain(|&other| other != split);
+        batch.weight -= weight;
+        self.batched_weight -= weight;
+        if batch.splits.is_empty() {
+            self.batches.remove(&key);
+        }
+    }
+
+    fn weight(&self, split: SplitId, kib: u32) -> u64 {
+        let whole_rows = self.read[split.side].contains(split.index);
+        u64::from(kib.max(1)) * if whole_rows { ROWS_OVER_KEYS } else { 1 }
+    }
+
+    /// Hashed and not rotated, so that the pulls in flight are not all from neighbours in one rack.
+    fn key(&self, peer: WorkerId) -> (u64, WorkerId) {
+        (xxh3_64_with_seed(&peer.0.to_le_bytes(), self.order_seed), peer)
+    }
+}

@@ -1,0 +1,192 @@
+//! The data port. Each connection is served by a task of its own that holds at most two batches,
+//! and no thread or lock while it waits, so no receiver can hold up another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lazyjoin_model::{FileFacts, Location, SegmentId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX, Piece, Pull};
+use lazyjoin_rows::{Content, StoredBlock};
+use lazyjoin_wire::{Connection, Listener, Meter, Purpose, Role, WireError};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::node::Node;
+use crate::pool::Lane;
+use crate::reading::{READ_BYTES, Reading};
+use crate::runs::Encoder;
+use crate::transfer::{Arrival, IDLE_MAX};
+
+/// Several for each worker of the largest cluster.
+const CONNECTIONS_MAX: usize = 4096;
+/// A peer that moves no byte for so long in the middle of a request is hung up on.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// Serves until it is dropped.
+pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
+    let mut conversations = JoinSet::new();
+    loop {
+        tokio::select! {
+            connection = listener.accept() => {
+                if connection.purpose() == Purpose::Data && conversations.len() < CONNECTIONS_MAX {
+                    let meter = Meter::default();
+                    connection.attach_meter(meter.clone());
+                    conversations.spawn(Conversation { node: node.clone(), connection, meter }.run());
+                }
+            }
+            Some(ended) = conversations.join_next() => {
+                if let Err(error) = ended.expect("a conversation panicked") {
+                    tracing::trace!(%error, "a data connection ended");
+                }
+            }
+        }
+    }
+}
+
+struct Conversation {
+    node: Arc<Node>,
+    connection: Connection,
+    meter: Meter,
+}
+
+/// The outer error ends the connection. The inner one is the answer.
+type Served = Result<Result<(), Fault>, WireError>;
+
+impl Conversation {
+    async fn run(mut self) -> Result<(), WireError> {
+        // The dialer gives up an idle connection first, so it seldom finds one closed.
+        while let Ok(request) = timeout(2 * IDLE_MAX, self.connection.recv()).await {
+            // Boxed, so that an idle connection does not carry a request's state.
+            Box::pin(self.answer(request?)).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&mut self, request: DataRequest) -> Result<(), WireError> {
+        let end = match request {
+            DataRequest::Pull(pull) if self.connection.role() == Role::Node => {
+                self.pull(pull).await?
+            }
+            DataRequest::Pull(_) => Err(Fault::Forbidden),
+            DataRequest::Read { location, facts } => self.read(location, facts).await?,
+            DataRequest::Write { segment, facts } => return self.write(segment, facts).await,
+        };
+        self.end(end).await
+    }
+
+    async fn pull(&mut self, pull: Pull) -> Served {
+        let mut next = match Encoder::new(self.node.clone(), &pull) {
+            Ok(encoder) => Some(encoder.encode()),
+            Err(fault) => return Ok(Err(fault)),
+        };
+        while let Some(encoding) = next {
+            let mut batch = match encoding.await {
+                Ok(batch) => batch,
+                Err(fault) => return Ok(Err(fault)),
+            };
+            next = batch.rest.take().map(Encoder::encode);
+            for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
+                let (keys_only, bytes) = (content == Content::Keys, handle.len() as u32);
+                self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
+                self.queue_bytes(handle.into()).await?;
+            }
+            if next.is_some() {
+                self.flush().await?;
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    async fn read(&mut self, location: Location, facts: FileFacts) -> Served {
+        let node = self.node.clone();
+        let step = |reading: Option<Reading>| {
+            let (shared, location) = (node.clone(), location.clone());
+            node.disk.streams.run_in(Lane::Steady, move |cancelled| {
+                let room = shared.buffers.buffer(READ_BYTES as u64 / 2);
+                let mut reading =
+                    reading.map_or_else(|| Reading::open(shared, location, facts), Ok)?;
+                let bytes = reading.read(room.bytes())?;
+                if reading.is_at_end() {
+                    reading.verify(cancelled)?;
+                }
+                Ok((bytes, room, Some(reading).filter(|reading| !reading.is_at_end())))
+            })
+        };
+        let mut next = Some(step(None));
+        while let Some(reading) = next {
+            let (bytes, _room, rest) = match reading.await {
+                Ok(read) => read,
+                Err(fault) => return Ok(Err(fault)),
+            };
+            next = rest.map(|reading| step(Some(reading)));
+            self.queue_bytes(bytes.into()).await?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// A refusal is sent at once, but the upload is read to its end, since closing on unread bytes
+    /// could destroy the refusal before the client sees it.
+    async fn write(&mut self, segment: SegmentId, facts: FileFacts) -> Result<(), WireError> {
+        let mut arrival = Some(Arrival::new(self.node.clone(), segment, facts));
+        if !matches!(self.connection.role(), Role::Node | Role::Client) {
+            arrival = None;
+            self.end(Err(Fault::Forbidden)).await?;
+        }
+        loop {
+            match (patiently(&self.meter, self.connection.recv()).await?, arrival.take()) {
+                (Piece::Bytes(bytes), Some(mut file)) => match file.append(&bytes).await {
+                    Ok(()) => arrival = Some(file),
+                    Err(fault) => self.end(Err(fault)).await?,
+                },
+                (Piece::Bytes(_), None) => {}
+                (Piece::End(Ok(())), Some(file)) => return self.end(file.commit().await).await,
+                (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
+                (Piece::End(_), None) => return Ok(()),
+                (Piece::Block { .. }, _) => return Err(broken(std::io::ErrorKind::InvalidData)),
+            }
+        }
+    }
+
+    async fn queue_bytes(&mut self, mut bytes: Bytes) -> Result<(), WireError> {
+        while !bytes.is_empty() {
+            let piece = bytes.split_to(bytes.len().min(PIECE_BYTES_MAX));
+            self.connection.queue(&Piece::Bytes(piece))?;
+            if self.connection.halves().0.queued_bytes() >= PIECE_BYTES_MAX / 2 {
+                self.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end(&mut self, outcome: Result<(), Fault>) -> Result<(), WireError> {
+        self.connection.queue(&Piece::End(outcome))?;
+        self.flush().await
+    }
+
+    async fn flush(&mut self) -> Result<(), WireError> {
+        patiently(&self.meter, self.connection.flush()).await
+    }
+}
+
+/// Waits for as long as bytes keep moving.
+async fn patiently<T>(
+    meter: &Meter,
+    operation: impl Future<Output = Result<T, WireError>>,
+) -> Result<T, WireError> {
+    let moved = || meter.bytes_read() + meter.bytes_written();
+    let mut operation = std::pin::pin!(operation);
+    loop {
+        let before = moved();
+        match timeout(SILENCE_MAX, &mut operation).await {
+            Ok(outcome) => return outcome,
+            Err(_) if moved() == before => return Err(broken(std::io::ErrorKind::TimedOut)),
+            Err(_) => {}
+        }
+    }
+}
+
+fn broken(kind: std::io::ErrorKind) -> WireError {
+    WireError::Io(kind.into())
+}

@@ -1,0 +1,142 @@
+//! Keeps a session with whichever coordinator leads, and carries orders and events over it.
+
+mod search;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazyjoin_model::{Address, WorkerId};
+use lazyjoin_protocol::session::{Event, Hello, Holdings, Order};
+use lazyjoin_wire::{Meter, Receiver, Security, Sender, WireError};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+use crate::WorkerError;
+use crate::node::Node;
+use search::{Search, Welcome};
+
+/// After this much silence, the worker asks the other coordinators whether one of them leads.
+const SILENCE_SUSPECT: Duration = Duration::from_millis(2500);
+/// After this much it also asks its own leader again, since TCP may take minutes to notice that a
+/// cut has healed. To do so sooner would end a session that is merely on a slow link.
+const SILENCE_HOPELESS: Duration = Duration::from_secs(10);
+const SILENCE_STEP: Duration = Duration::from_millis(100);
+/// Between sessions, so that a leader who welcomes and then hangs up is not hammered.
+const REST: Duration = Duration::from_millis(10);
+
+/// A leader that falls so far behind in reading loses the session.
+const EVENTS_QUEUED_MAX: usize = 1 << 16;
+const EVENTS_BATCHED_MAX: usize = 256;
+/// The largest order is the manifest of the largest job.
+const ORDERS_BYTES_MAX: usize = 256 << 20;
+
+/// What the dispatcher hears of sessions, in order.
+pub enum Signal {
+    Began { me: WorkerId, holdings: oneshot::Sender<Holdings>, events: mpsc::Sender<Event> },
+    Orders(Vec<Order>),
+    Ended,
+}
+
+pub struct Sessions {
+    search: Search,
+    signals: mpsc::Sender<Signal>,
+}
+
+impl Sessions {
+    pub fn new(
+        node: Arc<Node>,
+        security: Security,
+        coordinators: Vec<Address>,
+        hello: Hello,
+        signals: mpsc::Sender<Signal>,
+    ) -> Sessions {
+        Sessions { search: Search { node, security, coordinators, hello, followed: None }, signals }
+    }
+
+    /// Returns only if the worker is turned away from the start.
+    pub async fn run(mut self) -> WorkerError {
+        let mut next = None;
+        loop {
+            let welcome = match next {
+                Some(welcome) => welcome,
+                None => match self.search.find(None).await {
+                    Ok(welcome) => welcome,
+                    Err(reason) => return WorkerError::Refused(reason),
+                },
+            };
+            self.search.followed = Some((welcome.cluster, welcome.term));
+            next = self.follow(welcome).await;
+            self.signals.send(Signal::Ended).await.ok();
+            if next.is_none() {
+                sleep(REST).await;
+            }
+        }
+    }
+
+    /// Runs one session. If it ends because another has been offered, returns that offer.
+    async fn follow(&self, welcome: Welcome) -> Option<Welcome> {
+        let Welcome { mut connection, leader, me, term, .. } = welcome;
+        tracing::info!(%leader, term, "following a leader as {me}");
+        let meter = Meter::default();
+        connection.attach_meter(meter.clone());
+        connection.set_frame_limit(ORDERS_BYTES_MAX);
+        let (sender, receiver) = connection.split();
+        let (holdings, held) = oneshot::channel();
+        let (events, queued) = mpsc::channel(EVENTS_QUEUED_MAX);
+        self.signals.send(Signal::Began { me, holdings, events }).await.ok()?;
+        let ended = tokio::select! {
+            ended = speak(sender, held.await.ok()?, queued) => ended,
+            ended = self.listen(receiver) => ended,
+            offer = self.await_successor(&leader, &meter) => return Some(offer),
+        };
+        tracing::info!(%leader, reason = ended.err().map(|error| error.to_string()), "session ended");
+        None
+    }
+
+    async fn listen(&self, mut receiver: Receiver) -> Result<(), WireError> {
+        while self.signals.send(Signal::Orders(receiver.recv().await?)).await.is_ok() {}
+        Ok(())
+    }
+
+    /// Searches whenever the leader is silent, and stops as soon as it is heard again.
+    async fn await_successor(&self, leader: &Address, meter: &Meter) -> Welcome {
+        let mut silence = Duration::ZERO;
+        loop {
+            let bytes = meter.bytes_read();
+            let (spared, until) = match silence {
+                silence if silence < SILENCE_SUSPECT => (None, SILENCE_SUSPECT),
+                silence if silence < SILENCE_HOPELESS => (Some(Some(leader)), SILENCE_HOPELESS),
+                _ => (Some(None), Duration::MAX),
+            };
+            let search = async { self.search.find(spared?).await.ok() };
+            let watch = async {
+                while silence < until && meter.bytes_read() == bytes {
+                    sleep(SILENCE_STEP).await;
+                    silence += SILENCE_STEP;
+                }
+            };
+            tokio::select! {
+                Some(offer) = search => return offer,
+                () = watch => {}
+            }
+            if meter.bytes_read() > bytes {
+                silence = Duration::ZERO;
+            }
+        }
+    }
+}
+
+async fn speak(
+    mut sender: Sender,
+    holdings: Holdings,
+    mut queued: mpsc::Receiver<Event>,
+) -> Result<(), WireError> {
+    sender.send(&holdings).await?;
+    drop(holdings);
+    let mut batch = Vec::new();
+    while queued.recv_many(&mut batch, EVENTS_BATCHED_MAX).await > 0 {
+        sender.send(&batch).await?;
+        batch.clear();
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! What the transfers under way say about links: how much each peer delivers, and how long a
+//! silence must be to mean a dead peer and not a crowded link. Time is an argument.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::session::Flow;
+use lazyjoin_wire::Meter;
+
+const PATIENCE_MIN: Duration = Duration::from_secs(4);
+const PATIENCE_MAX: Duration = Duration::from_secs(20);
+/// Fewer transfers than this say nothing about this worker's own link.
+const WITNESSES_MIN: usize = 3;
+
+#[derive(Default)]
+pub struct Gauges {
+    serial: u64,
+    transfers: HashMap<u64, Transfer>,
+    accruals: BTreeMap<WorkerId, Accrual>,
+    /// A moving average of the longest silence in each transfer that ended well.
+    usual_silence: Duration,
+}
+
+struct Transfer {
+    peer: WorkerId,
+    meter: Meter,
+    reported_bytes: u64,
+    longest_silence: Duration,
+}
+
+/// What has come from one peer since the last heartbeat.
+#[derive(Default)]
+struct Accrual {
+    bytes: u64,
+    waited: Duration,
+    waiters: u32,
+    since: Option<Instant>,
+}
+
+impl Gauges {
+    pub fn begin(&mut self, peer: WorkerId, meter: Meter) -> u64 {
+        self.serial += 1;
+        let transfer = Transfer { peer, meter, reported_bytes: 0, longest_silence: Duration::ZERO };
+        self.transfers.insert(self.serial, transfer);
+        self.serial
+    }
+
+    pub fn end(&mut self, transfer: u64, ended_well: bool) {
+        let mut transfer = self.transfers.remove(&transfer).expect("a transfer ends once");
+        self.accruals.entry(transfer.peer).or_default().bytes += transfer.take_bytes();
+        if ended_well {
+            self.usual_silence = (self.usual_silence * 7 + transfer.longest_silence) / 8;
+        }
+    }
+
+    pub fn start_waiting(&mut self, peer: WorkerId, now: Instant) {
+        let accrual = self.accruals.entry(peer).or_default();
+        accrual.waiters += 1;
+        accrual.catch_up(now);
+    }
+
+    pub fn stop_waiting(&mut self, peer: WorkerId, now: Instant) {
+        let accrual = self.accruals.get_mut(&peer).expect("a waiter keeps its peer's entry");
+        accrual.waiters -= 1;
+        accrual.catch_up(now);
+    }
+
+    /// Whether `silence` is too long. The limit grows when transfers from other peers stutter too,
+    /// and with each of the peer's `strikes`, so that a slow one is heard out in the end.
+    pub fn is_stalled(&mut self, transfer: u64, silence: Duration, strikes: u32) -> bool {
+        let ours = self.transfers.get_mut(&transfer).expect("the transfer is under way");
+        ours.longest_silence = ours.longest_silence.max(silence);
+        let peer = ours.peer;
+        let others = self.transfers.values().filter(|other| other.peer != peer);
+        let mut silences: Vec<_> = others.map(|other| other.longest_silence).collect();
+        silences.sort();
+        let median = silences.get(silences.len() / 2).filter(|_| silences.len() >= WITNESSES_MIN);
+        let usual = self.usual_silence.max(median.copied().unwrap_or_default());
+        silence >= (PATIENCE_MIN.saturating_mul(1 + strikes) + 4 * usual).min(PATIENCE_MAX)
+    }
+
+    /// The flows since the last call.
+    pub fn take_flows(&mut self, now: Instant) -> Vec<Flow> {
+        for transfer in self.transfers.values_mut() {
+            self.accruals.entry(transfer.peer).or_default().bytes += transfer.take_bytes();
+        }
+        let mut flows = Vec::new();
+        self.accruals.retain(|&from, accrual| {
+            accrual.catch_up(now);
+            let bytes = std::mem::take(&mut accrual.bytes);
+            let waited = std::mem::take(&mut accrual.waited).as_micros();
+            if bytes > 0 || waited > 0 {
+                flows.push(Flow {
+                    from,
+                    bytes,
+                    waited_micros: waited.try_into().unwrap_or(u32::MAX),
+                });
+            }
+            accrual.waiters > 0
+        });
+        flows
+    }
+}
+
+impl Transfer {
+    fn take_bytes(&mut self) -> u64 {
+        let total = self.meter.bytes_read();
+        total - std::mem::replace(&mut self.reported_bytes, total)
+    }
+}
+
+impl Accrual {
+    fn catch_up(&mut self, now: Instant) {
+        self.waited += self.since.map_or(Duration::ZERO, |since| now - since);
+        self.since = (self.waiters > 0).then_some(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn overlapping_waits_count_once_and_are_split_between_heartbeats() {
+        let (mut gauges, peer, start) = (Gauges::default(), WorkerId(1), Instant::now());
+        gauges.start_waiting(peer, start);
+        gauges.start_waiting(peer, start + SECOND);
+        gauges.stop_waiting(peer, start + 2 * SECOND);
+        assert_eq!(gauges.take_flows(start + 3 * SECOND)[0].waited_micros, 3_000_000);
+        gauges.stop_waiting(peer, start + 4 * SECOND);
+        assert_eq!(gauges.take_flows(start + 9 * SECOND)[0].waited_micros, 1_000_000);
+        assert_eq!(gauges.take_flows(start + 10 * SECOND), []);
+    }
+
+    #[test]
+    fn a_silent_peer_gets_longer_when_the_others_stutter_too() {
+        let mut gauges = Gauges::default();
+        let [ours, others @ ..] = [1, 2, 3, 4].map(|n| gauges.begin(WorkerId(n), Meter::default()));
+        assert!(gauges.is_stalled(ours, 5 * SECOND, 0));
+        assert!(!gauges.is_stalled(ours, 5 * SECOND, 1));
+        for other in others {
+            assert!(!gauges.is_stalled(other, SECOND, 0));
+        }
+        assert!(!gauges.is_stalled(ours, 5 * SECOND, 0));
+        assert!(gauges.is_stalled(ours, PATIENCE_MAX, 9));
+    }
+}

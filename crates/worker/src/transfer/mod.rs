@@ -1,0 +1,23 @@
+//! What this worker fetches from others: the blocks of its claims, and copies of segments.
+
+mod copy;
+mod gauges;
+mod links;
+mod pull;
+
+use lazyjoin_protocol::Fault;
+
+pub use copy::{Arrival, copy};
+pub use links::{IDLE_MAX, Links, Peer};
+pub use pull::{Delivery, pull};
+
+/// Why a transfer failed, by who is to blame.
+#[derive(Debug)]
+pub enum Setback {
+    /// The peer could not be reached, fell silent, or sent nonsense.
+    Broken(String),
+    /// The peer answered that it cannot serve the request.
+    Refused(Fault),
+    /// This worker could not keep what arrived.
+    Local(Fault),
+}
