@@ -1,0 +1,65 @@
+//! How each call on a quorum can fail.
+
+use std::io;
+use std::path::PathBuf;
+
+use lazyjoin_model::{Address, ClusterId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(
+        "a quorum has 1, 3 or 5 coordinators, but this one's address and --peers make {}: {}",
+        seats.len(), list(seats)
+    )]
+    Size { seats: Vec<Address> },
+    #[error("cannot use {}: {cause}", path.display())]
+    Store { path: PathBuf, cause: io::Error },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum InitError {
+    #[error("waiting for coordinators that are not up yet: {}", list(.0))]
+    PeersDown(Vec<Address>),
+    #[error("coordinator {peer} cannot take part: {reason}")]
+    PeerMisconfigured { peer: Address, reason: String },
+    #[error(
+        "worker {worker} belongs to cluster {cluster}, whose state no coordinator has; restore a \
+         coordinator's --data, or empty every node's and restart them to start over"
+    )]
+    AlreadyWitnessed { worker: Address, cluster: ClusterId },
+    #[error("the quorum has not elected a leader yet; try again")]
+    Unsettled,
+}
+
+impl InitError {
+    /// Whether the same call may succeed a little later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::PeersDown(_) | Self::Unsettled)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command was not applied, and never will be.
+    #[error("this coordinator does not lead in that term")]
+    NotLeading,
+    /// The command was not applied, and never will be.
+    #[error("a command of {bytes} bytes is over the limit of {bytes_max}")]
+    TooLarge { bytes: usize, bytes_max: usize },
+    /// The command may have been applied, or may be yet, but not once a later term is led.
+    #[error("the quorum did not answer, so the command may or may not take effect")]
+    OutcomeUnknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfirmError {
+    #[error("this coordinator does not lead in that term")]
+    NotLeading,
+    #[error("a majority of the coordinators did not answer")]
+    NoMajority,
+}
+
+fn list(addresses: &[Address]) -> String {
+    addresses.iter().map(|address| address.0.as_str()).collect::<Vec<_>>().join(", ")
+}

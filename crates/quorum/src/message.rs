@@ -1,0 +1,136 @@
+//! What coordinators say to each other.
+
+use std::sync::Arc;
+
+use lazyjoin_model::Address;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Charter, LogId, SnapshotMeta, Types, Vote};
+use crate::rules::{Era, Guidance, Offer, Position};
+use crate::seats::Identity;
+
+pub(crate) const COMMAND_BYTES_MAX: usize = 255 << 20;
+pub(crate) const FRAME_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The addresses let the peer check that both count the seats alike.
+    Status { seats: Vec<Address> },
+    /// Only for that very identity, and only in the era of that founder.
+    Raft { to: Identity, founder: Identity, call: Call },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+    /// Followed by frames that add up to `bytes`.
+    Snapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        bytes: usize,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Status(Status),
+    OtherSeats,
+    /// The identity is gone, or the node has none at the moment.
+    Absent,
+    Appended(Appended),
+    Voted(VoteResponse<Types>),
+    Transferred(TransferLeaderResponse<Types>),
+    Installed(SnapshotResponse<Types>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub identity: Identity,
+    pub place: Place,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Place {
+    /// `era` is the one on its disk, even if that never had a leader.
+    Outside {
+        offer: Offer,
+        era: Option<Era>,
+    },
+    Inside(Inside),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Inside {
+    pub charter: Arc<Charter>,
+    pub guidance: Guidance,
+    /// Identities that may enter the era.
+    pub welcomes: Vec<Identity>,
+    /// The end of the log on its disk, once it has caught up.
+    pub holds: Option<Position>,
+}
+
+impl Status {
+    pub fn offer(&self) -> Option<&Offer> {
+        match &self.place {
+            Place::Outside { offer, .. } => Some(offer),
+            Place::Inside(_) => None,
+        }
+    }
+
+    pub fn inside(&self) -> Option<&Inside> {
+        match &self.place {
+            Place::Inside(inside) => Some(inside),
+            Place::Outside { .. } => None,
+        }
+    }
+
+    pub fn inside_of(&self, charter: &Charter) -> Option<&Inside> {
+        self.inside().filter(|inside| inside.charter.founder == charter.founder)
+    }
+
+    pub fn era(&self) -> Option<Era> {
+        match &self.place {
+            Place::Outside { era, .. } => *era,
+            Place::Inside(inside) => Some(inside.charter.era),
+        }
+    }
+}
+
+/// openraft's [`AppendResult`], which does not serialise.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Appended {
+    Through(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Through(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Through(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! One coordinator's life: it reads its disk, takes an identity, enters an era, and starts over
+//! when the era ends or the disk fails.
+//!
+//! ```text
+//!   Loading ──> Outside ──welcomed, or founds──> Inside
+//!      ^                                           │
+//!      └────────────────── retires ────────────────┘
+//! ```
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazyjoin_model::{Address, Mark};
+use lazyjoin_wire::Security;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::member::Member;
+use crate::message::{Place, Status};
+use crate::outside::{Baggage, Outsider};
+use crate::peer::Peer;
+use crate::seats::{Identity, Seats};
+use crate::store::{Disk, WriterThread, off_runtime};
+use crate::{Machine, Standing};
+
+/// How often statuses are exchanged and decisions looked at again.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
+const WITNESSES_MAX: usize = 16_384;
+
+pub(crate) struct Node<M: Machine> {
+    pub seats: Seats,
+    /// By seat. This node's own is never called.
+    pub peers: Arc<[Peer]>,
+    pub standing: watch::Sender<Standing>,
+    pub stop: CancellationToken,
+    /// The operator's wish for a new cluster lapses, lest it outlast the state that it was made in.
+    pub init_wanted_until: Mutex<Instant>,
+    folder: PathBuf,
+    phase: Mutex<Phase<M>>,
+    memory: Mutex<Memory>,
+}
+
+enum Phase<M: Machine> {
+    Loading,
+    Outside(Outsider),
+    Inside(Arc<Member<M>>),
+}
+
+/// What this process knows at first hand, as opposed to what its disk says.
+struct Memory {
+    has_caught_up: bool,
+    marks: BTreeMap<Address, Option<Mark>>,
+    since: Instant,
+}
+
+impl Memory {
+    fn blank() -> Self {
+        Self { has_caught_up: false, marks: BTreeMap::new(), since: Instant::now() }
+    }
+}
+
+impl<M: Machine> Node<M> {
+    pub fn new(seats: Seats, folder: PathBuf, security: &Security) -> Self {
+        let peer = |address: &Address| Peer::new(address.clone(), security.clone());
+        Self {
+            peers: seats.addresses.iter().map(peer).collect(),
+            seats,
+            standing: watch::Sender::new(Standing::CatchingUp),
+            stop: CancellationToken::new(),
+            init_wanted_until: Mutex::new(Instant::now()),
+            folder,
+            phase: Mutex::new(Phase::Loading),
+            memory: Mutex::new(Memory::blank()),
+        }
+    }
+
+    pub fn member(&self) -> Option<Arc<Member<M>>> {
+        match &*self.phase.lock() {
+            Phase::Inside(member) => Some(member.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        match &*self.phase.lock() {
+            Phase::Loading => None,
+            Phase::Inside(member) => Some(member.status()),
+            Phase::Outside(outsider) => {
+                let memory = self.memory.lock();
+                let offer =
+                    outsider.offer(memory.has_caught_up, &memory.marks, memory.since.elapsed());
+                let place = Place::Outside { offer, era: outsider.era };
+                Some(Status { identity: outsider.identity, place })
+            }
+        }
+    }
+
+    /// The latest from every coordinator that answers, this one too, in order of seat.
+    pub fn statuses(&self) -> Vec<Status> {
+        let status = |seat: usize| {
+            if seat == self.seats.own { self.status() } else { self.peers[seat].status() }
+        };
+        (0..self.seats.count()).filter_map(status).collect()
+    }
+
+    pub fn witness(&self, worker: Address, mark: Option<Mark>) {
+        let marks = &mut self.memory.lock().marks;
+        if marks.len() < WITNESSES_MAX || marks.contains_key(&worker) {
+            marks.insert(worker, mark);
+        }
+    }
+
+    pub fn stand(&self, standing: Standing) {
+        if *self.standing.borrow() != standing {
+            tracing::info!(?standing, "the coordinator's standing changed");
+            self.standing.send_replace(standing);
+        }
+    }
+
+    pub async fn open_disk(&self) -> io::Result<Baggage<M>> {
+        let folder = self.folder.clone();
+        off_runtime(move || {
+            Disk::open(&folder).and_then(|(disk, stored)| Baggage::new(disk, stored))
+        })
+        .await
+    }
+
+    pub async fn run(self: Arc<Self>, baggage: io::Result<Baggage<M>>) {
+        let polls = self.seats.others().map(|seat| self.poll(&self.peers[seat]));
+        let polls = self.stop.run_until_cancelled(futures::future::join_all(polls));
+        tokio::join!(polls, self.live(baggage));
+    }
+
+    async fn poll(&self, peer: &Peer) {
+        let mut warned = false;
+        loop {
+            let status = peer.ask_status(&self.seats.addresses).await;
+            let fault = status.as_ref().err().filter(|error| error.is_misconfiguration());
+            if let Some(error) = fault.filter(|_| !warned) {
+                tracing::error!(peer = %peer.address, %error, "a coordinator cannot take part");
+            }
+            warned = fault.is_some();
+            peer.note(status.ok());
+            sleep(TICK).await;
+        }
+    }
+
+    async fn live(&self, mut baggage: io::Result<Baggage<M>>) {
+        while !self.stop.is_cancelled() {
+            let outcome = match baggage {
+                Ok(baggage) => self.spend_identity(baggage).await,
+                Err(error) => Err(error),
+            };
+            self.withdraw();
+            baggage = match outcome {
+                Ok(_) if self.stop.is_cancelled() => return,
+                Ok(mut disk) => {
+                    off_runtime(move || disk.reload().and_then(|stored| Baggage::new(disk, stored)))
+                        .await
+                }
+                Err(error) => {
+                    tracing::error!(%error, folder = %self.folder.display(), "the quorum's store failed");
+                    *self.memory.lock() = Memory::blank();
+                    if self.stop.run_until_cancelled(sleep(DISK_RETRY_PAUSE)).await.is_none() {
+                        return;
+                    }
+                    self.open_disk().await
+                }
+            };
+        }
+    }
+
+    /// Lives one identity to its end, and gives back the disk if it can still be trusted.
+    async fn spend_identity(&self, baggage: Baggage<M>) -> io::Result<Disk> {
+        let identity = Identity::draw(self.seats.own);
+        *self.phase.lock() = Phase::Outside(baggage.outsider(identity));
+        let Some(way_in) = self.stop.run_until_cancelled(self.find_way_in(identity)).await else {
+            return Ok(baggage.disk);
+        };
+        self.stand(Standing::CatchingUp);
+        let (disk, entrance) = off_runtime(move || baggage.unpack(identity, way_in)).await?;
+        let thread = WriterThread::start(disk, entrance.charter.clone())?;
+        let served = async {
+            let member = Arc::new(Member::enter(self, thread.writer().clone(), entrance).await?);
+            *self.phase.lock() = Phase::Inside(member.clone());
+            let served = self.stop.run_until_cancelled(member.serve(self)).await;
+            self.withdraw();
+            member.raft.shutdown().await.ok();
+            self.memory.lock().has_caught_up |= member.has_caught_up();
+            served.unwrap_or(Ok(()))
+        };
+        let served = served.await;
+        thread.finish().await.and_then(|disk| served.map(|()| disk))
+    }
+
+    fn withdraw(&self) {
+        self.stand(Standing::CatchingUp);
+        *self.phase.lock() = Phase::Loading;
+    }
+}

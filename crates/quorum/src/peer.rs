@@ -1,0 +1,105 @@
+//! Calls to another coordinator, and the last status that it gave.
+//!
+//! Each call has a connection to itself, so a heartbeat never waits behind a snapshot.
+
+use std::io;
+use std::time::Duration;
+
+use lazyjoin_model::Address;
+use lazyjoin_wire::{Connection, Purpose, Security, WireError};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::message::{FRAME_BYTES_MAX, Reply, Request, Status};
+use crate::store::encode;
+
+/// A call may take this long, and more for its size.
+const CALL_TIME_MIN: Duration = Duration::from_secs(3);
+const BYTES_PER_SECOND_MIN: u64 = 256 << 10;
+const ATTACHMENT_FRAME_BYTES: usize = 1 << 20;
+const IDLE_CONNECTIONS_MAX: usize = 8;
+const STATUS_AGE_MAX: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Peer {
+    pub address: Address,
+    security: Security,
+    idle: Mutex<Vec<Connection>>,
+    heard: Mutex<Option<(Instant, Status)>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CallError {
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    #[error("it was started with other --peers")]
+    OtherSeats,
+    #[error("it is not ready, or has taken a new identity")]
+    Absent,
+}
+
+impl CallError {
+    pub fn is_misconfiguration(&self) -> bool {
+        match self {
+            Self::Wire(error) => error.is_misconfiguration(),
+            Self::OtherSeats => true,
+            Self::Absent => false,
+        }
+    }
+}
+
+impl Peer {
+    pub fn new(address: Address, security: Security) -> Self {
+        Self { address, security, idle: Mutex::default(), heard: Mutex::default() }
+    }
+
+    /// Its status, if it has answered lately.
+    pub fn status(&self) -> Option<Status> {
+        let heard = self.heard.lock();
+        heard
+            .as_ref()
+            .filter(|(at, _)| at.elapsed() < STATUS_AGE_MAX)
+            .map(|(_, status)| status.clone())
+    }
+
+    pub fn note(&self, status: Option<Status>) {
+        *self.heard.lock() = status.map(|status| (Instant::now(), status));
+    }
+
+    pub async fn ask_status(&self, seats: &[Address]) -> Result<Status, CallError> {
+        match self.call(&Request::Status { seats: seats.into() }, &[]).await? {
+            Reply::Status(status) => Ok(status),
+            Reply::OtherSeats => Err(CallError::OtherSeats),
+            _ => Err(CallError::Absent),
+        }
+    }
+
+    pub async fn call(&self, request: &Request, attachment: &[u8]) -> Result<Reply, WireError> {
+        let request = encode(request);
+        let bytes = (request.len() + attachment.len()) as u64;
+        let limit = CALL_TIME_MIN + Duration::from_secs(bytes / BYTES_PER_SECOND_MIN);
+        let timed_out = |_| Err(io::Error::from(io::ErrorKind::TimedOut).into());
+        let reply =
+            timeout(limit, self.exchange(&request, attachment)).await.unwrap_or_else(timed_out);
+        // Whatever broke this connection has probably broken the others.
+        reply.inspect_err(|_| self.idle.lock().clear())
+    }
+
+    async fn exchange(&self, request: &[u8], attachment: &[u8]) -> Result<Reply, WireError> {
+        let idle = self.idle.lock().pop();
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => self.security.connect(&self.address, Purpose::Quorum).await?,
+        };
+        connection.set_frame_limit(FRAME_BYTES_MAX);
+        connection.send_bytes(request).await?;
+        for frame in attachment.chunks(ATTACHMENT_FRAME_BYTES) {
+            connection.send_bytes(frame).await?;
+        }
+        let reply = connection.recv().await?;
+        let mut idle = self.idle.lock();
+        if idle.len() < IDLE_CONNECTIONS_MAX {
+            idle.push(connection);
+        }
+        Ok(reply)
+    }
+}

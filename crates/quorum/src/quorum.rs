@@ -1,0 +1,250 @@
+//! The handle through which a coordinator uses the quorum.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lazyjoin_model::{Address, ClusterId, Mark};
+use lazyjoin_wire::{Connection, Purpose, Security};
+use openraft::errors::{ClientWriteError, RaftError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::DropGuard;
+use tokio_util::task::TaskTracker;
+
+use crate::member::Member;
+use crate::message::{COMMAND_BYTES_MAX, Place, Status};
+use crate::node::{Node, TICK};
+use crate::raft::{Proposal, position};
+use crate::rules::{Obstacle, Prospect, founder};
+use crate::seats::Seats;
+use crate::store::{decode, encode};
+use crate::{ConfirmError, InitError, ProposeError, StartError};
+
+/// A call ends with the leadership, so this is reached only when a majority's disks are stalled.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
+const INIT_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The replicated state. `apply` must depend on nothing but the state and the command.
+pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static;
+    type Outcome: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// The roster of workers.
+    fn witnesses(&self) -> Vec<Address>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This coordinator's address, spelled as the others spell it in their `peers`.
+    pub address: Address,
+    /// The quorum, with or without this coordinator.
+    pub peers: Vec<Address>,
+    pub data: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Neither this coordinator nor any that it can reach has been through `init`.
+    Unformed,
+    /// It does not vote, and its state must not be believed.
+    CatchingUp,
+    Following {
+        leader: Option<Address>,
+    },
+    /// All of earlier terms is applied. Terms grow, in leaps, and none is led twice.
+    Leading {
+        cluster: ClusterId,
+        term: u64,
+    },
+}
+
+impl Standing {
+    /// The term that this coordinator leads.
+    pub fn term(&self) -> Option<u64> {
+        match self {
+            Self::Leading { term, .. } => Some(*term),
+            _ => None,
+        }
+    }
+}
+
+/// One coordinator's part in the quorum. Cheap to clone; it stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Quorum<M: Machine> {
+    node: Arc<Node<M>>,
+    tasks: TaskTracker,
+    _stop_on_drop: Arc<DropGuard>,
+}
+
+impl<M: Machine> Quorum<M> {
+    /// Returns once the disk has been read, without waiting for any peer.
+    pub async fn start(config: Config, security: Security) -> Result<Self, StartError> {
+        let seats = Seats::new(&config.address, config.peers)?;
+        let node = Arc::new(Node::new(seats, config.data.clone(), &security));
+        let may_pass =
+            |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let baggage = match node.open_disk().await {
+            Err(cause) if !may_pass(cause.kind()) => {
+                Err(StartError::Store { path: config.data, cause })?
+            }
+            baggage => baggage,
+        };
+        let tasks = TaskTracker::new();
+        tasks.spawn(node.clone().run(baggage));
+        tasks.close();
+        Ok(Self { _stop_on_drop: Arc::new(node.stop.clone().drop_guard()), node, tasks })
+    }
+
+    /// Answers a [`Purpose::Quorum`] connection until it ends.
+    pub async fn serve(&self, connection: Connection) {
+        assert_eq!(connection.purpose(), Purpose::Quorum);
+        let served = crate::serve::serve(&self.node, connection);
+        if let Some(Err(error)) = self.node.stop.run_until_cancelled(served).await {
+            tracing::trace!(%error, "a coordinator's connection ended");
+        }
+    }
+
+    /// Forms the cluster, or names the one that there already is. A new one is formed only when
+    /// every coordinator is up and blank, and no worker has shown a mark.
+    pub async fn init(&self) -> Result<ClusterId, InitError> {
+        let settled = async {
+            loop {
+                match self.inspect_for_init().await {
+                    Err(InitError::Unsettled) => sleep(TICK).await,
+                    outcome => break outcome,
+                }
+            }
+        };
+        timeout(INIT_TIME_MAX, settled).await.unwrap_or(Err(InitError::Unsettled))
+    }
+
+    async fn inspect_for_init(&self) -> Result<ClusterId, InitError> {
+        let node = &self.node;
+        if let Some(cluster) = node.statuses().iter().find_map(led_cluster) {
+            return Ok(cluster);
+        }
+        let asked = node.seats.others().map(|seat| &node.peers[seat]);
+        let asked =
+            asked.map(async |peer| (&peer.address, peer.ask_status(&node.seats.addresses).await));
+        let (mut statuses, mut down) = (Vec::from_iter(node.status()), Vec::new());
+        for (peer, answer) in join_all(asked).await {
+            match answer {
+                Ok(status) => statuses.push(status),
+                Err(error) if error.is_misconfiguration() => {
+                    let (peer, reason) = (peer.clone(), error.to_string());
+                    return Err(InitError::PeerMisconfigured { peer, reason });
+                }
+                Err(_) => down.push(peer.clone()),
+            }
+        }
+        if let Some(cluster) = statuses.iter().find_map(led_cluster) {
+            return Ok(cluster);
+        }
+        if !down.is_empty() {
+            return Err(InitError::PeersDown(down));
+        }
+        let offers: Vec<_> = statuses.iter().filter_map(Status::offer).cloned().collect();
+        match founder(node.seats.count(), &offers) {
+            Prospect::Blank => *node.init_wanted_until.lock() = Instant::now() + INIT_TIME_MAX,
+            Prospect::Blocked(Obstacle::Behind { worker, mark })
+                if offers.len() == node.seats.count() =>
+            {
+                return Err(InitError::AlreadyWitnessed { worker, cluster: mark.cluster });
+            }
+            _ => {}
+        }
+        Err(InitError::Unsettled)
+    }
+
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.node.standing.subscribe()
+    }
+
+    /// Logs `command` on a majority and applies it, provided that this happens in `term`.
+    pub async fn propose(
+        &self,
+        term: u64,
+        command: M::Command,
+    ) -> Result<(M::Outcome, Mark), ProposeError> {
+        let member = self.leader_of(term).ok_or(ProposeError::NotLeading)?;
+        let proposal = Proposal { term, command: encode(&command).into() };
+        let bytes = proposal.command.len();
+        if bytes > COMMAND_BYTES_MAX {
+            return Err(ProposeError::TooLarge { bytes, bytes_max: COMMAND_BYTES_MAX });
+        }
+        match self.while_leading(term, member.raft.client_write(proposal)).await {
+            Some(Ok(written)) => {
+                let outcome = written.data.ok_or(ProposeError::NotLeading)?;
+                let outcome = decode(&outcome).expect("this process encoded the outcome");
+                Ok((outcome, position(&written.log_id).mark(member.charter.past.cluster)))
+            }
+            Some(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
+                Err(ProposeError::NotLeading)
+            }
+            _ => Err(ProposeError::OutcomeUnknown),
+        }
+    }
+
+    /// Shows that this coordinator still led in `term` after the call began, so that a
+    /// [`read`](Self::read) that follows is linearizable. It writes nothing. It is also the last
+    /// step in making a commit safe: see the [crate] documentation.
+    pub async fn confirm(&self, term: u64) -> Result<Mark, ConfirmError> {
+        let member = self.leader_of(term).ok_or(ConfirmError::NotLeading)?;
+        let confirmed = self.while_leading(term, member.confirm(&self.node, term)).await;
+        confirmed.unwrap_or_else(|| match self.leader_of(term) {
+            Some(_) => Err(ConfirmError::NoMajority),
+            None => Err(ConfirmError::NotLeading),
+        })
+    }
+
+    /// Looks at this coordinator's copy of the state, and holds up `apply` meanwhile. The copy
+    /// may be blank while it is catching up, so check the standing afterwards.
+    pub fn read<R>(&self, look: impl FnOnce(&M) -> R) -> R {
+        match self.node.member() {
+            Some(member) => member.state.read(look),
+            None => look(&M::default()),
+        }
+    }
+
+    /// Notes the newest mark on a worker's disk. The worker must have had no session since it read
+    /// the mark.
+    pub fn witness(&self, worker: Address, mark: Option<Mark>) {
+        self.node.witness(worker, mark);
+    }
+
+    /// Stops, and returns once the data folder is free for another start.
+    pub async fn shutdown(&self) {
+        self.node.stop.cancel();
+        self.tasks.wait().await;
+    }
+
+    fn leader_of(&self, term: u64) -> Option<Arc<Member<M>>> {
+        self.node.member().filter(|_| self.node.standing.borrow().term() == Some(term))
+    }
+
+    async fn while_leading<T>(&self, term: u64, work: impl Future<Output = T>) -> Option<T> {
+        let mut standing = self.standing();
+        tokio::select! {
+            biased;
+            done = timeout(ANSWER_TIME_MAX, work) => done.ok(),
+            _ = standing.wait_for(|standing| standing.term() != Some(term)) => None,
+        }
+    }
+}
+
+/// The cluster that a coordinator knows to have had a leader. A rival `init` may undo any other.
+fn led_cluster(status: &Status) -> Option<ClusterId> {
+    let (history, has_caught_up) = match &status.place {
+        Place::Outside { offer, .. } => (offer.history.as_ref()?, false),
+        Place::Inside(inside) => (&inside.charter.past, inside.holds.is_some()),
+    };
+    (has_caught_up || history.end().is_some()).then_some(history.cluster)
+}
