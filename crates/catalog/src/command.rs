@@ -21,6 +21,8 @@ impl Batch {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
+    /// Opens a term. Witnessing it covers whatever earlier leaders left unwitnessed.
+    Lead,
     Enrol(Member),
     /// A join comes with its plan.
     Submit {
@@ -56,11 +58,19 @@ pub enum Command {
 }
 
 impl Command {
+    pub fn publishes(&self) -> Option<JobId> {
+        match self {
+            Command::Commit { job, .. } => Some(*job),
+            Command::Publish { table, .. } => Some(table.job),
+            _ => None,
+        }
+    }
+
     /// Whether a client may be told of it, or data deleted because of it. Such a command must
     /// outlast any accident of the coordinators' disks, so workers witness it first.
     pub fn is_momentous(&self) -> bool {
-        use Command::{Commit, Drop, Fail, Publish};
-        matches!(self, Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
+        use Command::{Commit, Drop, Fail, Lead, Publish};
+        matches!(self, Lead | Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
     }
 }
 

@@ -46,6 +46,7 @@ impl Catalog {
     pub fn apply(&mut self, command: Command) -> Result<(), Denial> {
         self.sequence += 1;
         match command {
+            Command::Lead => {}
             Command::Enrol(member) => self.roster.enrol(member),
             Command::Submit { job, request, redundancy, plan } => {
                 self.submit(job, *request, redundancy, plan)?;

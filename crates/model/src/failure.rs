@@ -34,6 +34,8 @@ pub enum Failure {
     CopiesDiffer { file: String, workers: [Address; 2] },
     #[error("`{}` and `{}` cannot be one table: {reason}", files[0], files[1])]
     SchemasDisagree { files: [String; 2], reason: String },
+    #[error("cannot form the quorum: {0}")]
+    CannotInit(String),
     #[error("the job was cancelled")]
     Cancelled,
     #[error("{0} jobs are already running or waiting; submit this one when some have ended")]

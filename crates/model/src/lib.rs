@@ -24,7 +24,7 @@ pub use job::{JobRequest, JoinRequest, Outcome, Redundancy, Site, Work};
 pub use join::{How, JoinSpec, KeyPair, Partitioning, Policy};
 pub use plan::{Plan, Split};
 pub use region::Region;
-pub use roster::{Member, Roster};
+pub use roster::{Member, Roster, witnesses_needed};
 pub use side::{Side, Sides};
 pub use span::Span;
 pub use summary::{Phases, Summary, Traffic, WorkerShare};

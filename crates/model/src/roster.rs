@@ -69,3 +69,10 @@ impl Index<WorkerId> for Roster {
         &self.members[worker.0 as usize]
     }
 }
+
+/// How many workers must have synced a mark before its commit is confirmed: a majority of the
+/// roster, or every live worker if that is fewer. A worker that has merely not yet reconnected to a
+/// new leader counts as live.
+pub fn witnesses_needed(roster: usize, live: usize) -> usize {
+    (roster / 2 + 1).min(live)
+}

@@ -46,6 +46,12 @@ pub enum Location {
     Store(SegmentId),
 }
 
+impl Location {
+    pub fn segment(&self) -> Option<SegmentId> {
+        if let Location::Store(segment) = self { Some(*segment) } else { None }
+    }
+}
+
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -230,7 +230,7 @@ impl Copies {
     }
 
     /// Whether nobody seems able to fetch the segment from its holders.
-    pub(crate) fn is_hopeless(&self, id: SegmentId) -> bool {
+    pub fn is_hopeless(&self, id: SegmentId) -> bool {
         self.wants.get(&id).is_some_and(|want| want.failed.len() >= FAILURES_MAX)
     }
 }

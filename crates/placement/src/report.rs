@@ -6,7 +6,6 @@ use std::time::Duration;
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
 
-use crate::claims::Stage;
 use crate::shares::{CRAWLING, SLOW};
 use crate::{Schedule, View};
 
@@ -25,12 +24,6 @@ impl Schedule {
         } else {
             Phase::Shuffling
         }
-    }
-
-    /// Whether some claim has yet to write its segment.
-    pub fn is_joining(&self) -> bool {
-        !self.claims.unclaimed().is_empty()
-            || self.claims.counted().any(|open| !matches!(open.stage, Stage::Copying(_)))
     }
 
     /// How much of the job is done, from 0 to 1.

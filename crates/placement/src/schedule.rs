@@ -59,7 +59,7 @@ pub(crate) struct Receiver {
 }
 
 impl Schedule {
-    /// Claims are numbered from `first_serial`, which must be beyond every number used before.
+    /// Claims are numbered from `first_serial`, and must not meet numbers used before.
     pub fn new(job: JobId, plan: &Plan, policy: Policy, first_serial: u64, view: View) -> Schedule {
         let tables: Sides<&Table> = view.tables;
         let bytes = Sides::from_fn(|side| {
@@ -209,11 +209,6 @@ impl Schedule {
             self.upkeep.recheck();
             out.push(Step::Enter(Entry::DropCopy(id, worker)));
         }
-    }
-
-    /// The first serial that no claim of this schedule has.
-    pub fn next_serial(&self) -> u64 {
-        self.next_serial
     }
 
     fn scanned(&mut self, worker: WorkerId, scanned: &Scanned, view: View, out: &mut Vec<Step>) {

@@ -1,0 +1,218 @@
+//! Looks after stored data once its job has ended: makes lost copies again, and deletes garbage.
+//!
+//! Data is deleted for two reasons only: its job has a tombstone, or its job has committed a
+//! manifest that does not name it. Data of a job that the catalog does not know is left alone.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_model::{JobId, Location, Policy, SegmentId, WorkerId};
+use lazyjoin_placement::{Copies, Shares, Step};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::client::WorkerState;
+use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question};
+
+use crate::outbox::Topic;
+use crate::{Action, Cluster};
+
+/// Time for the workers to stop an ended job's claims, whose segments would else be overlooked.
+const SWEEP_DELAY: Duration = Duration::from_secs(2);
+const REPAIR_REVIEW_GAP: Duration = Duration::from_millis(500);
+/// Few enough to leave most of each link to running jobs.
+const REPAIRS_PER_WORKER: usize = 3;
+
+pub(crate) struct Custody {
+    /// The workers that have listed their store in their present session.
+    shown: BTreeSet<WorkerId>,
+    repairs: Copies,
+    repairs_reviewed_at: Duration,
+    newest_tombstone: Option<JobId>,
+    sweeps: VecDeque<(Duration, JobId)>,
+}
+
+impl Custody {
+    /// Older tombstones are acted on as each worker lists its store.
+    pub fn new(catalog: &Catalog) -> Custody {
+        Custody {
+            shown: BTreeSet::new(),
+            repairs: Copies::default(),
+            repairs_reviewed_at: Duration::ZERO,
+            newest_tombstone: catalog.tables().tombstones().next_back(),
+            sweeps: VecDeque::new(),
+        }
+    }
+
+    pub fn has_shown(&self, worker: WorkerId) -> bool {
+        self.shown.contains(&worker)
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.repairs.wanted().len() > 0
+    }
+
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.shown.remove(&worker);
+        self.repairs.forget(worker);
+    }
+
+    pub fn take_inventory(&self, worker: WorkerId, cluster: &mut Cluster) {
+        let catalog = cluster.catalog();
+        let files = catalog.tables().versions().flat_map(|version| &version.table.files);
+        let published = files.filter(|file| file.holders.contains(&worker));
+        let published = published.filter_map(|file| file.location.segment());
+        let joins = catalog.jobs().all_running().iter().flat_map(|job| &job.join);
+        let accepted = joins.flat_map(|join| join.ledger.segments());
+        let accepted = accepted.filter(|it| it.is_held_by(worker)).map(|it| it.segment.id);
+        let credited = published.chain(accepted).collect();
+        cluster.outbox.ask(worker, Question::Inventory(None), Topic::Inventory(credited));
+    }
+
+    /// Returns the copies that the worker was credited with, and does not have.
+    pub fn inventory(
+        &mut self,
+        worker: WorkerId,
+        mut credited: Vec<SegmentId>,
+        answer: Answer,
+        cluster: &mut Cluster,
+    ) -> Vec<SegmentId> {
+        let Answer::Inventory(stored) = answer else { return Vec::new() };
+        let mut by_job: BTreeMap<JobId, Vec<_>> = BTreeMap::new();
+        for &(segment, bytes, checksum) in &stored {
+            by_job.entry(segment.job).or_default().push((segment, bytes, checksum));
+        }
+        let buried: BTreeSet<_> =
+            cluster.catalog().tables().tombstones().filter(|job| by_job.contains_key(job)).collect();
+        for &job in &buried {
+            cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+        }
+        for (job, segments) in by_job {
+            let Some(version) = cluster.catalog().tables().version(job) else { continue };
+            let (mut orphans, mut found) = (Vec::new(), Vec::new());
+            for (segment, bytes, checksum) in segments {
+                match version.stored(segment) {
+                    None => orphans.push(segment),
+                    Some(file) if file.holders.contains(&worker) => {}
+                    Some(file) if (file.facts.bytes, file.facts.checksum) == (bytes, checksum) => {
+                        found.push(segment);
+                    }
+                    Some(_) => {}
+                }
+            }
+            for segment in found {
+                cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
+            }
+            if !orphans.is_empty() {
+                cluster.log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
+            }
+        }
+
+        let stored: BTreeSet<_> = stored.into_iter().map(|(segment, ..)| segment).collect();
+        credited.retain(|segment| !stored.contains(segment));
+        self.shown.insert(worker);
+        credited
+    }
+
+    pub fn delete_buried(&mut self, cluster: &mut Cluster) {
+        let tombstones = cluster.catalog().tables().tombstones().rev();
+        let new: Vec<_> = tombstones.take_while(|&job| Some(job) != self.newest_tombstone).collect();
+        self.newest_tombstone = new.first().copied().or(self.newest_tombstone);
+        for job in new {
+            for worker in cluster.outbox.sessions() {
+                cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+            }
+        }
+    }
+
+    /// Has the orphans of a job that has just ended looked for.
+    pub fn sweep_soon(&mut self, job: JobId, cluster: &Cluster) {
+        if cluster.catalog().tables().version(job).is_some_and(|it| it.redundancy.is_some()) {
+            self.sweeps.push_back((cluster.fleet.now() + SWEEP_DELAY, job));
+        }
+    }
+
+    pub fn review(&mut self, cluster: &mut Cluster) {
+        let now = cluster.fleet.now();
+        let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
+        while let Some((_, job)) = self.sweeps.pop_front_if(|(at, _)| *at <= now) {
+            for &worker in &self.shown {
+                let question = Question::Inventory(Some(job));
+                cluster.outbox.ask(worker, question, Topic::Inventory(Vec::new()));
+            }
+        }
+        if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
+            return;
+        }
+        self.repairs_reviewed_at = now;
+        for worker in cluster.outbox.sessions() {
+            if !self.has_shown(worker) && !cluster.outbox.is_asking(worker, is_listing) {
+                self.take_inventory(worker, cluster);
+            }
+        }
+        self.repair(cluster);
+    }
+
+    fn repair(&mut self, cluster: &mut Cluster) {
+        let (catalog, fleet, mut steps) = (cluster.catalog(), &cluster.fleet, Vec::new());
+        // A worker that is only silent, or has yet to list its store, most likely has its copies.
+        let counts = |&holder: &WorkerId| {
+            fleet.state(holder) != WorkerState::Down && !fleet.is_disk_stalled(holder)
+        };
+        let mut short = BTreeMap::new();
+        for version in catalog.tables().versions() {
+            let Some(redundancy) = version.redundancy else { continue };
+            for file in &version.table.files {
+                let holders = || file.holders.iter().copied().filter(counts);
+                if let Location::Store(segment) = file.location
+                    && !catalog.roster().spreads(redundancy, holders())
+                    && holders().any(|holder| fleet.is_live(holder))
+                {
+                    short.insert(segment, (file.facts, redundancy, Vec::from_iter(holders())));
+                }
+            }
+        }
+        for segment in Vec::from_iter(self.repairs.wanted()) {
+            if !short.contains_key(&segment) || self.repairs.is_hopeless(segment) {
+                self.repairs.end(segment, None, &mut steps);
+                short.remove(&segment);
+            }
+        }
+        let repairs_max = REPAIRS_PER_WORKER * fleet.live().count();
+        for (segment, (facts, redundancy, holders)) in short {
+            if self.repairs.is_wanted(segment) || self.repairs.wanted().len() < repairs_max {
+                self.repairs.want(segment, facts, redundancy, holders);
+            }
+        }
+        self.repairs.review(fleet, catalog.roster(), &Shares::new(Policy::Lazy), &mut steps);
+        carry_out(steps, cluster);
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+        for &(segment, fraction) in &heartbeat.progress {
+            self.repairs.progress(worker, segment, fraction, cluster.fleet.now());
+        }
+    }
+
+    pub fn copied(&mut self, worker: WorkerId, segment: SegmentId, result: Result<(), Fault>, cluster: &mut Cluster) {
+        let mut steps = Vec::new();
+        match result {
+            Ok(()) => {
+                self.repairs.arrived(worker, cluster.fleet.now());
+                self.repairs.end(segment, Some(worker), &mut steps);
+                cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
+            }
+            Err(fault) => self.repairs.failed(segment, worker, &fault, &mut steps),
+        }
+        carry_out(steps, cluster);
+    }
+
+    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+        cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: false });
+    }
+}
+
+fn carry_out(steps: Vec<Step>, cluster: &mut Cluster) {
+    for step in steps {
+        cluster.carry_out(step);
+    }
+}

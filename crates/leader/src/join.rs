@@ -1,0 +1,217 @@
+//! A running join: connects its schedule to the ledger and to the workers.
+
+use std::sync::Arc;
+
+use lazyjoin_catalog::{Command, Denial};
+use lazyjoin_ledger::{Entry, Mismatch, Rejection};
+use lazyjoin_model::{Failure, JobId, Policy, SegmentId, Work, WorkerId};
+use lazyjoin_placement::{Schedule, Step, View};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::client::Progress;
+use lazyjoin_protocol::session::{Brief, Heartbeat, JobEvent, JobHoldings, Order};
+use rand::Rng;
+
+use crate::Cluster;
+use crate::commit::Committer;
+use crate::runs::Watch;
+use crate::summary::Record;
+
+/// Every serial of a job that is being redone is at least this, and every earlier one is less.
+const REDO_SERIAL_MIN: u64 = 1 << 63;
+/// Each schedule numbers its claims from a random multiple of this. A counter in the log could
+/// repeat, if an accident of the quorum lost its latest entries.
+const SERIALS_PER_SCHEDULE: u64 = 1 << 24;
+/// Entries beyond this many for each segment that stands are going in circles.
+const ENTRIES_PER_SEGMENT_MAX: usize = 10;
+
+pub(crate) struct Join {
+    pub job: JobId,
+    policy: Policy,
+    brief: Arc<Brief>,
+    pub schedule: Schedule,
+    pub committer: Committer,
+    pub record: Record,
+    pub watch: Watch,
+    /// The furthest that the job has got since its ledger last gained, and how often it has gained.
+    fraction_max: f64,
+    gains: usize,
+}
+
+impl Join {
+    pub fn start(job: JobId, policy: Policy, watch: Watch, cluster: &mut Cluster) -> Join {
+        let running = cluster.catalog().jobs().running(job).expect("the job is running");
+        let (Work::Join(request), Some(join)) = (&running.request.work, &running.join) else {
+            unreachable!("the job is a join")
+        };
+        let brief = Arc::new(Brief {
+            job,
+            spec: request.spec.clone(),
+            schemas: cluster.view(job).expect("it is running").tables.map(|t| t.schema.clone()),
+            seed: join.plan.seed,
+            extent: join.plan.extent(),
+        });
+        tracing::info!(%job, extent = ?brief.extent, %policy, "a join starts");
+        let mut join = Join {
+            job,
+            policy,
+            brief,
+            schedule: new_schedule(job, policy, cluster),
+            committer: Committer::default(),
+            record: Record::new(watch.started_at),
+            watch,
+            fraction_max: 0.0,
+            gains: 0,
+        };
+        join.open_everywhere(cluster);
+        join
+    }
+
+    fn open_everywhere(&mut self, cluster: &mut Cluster) {
+        for worker in cluster.outbox.sessions() {
+            self.adopt(worker, None, cluster);
+        }
+    }
+
+    pub fn adopt(&mut self, worker: WorkerId, holdings: Option<JobHoldings>, cluster: &mut Cluster) {
+        cluster.outbox.order(worker, Order::Open(self.brief.clone()));
+        self.committer.forget(worker);
+        self.drive(cluster, |schedule, view, out| schedule.adopt(worker, holdings, view, out));
+    }
+
+    pub fn review(&mut self, cluster: &mut Cluster) {
+        self.drive(cluster, Schedule::review);
+        self.try_commit(cluster);
+
+        let Some(view) = cluster.view(self.job) else { return };
+        // Bytes that are thrown away and sent again never raise the high-water mark.
+        let fraction = self.schedule.fraction(view);
+        if fraction > self.fraction_max + 1e-9 {
+            self.fraction_max = fraction;
+            self.watch.advance(cluster);
+        } else if self.watch.has_expired(cluster) {
+            self.watch.give_up(self.schedule.obstacles(view), cluster);
+        }
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+        let Some(view) = cluster.view(self.job) else { return };
+        self.schedule.hear(worker, heartbeat, view);
+        if let Some(&(_, traffic)) = heartbeat.traffic.iter().find(|(job, _)| *job == self.job) {
+            self.record.note_traffic(worker, traffic);
+        }
+    }
+
+    pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
+        tracing::trace!(%worker, ?event);
+        self.record.note_event(&event, cluster.fleet.now());
+        self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Cluster,
+    ) {
+        self.drive(cluster, |schedule, view, out| schedule.copied(worker, segment, result, view, out));
+    }
+
+    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+        self.drive(cluster, |schedule, view, out| schedule.lost(worker, segment, view, out));
+    }
+
+    pub fn progress(&self, cluster: &Cluster) -> Progress {
+        cluster.view(self.job).map(|view| self.schedule.progress(view)).unwrap_or_default()
+    }
+
+    fn drive(&mut self, cluster: &mut Cluster, act: impl FnOnce(&mut Schedule, View, &mut Vec<Step>)) {
+        let Some(view) = cluster.view(self.job) else { return };
+        let mut steps = Vec::new();
+        act(&mut self.schedule, view, &mut steps);
+
+        let mut has_gained = false;
+        for step in steps {
+            tracing::trace!(?step);
+            match step {
+                Step::Enter(entry) => match self.enter(entry, cluster) {
+                    Ok(is_gain) => has_gained |= is_gain,
+                    Err(Denial::Ledger(Rejection::Mismatch(mismatch))) => {
+                        return self.redo(mismatch, cluster);
+                    }
+                    Err(Denial::NotRunning) => return,
+                    Err(denial) => unreachable!("the schedule mirrors the ledger: {denial}"),
+                },
+                Step::Fail(failure) => return cluster.fail(self.job, failure),
+                step => cluster.carry_out(step),
+            }
+        }
+        if has_gained {
+            self.try_commit(cluster);
+        }
+    }
+
+    fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
+        let is_gain = matches!(entry, Entry::Totals(..) | Entry::Accept(..) | Entry::AddCopy(..));
+        self.record.note_entry(&entry, cluster.fleet.now());
+        self.gains += usize::from(matches!(entry, Entry::Accept(..) | Entry::AddCopy(..)));
+        cluster.log.apply(Command::Enter(self.job, entry))?;
+
+        let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
+        if is_gain && self.gains <= ENTRIES_PER_SEGMENT_MAX * (segments + 10) {
+            self.watch.advance(cluster);
+            self.fraction_max = 0.0;
+        }
+        Ok(is_gain)
+    }
+
+    pub fn redo(&mut self, mismatch: Mismatch, cluster: &mut Cluster) {
+        if cluster.view(self.job).is_some_and(|view| view.ledger.was_redone()) {
+            return cluster.fail(self.job, Failure::Mismatch(mismatch.to_string()));
+        }
+        tracing::error!(job = %self.job, %mismatch, "the join does not reconcile, and is redone");
+        let redo = Entry::Redo { serial_min: REDO_SERIAL_MIN };
+        cluster.log.apply_surely(Command::Enter(self.job, redo));
+        cluster.outbox.broadcast(Order::Close(self.job));
+        self.schedule = new_schedule(self.job, self.policy, cluster);
+        self.committer = Committer::default();
+        (self.fraction_max, self.gains) = (0.0, 0);
+        self.open_everywhere(cluster);
+    }
+}
+
+fn new_schedule(job: JobId, policy: Policy, cluster: &mut Cluster) -> Schedule {
+    let block = cluster.random.random_range(0..REDO_SERIAL_MIN / SERIALS_PER_SCHEDULE - 1);
+    let join = cluster.catalog().jobs().join(job).expect("the join is running");
+    let floor = if join.ledger.was_redone() { REDO_SERIAL_MIN } else { 0 };
+    let view = cluster.view(job).expect("the join is running");
+    Schedule::new(job, &join.plan, policy, floor + block * SERIALS_PER_SCHEDULE, view)
+}
+
+impl Cluster {
+    /// Absent once the join has ended.
+    pub(crate) fn view(&self, job: JobId) -> Option<View<'_>> {
+        let catalog = self.catalog();
+        let join = catalog.jobs().join(job)?;
+        let table = |&input| &catalog.tables().version(input).expect("inputs are kept").table;
+        Some(View {
+            fleet: &self.fleet,
+            roster: catalog.roster(),
+            ledger: &join.ledger,
+            tables: join.plan.inputs.map(table),
+        })
+    }
+
+    /// For the steps that concern no job in particular.
+    pub(crate) fn carry_out(&mut self, step: Step) {
+        match step {
+            Step::Order(worker, order) => self.outbox.order(worker, order),
+            Step::Broadcast(order) => self.outbox.broadcast(order),
+            Step::Strike(worker, fault) => {
+                tracing::info!(%worker, fault, "a worker gets no new work for a while");
+                self.fleet.strike(worker, fault);
+            }
+            Step::Enter(_) | Step::Fail(_) => unreachable!("only a join takes these steps"),
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Every decision of the leading coordinator, for one term, as a pure state machine.
+//!
+//! Feed it [`Input`]s with the time, then carry out its [`Action`]s. The server does that with
+//! sockets and a quorum, and the simulator with a virtual clock.
+//!
+//! Nothing here outlives the term. The next leader starts from the catalog, and from what the
+//! workers say that they hold.
+
+mod attach;
+mod commit;
+mod custody;
+mod join;
+mod load;
+mod log;
+mod outbox;
+mod requests;
+mod runs;
+mod status;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lazyjoin_catalog::{Batch, Catalog, Command};
+use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, WorkerId};
+use lazyjoin_placement::Fleet;
+use lazyjoin_protocol::client::{Reply, Request, WorkerState};
+use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::custody::Custody;
+use crate::log::Log;
+use crate::outbox::{Outbox, Topic};
+use crate::requests::Waiting;
+use crate::runs::Run;
+
+/// How often the leader shows that it lives, and how often idle workers do.
+const IDLE_PACE: Duration = Duration::from_millis(500);
+/// How long workers take to find a new leader.
+const GATHERING_MAX: Duration = Duration::from_millis(1500);
+/// Workers that are started together enrol within this of each other.
+const ENROLMENT_GAP: Duration = Duration::from_millis(300);
+const RATES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Leader {
+    settings: Settings,
+    cluster: Cluster,
+    runs: BTreeMap<JobId, Run>,
+    custody: Custody,
+    waiting: Waiting,
+    /// Workers that were welcomed, and have yet to say what they hold.
+    greeted: BTreeMap<WorkerId, Capacity>,
+    /// Members of the roster that have had no session in this term.
+    awaited: BTreeSet<WorkerId>,
+    /// How much of the roster the workers in session know.
+    peers_announced: usize,
+    enrolled_at: Option<Duration>,
+    paced: Option<(Duration, Duration)>,
+    busy_at: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub address: Address,
+    pub cluster: ClusterId,
+    /// Keep one copy of results, for a join in one process.
+    pub one_copy: bool,
+    /// The source of ids and hash seeds. It must differ from that of every other term.
+    pub seed: u64,
+}
+
+/// Tells apart the requests that await a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Due every [`Leader::tick_interval`].
+    Tick,
+    /// The first message of a session, after [`Leader::welcome`].
+    Holdings(WorkerId, Holdings),
+    Event(WorkerId, Event),
+    SessionEnded(WorkerId),
+    Request(Ticket, Request),
+    /// The batch of the last [`Action::Log`] is in the quorum's log.
+    Logged(Mark),
+    /// The last [`Action::Confirm`] succeeded.
+    Confirmed,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Order(WorkerId, Order),
+    EndSession(WorkerId),
+    Reply(Ticket, Box<Reply>),
+    /// Propose this until it is logged or the term ends. There is one at a time.
+    Log(Batch),
+    /// Check with a majority that the term has not ended. There is one at a time.
+    Confirm,
+}
+
+/// What every part of the leader works on.
+struct Cluster {
+    log: Log,
+    fleet: Fleet,
+    outbox: Outbox,
+    random: StdRng,
+}
+
+impl Leader {
+    /// `catalog` must have every entry of earlier terms. Time counts from this call.
+    pub fn new(settings: Settings, catalog: Catalog) -> Leader {
+        let random = StdRng::seed_from_u64(settings.seed);
+        Leader {
+            settings,
+            runs: BTreeMap::new(),
+            custody: Custody::new(&catalog),
+            waiting: Waiting::default(),
+            greeted: BTreeMap::new(),
+            awaited: catalog.roster().iter().map(|(worker, _)| worker).collect(),
+            peers_announced: 0,
+            enrolled_at: None,
+            paced: None,
+            busy_at: Duration::ZERO,
+            cluster: Cluster {
+                log: Log::new(catalog),
+                fleet: Fleet::default(),
+                outbox: Outbox::default(),
+                random,
+            },
+        }
+    }
+
+    /// Begins a session, in place of any other with the worker at that address.
+    pub fn welcome(&mut self, now: Duration, hello: Hello) -> WorkerId {
+        self.cluster.fleet.set_now(now);
+        let member = Member { address: hello.address, site: hello.site, incarnation: hello.incarnation };
+        let roster = self.cluster.catalog().roster();
+        let known = roster.find(&member.address);
+        let worker = known.unwrap_or(WorkerId(roster.iter().len() as u32));
+        if roster.get(worker) != Some(&member) {
+            tracing::info!(%worker, address = %member.address, "a worker has started");
+            self.cluster.log.apply_surely(Command::Enrol(member));
+        }
+        if known.is_none() {
+            self.enrolled_at = Some(now);
+        }
+        self.end_session(worker);
+        self.greeted.insert(worker, hello.capacity);
+        worker
+    }
+
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        self.cluster.fleet.set_now(now);
+        match input {
+            Input::Tick => self.tick(),
+            Input::Holdings(worker, holdings) => self.begin_session(worker, holdings),
+            Input::Event(worker, event) if self.cluster.outbox.is_in_session(worker) => {
+                self.event(worker, event);
+            }
+            Input::Event(..) => {}
+            Input::SessionEnded(worker) => self.end_session(worker),
+            Input::Request(ticket, request) => self.request(ticket, request),
+            Input::Logged(mark) => self.cluster.log.logged(mark),
+            Input::Confirmed => self.cluster.log.confirmed(&mut self.cluster.outbox),
+        }
+        self.follow_catalog();
+    }
+
+    /// What must now be done, in order. Calling it once after many inputs batches the log.
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        let is_early = self.cluster.fleet.now() < GATHERING_MAX * 2;
+        let awaited = if is_early { self.awaited.len() } else { 0 };
+        let Cluster { log, fleet, outbox, .. } = &mut self.cluster;
+        log.advance(fleet, awaited, outbox);
+        outbox.take_actions()
+    }
+
+    pub fn tick_interval(&self) -> Duration {
+        self.cluster.fleet.pace()
+    }
+
+    fn tick(&mut self) {
+        self.cluster.fleet.tick();
+        for worker in self.cluster.outbox.sessions() {
+            // It would otherwise be sent orders without end. If it wakes, it will call again.
+            if self.cluster.fleet.state(worker) == WorkerState::Down {
+                tracing::warn!(%worker, "a worker is down");
+                self.end_session(worker);
+                self.cluster.outbox.push(Action::EndSession(worker));
+            }
+        }
+        self.announce_peers();
+        self.set_pace();
+        self.review_runs();
+        self.custody.review(&mut self.cluster);
+        self.review_waiting();
+    }
+
+    fn set_pace(&mut self) {
+        let Cluster { fleet, outbox, .. } = &mut self.cluster;
+        let is_busy = !self.runs.is_empty() || self.custody.is_repairing();
+        if is_busy {
+            self.busy_at = fleet.now();
+        } else if fleet.now() - self.busy_at > RATES_FORGOTTEN_AFTER {
+            fleet.forget_rates();
+        }
+        let pace = if is_busy { fleet.pace() } else { fleet.pace().max(IDLE_PACE) };
+        if self.paced.is_none_or(|(at, last)| last != pace || fleet.now() >= at + IDLE_PACE) {
+            self.paced = Some((fleet.now(), pace));
+            outbox.broadcast(Order::Pace(pace));
+        }
+    }
+
+    fn begin_session(&mut self, worker: WorkerId, holdings: Holdings) {
+        let Some(capacity) = self.greeted.remove(&worker) else { return };
+        self.announce_peers();
+        self.awaited.remove(&worker);
+        let cluster = &mut self.cluster;
+        cluster.fleet.connect(worker, capacity);
+        cluster.outbox.begin_session(worker);
+        cluster.outbox.order(worker, Order::Pace(cluster.fleet.pace()));
+        cluster.outbox.order(worker, peers(cluster.log.catalog(), 0));
+        cluster.log.show_mark(worker, &mut cluster.outbox);
+        self.custody.take_inventory(worker, cluster);
+        self.adopt(worker, holdings);
+    }
+
+    fn end_session(&mut self, worker: WorkerId) {
+        self.greeted.remove(&worker);
+        self.cluster.fleet.disconnect(worker);
+        self.cluster.outbox.end_session(worker);
+        self.custody.forget(worker);
+    }
+
+    fn announce_peers(&mut self) {
+        let catalog = self.cluster.log.catalog();
+        let known = std::mem::replace(&mut self.peers_announced, catalog.roster().iter().len());
+        if known < self.peers_announced {
+            self.cluster.outbox.broadcast(peers(catalog, known));
+        }
+    }
+
+    /// Whether workers are still arriving, so that a job begun now would overlook some.
+    fn is_gathering(&self) -> bool {
+        let now = self.cluster.fleet.now();
+        let needed = if self.settings.one_copy { 1 } else { 2 };
+        let is_short = !self.awaited.is_empty() || self.cluster.fleet.live().count() < needed;
+        let is_growing = self.enrolled_at.is_some_and(|at| now < at + ENROLMENT_GAP);
+        (is_short && now < GATHERING_MAX) || (is_growing && !self.settings.one_copy)
+    }
+
+    fn event(&mut self, worker: WorkerId, event: Event) {
+        let cluster = &mut self.cluster;
+        match event {
+            Event::Heartbeat(heartbeat) => {
+                cluster.fleet.hear(worker, &heartbeat);
+                self.custody.hear(worker, &heartbeat, cluster);
+                for run in self.runs.values_mut().filter_map(Run::as_join) {
+                    run.hear(worker, &heartbeat, cluster);
+                }
+            }
+            Event::Job(job, event) => {
+                if let Some(run) = self.runs.get_mut(&job).and_then(Run::as_join) {
+                    run.handle(worker, event, cluster);
+                }
+            }
+            Event::Copied(segment, result) => {
+                match self.runs.get_mut(&segment.job).and_then(Run::as_join) {
+                    Some(run) => run.copied(worker, segment, result, cluster),
+                    None => self.custody.copied(worker, segment, result, cluster),
+                }
+            }
+            Event::Lost(segment) => self.lost(worker, segment),
+            Event::Answer(number, answer) => {
+                if let Some(topic) = cluster.outbox.answered(worker, number) {
+                    self.answer(worker, topic, answer);
+                }
+            }
+        }
+    }
+
+    fn lost(&mut self, worker: WorkerId, segment: lazyjoin_model::SegmentId) {
+        tracing::warn!(%worker, %segment, "a copy is missing or damaged");
+        match self.runs.get_mut(&segment.job).and_then(Run::as_join) {
+            Some(run) => run.lost(worker, segment, &mut self.cluster),
+            None => self.custody.lost(worker, segment, &mut self.cluster),
+        }
+    }
+
+    fn answer(&mut self, worker: WorkerId, topic: Topic, answer: Answer) {
+        let cluster = &mut self.cluster;
+        match topic {
+            Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
+            Topic::Keep => {}
+            Topic::Inventory(credited) => {
+                for segment in self.custody.inventory(worker, credited, answer, cluster) {
+                    self.lost(worker, segment);
+                }
+            }
+            Topic::Job(job, subject) => {
+                if let Some(run) = self.runs.get_mut(&job) {
+                    run.answer(worker, subject, answer, cluster);
+                }
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn catalog(&self) -> &Catalog {
+        self.log.catalog()
+    }
+
+    fn address(&self, worker: WorkerId) -> Address {
+        self.catalog().roster()[worker].address.clone()
+    }
+}
+
+fn peers(catalog: &Catalog, known: usize) -> Order {
+    let members = catalog.roster().iter().skip(known);
+    Order::Peers(members.map(|(worker, member)| (worker, member.address.clone())).collect())
+}

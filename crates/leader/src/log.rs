@@ -1,0 +1,215 @@
+//! The leader's catalog, which runs ahead of the quorum's log, and what must wait for the log.
+//!
+//! Only this leader proposes in its term, and commands are deterministic. So it applies each at
+//! once to its own copy and logs them in batches, and no other code has to think about commands
+//! in flight. What cannot be taken back, a reply or a deletion, is held here until the state that
+//! it came from is safe:
+//!
+//! ```text
+//! applied --> logged by a majority --> witnessed by workers --> term confirmed --> released
+//! ```
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
+use lazyjoin_model::{JobId, Mark, WorkerId, witnesses_needed};
+use lazyjoin_placement::Fleet;
+use lazyjoin_protocol::session::{Answer, Question};
+
+use crate::Action;
+use crate::outbox::{Outbox, Topic};
+
+const BATCH_COMMANDS_MAX: usize = 10_000;
+const MANIFEST_KEEPERS: usize = 3;
+
+pub(crate) struct Log {
+    catalog: Catalog,
+    unlogged: VecDeque<Command>,
+    /// The end of the batch in flight.
+    logging: Option<u64>,
+    logged: u64,
+    mark: Option<Mark>,
+    /// The sequence after the last momentous command, and how far the log is witnessed.
+    momentous: u64,
+    witnessed: u64,
+    round: Option<Round>,
+    /// Tables to be stored beside their data, with the sequence that published each.
+    manifests: VecDeque<(u64, JobId)>,
+    held: Vec<Held>,
+    confirming: Option<Vec<Action>>,
+}
+
+/// One asking of the workers to sync a mark.
+struct Round {
+    sequence: u64,
+    mark: Mark,
+    synced: BTreeSet<WorkerId>,
+    failed: BTreeSet<WorkerId>,
+    keepers: Vec<WorkerId>,
+}
+
+struct Held {
+    logged_min: u64,
+    witnessed_min: u64,
+    action: Action,
+}
+
+impl Log {
+    pub fn new(catalog: Catalog) -> Log {
+        let mut log = Log {
+            unlogged: VecDeque::new(),
+            logging: None,
+            logged: catalog.sequence(),
+            mark: None,
+            momentous: 0,
+            witnessed: 0,
+            round: None,
+            manifests: VecDeque::new(),
+            held: Vec::new(),
+            confirming: None,
+            catalog,
+        };
+        log.apply_surely(Command::Lead);
+        log
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn apply(&mut self, command: Command) -> Result<(), Denial> {
+        let verdict = self.catalog.apply(command.clone());
+        let sequence = self.catalog.sequence();
+        if verdict.is_ok() && command.is_momentous() {
+            self.momentous = sequence;
+            self.manifests.extend(command.publishes().map(|job| (sequence, job)));
+        }
+        self.unlogged.push_back(command);
+        verdict
+    }
+
+    pub fn apply_surely(&mut self, command: Command) {
+        self.apply(command).expect("the catalog was checked beforehand");
+    }
+
+    pub fn is_logged(&self, sequence: u64) -> bool {
+        sequence <= self.logged
+    }
+
+    /// Does `action` once nothing can undo the catalog as it now is.
+    pub fn when_safe(&mut self, action: Action) {
+        let (logged_min, witnessed_min) = (self.catalog.sequence(), self.momentous);
+        self.held.push(Held { logged_min, witnessed_min, action });
+    }
+
+    /// Does `action`, which reveals no outcome, once this coordinator is known to lead.
+    pub fn when_confirmed(&mut self, action: Action) {
+        self.held.push(Held { logged_min: 0, witnessed_min: 0, action });
+    }
+
+    pub fn logged(&mut self, mark: Mark) {
+        self.logged = self.logging.take().expect("a batch is in flight");
+        self.mark = Some(mark);
+    }
+
+    pub fn witnessed(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.sequence <= sequence) {
+            let outcome = if *answer == Answer::Synced { &mut round.synced } else { &mut round.failed };
+            outcome.insert(worker);
+        }
+    }
+
+    pub fn confirmed(&mut self, outbox: &mut Outbox) {
+        for action in self.confirming.take().expect("a confirmation is in flight") {
+            match action {
+                Action::Order(worker, order) => outbox.order(worker, order),
+                action => outbox.push(action),
+            }
+        }
+    }
+
+    /// A worker that was away learns how far the log has come, and of which cluster it is.
+    pub fn show_mark(&self, worker: WorkerId, outbox: &mut Outbox) {
+        if let Some(mark) = self.mark {
+            outbox.ask(worker, Question::Witness(mark), Topic::Witness(self.logged));
+        }
+    }
+
+    /// `awaited` workers have not found this leader yet, but are expected to.
+    pub fn advance(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
+        if self.logging.is_none() && !self.unlogged.is_empty() {
+            let count = self.unlogged.len().min(BATCH_COMMANDS_MAX);
+            let batch = Batch { start: self.logged, commands: self.unlogged.drain(..count).collect() };
+            self.logging = Some(batch.end());
+            outbox.push(Action::Log(batch));
+        }
+        self.end_round(fleet, awaited, outbox);
+        if self.round.is_none() && self.witnessed < self.momentous.min(self.logged) {
+            self.begin_round(fleet, outbox);
+            self.end_round(fleet, awaited, outbox);
+        }
+        if self.confirming.is_none() {
+            let is_ready = |held: &mut Held| {
+                held.logged_min <= self.logged && held.witnessed_min <= self.witnessed
+            };
+            let ready: Vec<_> = self.held.extract_if(.., is_ready).map(|held| held.action).collect();
+            if !ready.is_empty() {
+                self.confirming = Some(ready);
+                outbox.push(Action::Confirm);
+            }
+        }
+    }
+
+    fn begin_round(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
+        let Some(mark) = self.mark else { return };
+        let (sequence, mut keepers) = (self.logged, Vec::new());
+        while let Some((_, job)) = self.manifests.pop_front_if(|(at, _)| *at <= sequence) {
+            keepers.extend(self.keep_manifest(job, fleet, outbox));
+        }
+        for worker in outbox.sessions() {
+            outbox.ask(worker, Question::Witness(mark), Topic::Witness(sequence));
+        }
+        let (synced, failed) = Default::default();
+        self.round = Some(Round { sequence, mark, synced, failed, keepers });
+    }
+
+    fn end_round(&mut self, fleet: &Fleet, awaited: usize, outbox: &Outbox) {
+        let Some(round) = &self.round else { return };
+        let is_able = |worker: &WorkerId| fleet.is_live(*worker) && !fleet.is_disk_stalled(*worker);
+        let is_pending = |w: &WorkerId| !round.synced.contains(w) && !round.failed.contains(w);
+        let live = round.synced.len() + fleet.live().filter(is_able).filter(is_pending).count();
+        let needed = witnesses_needed(self.catalog.roster().iter().len(), live + awaited);
+        let is_keeping = |&worker: &WorkerId| outbox.is_asking(worker, |topic| *topic == Topic::Keep);
+        let mut keepers = round.keepers.iter().copied().filter(is_able);
+        if round.synced.len() >= needed && !keepers.any(|keeper| is_keeping(&keeper)) {
+            tracing::debug!(mark = ?round.mark, witnesses = round.synced.len(), "witnessed");
+            self.witnessed = round.sequence;
+            self.round = None;
+        }
+    }
+
+    /// With a manifest beside its data, even the loss of every coordinator's disk leaves the table
+    /// there to be found.
+    fn keep_manifest(&self, job: JobId, fleet: &Fleet, outbox: &mut Outbox) -> Vec<WorkerId> {
+        let stored = self.catalog.tables().version(job).filter(|it| it.redundancy.is_some());
+        let Some(version) = stored else { return Vec::new() };
+        let name = self.catalog.tables().all_named().find(|(_, it)| it.table.job == job);
+        let roster = self.catalog.roster().iter().map(|(_, member)| &member.address);
+        let manifest = serde_json::json!({
+            "name": name.map(|(name, _)| name),
+            "workers": Vec::from_iter(roster),
+            "table": version.table,
+        });
+        let manifest: Arc<str> = manifest.to_string().into();
+
+        let mut keepers = Vec::new();
+        for &holder in version.table.files.iter().flat_map(|file| &file.holders) {
+            if keepers.len() < MANIFEST_KEEPERS && fleet.is_live(holder) && !keepers.contains(&holder) {
+                keepers.push(holder);
+                outbox.ask(holder, Question::Keep { job, manifest: manifest.clone() }, Topic::Keep);
+            }
+        }
+        keepers
+    }
+}

@@ -1,0 +1,186 @@
+//! Starts and stops the work for each job that the catalog says is running.
+
+use std::time::Duration;
+
+use lazyjoin_catalog::Command;
+use lazyjoin_model::{Failure, JobId, Work, WorkerId};
+use lazyjoin_protocol::session::{Answer, Holdings, Order};
+
+use crate::attach::Attach;
+use crate::join::Join;
+use crate::load::Load;
+use crate::outbox::Subject;
+use crate::{Cluster, Leader};
+
+/// More joins at once would only divide the same links and memory further. The rest wait.
+const JOINS_MAX: usize = 4;
+
+pub(crate) enum Run {
+    /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
+    /// can get a tombstone.
+    Waiting { submitted: u64 },
+    Join(Box<Join>),
+    Attach(Attach),
+    Load(Load),
+}
+
+impl Run {
+    pub fn as_join(&mut self) -> Option<&mut Join> {
+        if let Run::Join(join) = self { Some(join) } else { None }
+    }
+
+    pub fn answer(&mut self, worker: WorkerId, subject: Subject, answer: Answer, cluster: &mut Cluster) {
+        match (self, subject) {
+            (Run::Join(join), Subject::Copies(at)) => join.confirmed(worker, at, answer, cluster),
+            (Run::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
+            (Run::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
+            _ => unreachable!("a job asks only its own kind of question"),
+        }
+    }
+
+    fn review(&mut self, cluster: &mut Cluster) {
+        match self {
+            Run::Waiting { .. } => {}
+            Run::Join(join) => join.review(cluster),
+            Run::Attach(attach) => attach.review(cluster),
+            Run::Load(load) => load.review(cluster),
+        }
+    }
+}
+
+impl Leader {
+    pub(crate) fn follow_catalog(&mut self) {
+        self.stop_ended();
+        if self.start_waiting() {
+            self.set_pace();
+            self.stop_ended();
+        }
+        self.custody.delete_buried(&mut self.cluster);
+    }
+
+    fn stop_ended(&mut self) {
+        let jobs = self.cluster.catalog().jobs();
+        let ended: Vec<_> = self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()).collect();
+        for (job, run) in &ended {
+            tracing::info!(%job, "a job has ended");
+            if matches!(run, Run::Join(_)) {
+                self.cluster.outbox.broadcast(Order::Close(*job));
+            }
+            self.custody.sweep_soon(*job, &self.cluster);
+        }
+        if !ended.is_empty() {
+            self.review_waiting();
+        }
+    }
+
+    fn start_waiting(&mut self) -> bool {
+        let mut has_started = false;
+        for job in Vec::from_iter(self.cluster.catalog().jobs().all_running().iter().map(|j| j.id)) {
+            // A job from an earlier term is logged already.
+            let Run::Waiting { submitted } = *self.runs.entry(job).or_insert(Run::Waiting { submitted: 0 })
+            else {
+                continue;
+            };
+            if self.cluster.log.is_logged(submitted)
+                && let Some(mut run) = self.start(job)
+            {
+                if !self.is_gathering() {
+                    run.review(&mut self.cluster);
+                }
+                self.runs.insert(job, run);
+                has_started = true;
+            }
+        }
+        has_started
+    }
+
+    fn start(&mut self, job: JobId) -> Option<Run> {
+        let joins = self.runs.values().filter(|run| matches!(run, Run::Join(_))).count();
+        let request = &self.cluster.catalog().jobs().running(job)?.request;
+        let watch = Watch::new(job, request.patience, self.cluster.fleet.now());
+        Some(match &request.work {
+            Work::Join(_) if joins >= JOINS_MAX => return None,
+            Work::Join(join) => {
+                let policy = join.policy;
+                Run::Join(Box::new(Join::start(job, policy, watch, &mut self.cluster)))
+            }
+            Work::Attach { folder } => Run::Attach(Attach::new(job, folder.clone(), watch)),
+            Work::Load => Run::Load(Load::new(job, watch)),
+        })
+    }
+
+    pub(crate) fn review_runs(&mut self) {
+        if !self.is_gathering() || self.cluster.fleet.now() > crate::GATHERING_MAX {
+            for run in self.runs.values_mut() {
+                run.review(&mut self.cluster);
+            }
+        }
+    }
+
+    pub(crate) fn adopt(&mut self, worker: WorkerId, holdings: Holdings) {
+        self.follow_catalog();
+        let mut held = holdings.jobs;
+        for (&job, run) in &mut self.runs {
+            if let Some(join) = run.as_join() {
+                let holdings = held.extract_if(.., |holdings| holdings.job == job).next();
+                join.adopt(worker, holdings, &mut self.cluster);
+            }
+        }
+        for holdings in held {
+            self.cluster.outbox.order(worker, Order::Close(holdings.job));
+        }
+    }
+}
+
+/// Fails a job that has gone too long without lasting progress.
+#[derive(Clone, Copy)]
+pub(crate) struct Watch {
+    job: JobId,
+    patience: Duration,
+    pub started_at: Duration,
+    advanced_at: Duration,
+}
+
+impl Watch {
+    fn new(job: JobId, patience: Duration, now: Duration) -> Watch {
+        Watch { job, patience, started_at: now, advanced_at: now }
+    }
+
+    pub fn advance(&mut self, cluster: &Cluster) {
+        self.advanced_at = cluster.fleet.now();
+    }
+
+    /// How many times over the patience the job has now run.
+    pub fn patiences_spent(&self, cluster: &Cluster) -> f64 {
+        (cluster.fleet.now() - self.started_at).div_duration_f64(self.patience)
+    }
+
+    pub fn has_expired(&self, cluster: &Cluster) -> bool {
+        cluster.fleet.now() - self.advanced_at > self.patience
+    }
+
+    pub fn give_up(&self, obstacles: Vec<String>, cluster: &mut Cluster) {
+        let patience_seconds = self.patience.as_secs();
+        cluster.fail(self.job, Failure::Stuck { patience_seconds, obstacles });
+    }
+}
+
+impl Cluster {
+    /// Does nothing if the job has ended.
+    pub(crate) fn fail(&mut self, job: JobId, failure: Failure) {
+        if self.catalog().jobs().running(job).is_some() {
+            tracing::warn!(%job, %failure, "a job has failed");
+            self.log.apply_surely(Command::Fail(job, failure));
+        }
+    }
+
+    /// Applies a command that ends the job, one way or the other.
+    pub(crate) fn conclude(&mut self, job: JobId, command: Command) {
+        match self.log.apply(command) {
+            Ok(()) => {}
+            // Another job has made the table in the meantime.
+            Err(lazyjoin_catalog::Denial::Request(failure)) => self.fail(job, failure),
+            Err(denial) => unreachable!("job {job} was checked beforehand: {denial}"),
+        }
+    }
+}
