@@ -64,9 +64,14 @@ impl Coordinator {
             true => listener.local_address(),
             false => Address(config.listen),
         });
-        let seat = lazyjoin_quorum::Config { address: address.clone(), peers: config.peers, data: config.data };
+        let seat = lazyjoin_quorum::Config {
+            address: address.clone(),
+            peers: config.peers,
+            data: config.data,
+        };
         let quorum = Quorum::start(seat, security).await?;
-        let node = Node { address, one_copy: config.one_copy, quorum, term: watch::Sender::new(None) };
+        let node =
+            Node { address, one_copy: config.one_copy, quorum, term: watch::Sender::new(None) };
         Ok(Coordinator { listener, node })
     }
 

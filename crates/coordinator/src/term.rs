@@ -149,7 +149,8 @@ impl Shell {
 
     fn take(&mut self, call: Call) {
         self.calls_seen += 1;
-        let is_current = |id: SessionId| self.lines.get(&id.worker).is_some_and(|line| line.id == id);
+        let is_current =
+            |id: SessionId| self.lines.get(&id.worker).is_some_and(|line| line.id == id);
         match call {
             Call::Hello(hello, session) => drop(session.send(self.open_line(hello))),
             Call::Holdings(id, holdings) if is_current(id) => {

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::Command;
-use lazyjoin_model::{Failure, FileFacts, JobId, Location, Schema, Summary, Table, TableFile, WorkerId};
+use lazyjoin_model::{
+    Failure, FileFacts, JobId, Location, Schema, Summary, Table, TableFile, WorkerId,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::WorkerState;
 use lazyjoin_protocol::session::{Answer, Described, Question};
@@ -45,7 +47,8 @@ impl Attach {
         if awaited.is_empty() && !self.answered.is_empty() {
             return match self.table() {
                 Ok(table) => {
-                    let summary = Summary { warnings: warnings(&down, cluster), ..Summary::default() };
+                    let summary =
+                        Summary { warnings: warnings(&down, cluster), ..Summary::default() };
                     cluster.conclude(self.job, Command::Publish { table, summary: summary.into() });
                 }
                 Err(failure) => cluster.fail(self.job, failure),
@@ -77,19 +80,30 @@ impl Attach {
                 let file = file.unwrap_or_else(|| self.folder.clone());
                 Err(match fault {
                     Fault::Escapes => Failure::PathEscapes(file),
-                    _ => Failure::BadFile { file, worker: cluster.address(worker), reason: fault.to_string() },
+                    _ => Failure::BadFile {
+                        file,
+                        worker: cluster.address(worker),
+                        reason: fault.to_string(),
+                    },
                 })
             }
             _ => return,
         };
         match outcome {
-            Ok(()) if self.answered.len() == cluster.catalog().roster().iter().len() => self.review(cluster),
+            Ok(()) if self.answered.len() == cluster.catalog().roster().iter().len() => {
+                self.review(cluster)
+            }
             Ok(()) => {}
             Err(failure) => cluster.fail(self.job, failure),
         }
     }
 
-    fn merge(&mut self, worker: WorkerId, described: Described, cluster: &Cluster) -> Result<(), Failure> {
+    fn merge(
+        &mut self,
+        worker: WorkerId,
+        described: Described,
+        cluster: &Cluster,
+    ) -> Result<(), Failure> {
         self.answered.insert(worker);
         for (file, facts, schema) in described.files {
             if let Some(schema) = described.schemas.get(schema as usize)

@@ -40,11 +40,16 @@ impl Committer {
         for accepted in view.ledger.segments() {
             for holder in accepted.holders().filter(|&holder| view.fleet.is_live(holder)) {
                 let (is_due, list) = copies.entry(holder).or_default();
-                *is_due |= !view.ledger.is_confirmed(accepted, holder, &self.confirmations, view.roster);
+                *is_due |=
+                    !view.ledger.is_confirmed(accepted, holder, &self.confirmations, view.roster);
                 list.push((accepted.segment.id, accepted.segment.facts));
             }
         }
-        copies.into_iter().filter(|(_, (is_due, _))| *is_due).map(|(w, (_, list))| (w, list)).collect()
+        copies
+            .into_iter()
+            .filter(|(_, (is_due, _))| *is_due)
+            .map(|(w, (_, list))| (w, list))
+            .collect()
     }
 }
 
@@ -86,7 +91,13 @@ impl Join {
         }
     }
 
-    pub fn confirmed(&mut self, holder: WorkerId, revision: Revision, answer: Answer, cluster: &mut Cluster) {
+    pub fn confirmed(
+        &mut self,
+        holder: WorkerId,
+        revision: Revision,
+        answer: Answer,
+        cluster: &mut Cluster,
+    ) {
         // Any other answer is a fault of its disk. It is asked again, and in time doubted.
         let Answer::Lacking(lacking) = answer else { return };
         self.committer.asked.remove(&holder);
@@ -97,7 +108,9 @@ impl Join {
             self.committer.confirmations.insert(holder, Confirmation { incarnation, revision });
             self.try_commit(cluster);
         }
-        for segment in lacking.into_iter().filter(|segment| segment.job == self.job).collect::<Vec<_>>() {
+        for segment in
+            lacking.into_iter().filter(|segment| segment.job == self.job).collect::<Vec<_>>()
+        {
             self.lost(holder, segment, cluster);
         }
     }

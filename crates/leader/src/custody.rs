@@ -81,8 +81,12 @@ impl Custody {
         for &(segment, bytes, checksum) in &stored {
             by_job.entry(segment.job).or_default().push((segment, bytes, checksum));
         }
-        let buried: BTreeSet<_> =
-            cluster.catalog().tables().tombstones().filter(|job| by_job.contains_key(job)).collect();
+        let buried: BTreeSet<_> = cluster
+            .catalog()
+            .tables()
+            .tombstones()
+            .filter(|job| by_job.contains_key(job))
+            .collect();
         for &job in &buried {
             cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
         }
@@ -115,7 +119,8 @@ impl Custody {
 
     pub fn delete_buried(&mut self, cluster: &mut Cluster) {
         let tombstones = cluster.catalog().tables().tombstones().rev();
-        let new: Vec<_> = tombstones.take_while(|&job| Some(job) != self.newest_tombstone).collect();
+        let new: Vec<_> =
+            tombstones.take_while(|&job| Some(job) != self.newest_tombstone).collect();
         self.newest_tombstone = new.first().copied().or(self.newest_tombstone);
         for job in new {
             for worker in cluster.outbox.sessions() {
@@ -193,7 +198,13 @@ impl Custody {
         }
     }
 
-    pub fn copied(&mut self, worker: WorkerId, segment: SegmentId, result: Result<(), Fault>, cluster: &mut Cluster) {
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Cluster,
+    ) {
         let mut steps = Vec::new();
         match result {
             Ok(()) => {

@@ -72,7 +72,12 @@ impl Join {
         }
     }
 
-    pub fn adopt(&mut self, worker: WorkerId, holdings: Option<JobHoldings>, cluster: &mut Cluster) {
+    pub fn adopt(
+        &mut self,
+        worker: WorkerId,
+        holdings: Option<JobHoldings>,
+        cluster: &mut Cluster,
+    ) {
         cluster.outbox.order(worker, Order::Open(self.brief.clone()));
         self.committer.forget(worker);
         self.drive(cluster, |schedule, view, out| schedule.adopt(worker, holdings, view, out));
@@ -114,7 +119,9 @@ impl Join {
         result: Result<(), Fault>,
         cluster: &mut Cluster,
     ) {
-        self.drive(cluster, |schedule, view, out| schedule.copied(worker, segment, result, view, out));
+        self.drive(cluster, |schedule, view, out| {
+            schedule.copied(worker, segment, result, view, out)
+        });
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
@@ -125,7 +132,11 @@ impl Join {
         cluster.view(self.job).map(|view| self.schedule.progress(view)).unwrap_or_default()
     }
 
-    fn drive(&mut self, cluster: &mut Cluster, act: impl FnOnce(&mut Schedule, View, &mut Vec<Step>)) {
+    fn drive(
+        &mut self,
+        cluster: &mut Cluster,
+        act: impl FnOnce(&mut Schedule, View, &mut Vec<Step>),
+    ) {
         let Some(view) = cluster.view(self.job) else { return };
         let mut steps = Vec::new();
         act(&mut self.schedule, view, &mut steps);

@@ -135,7 +135,8 @@ impl Leader {
     /// Begins a session, in place of any other with the worker at that address.
     pub fn welcome(&mut self, now: Duration, hello: Hello) -> WorkerId {
         self.cluster.fleet.set_now(now);
-        let member = Member { address: hello.address, site: hello.site, incarnation: hello.incarnation };
+        let member =
+            Member { address: hello.address, site: hello.site, incarnation: hello.incarnation };
         let roster = self.cluster.catalog().roster();
         let known = roster.find(&member.address);
         let worker = known.unwrap_or(WorkerId(roster.iter().len() as u32));

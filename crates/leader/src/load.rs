@@ -37,10 +37,16 @@ impl Load {
         let mut seen = BTreeSet::new();
         let is_ours = |file: &TableFile| {
             matches!(file.location, Location::Store(id) if id.job == self.job && seen.insert(id))
-                && file.holders.iter().all(|&holder| cluster.catalog().roster().get(holder).is_some())
+                && file
+                    .holders
+                    .iter()
+                    .all(|&holder| cluster.catalog().roster().get(holder).is_some())
         };
         if !files.iter().all(is_ours) {
-            return cluster.fail(self.job, Failure::BadJoin("the load names files that are not its own".into()));
+            return cluster.fail(
+                self.job,
+                Failure::BadJoin("the load names files that are not its own".into()),
+            );
         }
         self.table = Some(Table { job: self.job, schema, files });
         self.watch.advance(cluster);
@@ -86,7 +92,11 @@ impl Load {
         }
         for (holder, copies) in due {
             if !cluster.outbox.is_asking_about(holder, self.job) {
-                cluster.outbox.ask(holder, Question::Confirm(copies), Topic::Job(self.job, Subject::Files));
+                cluster.outbox.ask(
+                    holder,
+                    Question::Confirm(copies),
+                    Topic::Job(self.job, Subject::Files),
+                );
             }
         }
     }

@@ -115,7 +115,8 @@ impl Log {
 
     pub fn witnessed(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
         if let Some(round) = self.round.as_mut().filter(|round| round.sequence <= sequence) {
-            let outcome = if *answer == Answer::Synced { &mut round.synced } else { &mut round.failed };
+            let outcome =
+                if *answer == Answer::Synced { &mut round.synced } else { &mut round.failed };
             outcome.insert(worker);
         }
     }
@@ -140,7 +141,8 @@ impl Log {
     pub fn advance(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
         if self.logging.is_none() && !self.unlogged.is_empty() {
             let count = self.unlogged.len().min(BATCH_COMMANDS_MAX);
-            let batch = Batch { start: self.logged, commands: self.unlogged.drain(..count).collect() };
+            let batch =
+                Batch { start: self.logged, commands: self.unlogged.drain(..count).collect() };
             self.logging = Some(batch.end());
             outbox.push(Action::Log(batch));
         }
@@ -153,7 +155,8 @@ impl Log {
             let is_ready = |held: &mut Held| {
                 held.logged_min <= self.logged && held.witnessed_min <= self.witnessed
             };
-            let ready: Vec<_> = self.held.extract_if(.., is_ready).map(|held| held.action).collect();
+            let ready: Vec<_> =
+                self.held.extract_if(.., is_ready).map(|held| held.action).collect();
             if !ready.is_empty() {
                 self.confirming = Some(ready);
                 outbox.push(Action::Confirm);
@@ -180,7 +183,8 @@ impl Log {
         let is_pending = |w: &WorkerId| !round.synced.contains(w) && !round.failed.contains(w);
         let live = round.synced.len() + fleet.live().filter(is_able).filter(is_pending).count();
         let needed = witnesses_needed(self.catalog.roster().iter().len(), live + awaited);
-        let is_keeping = |&worker: &WorkerId| outbox.is_asking(worker, |topic| *topic == Topic::Keep);
+        let is_keeping =
+            |&worker: &WorkerId| outbox.is_asking(worker, |topic| *topic == Topic::Keep);
         let mut keepers = round.keepers.iter().copied().filter(is_able);
         if round.synced.len() >= needed && !keepers.any(|keeper| is_keeping(&keeper)) {
             tracing::debug!(mark = ?round.mark, witnesses = round.synced.len(), "witnessed");
@@ -205,7 +209,10 @@ impl Log {
 
         let mut keepers = Vec::new();
         for &holder in version.table.files.iter().flat_map(|file| &file.holders) {
-            if keepers.len() < MANIFEST_KEEPERS && fleet.is_live(holder) && !keepers.contains(&holder) {
+            if keepers.len() < MANIFEST_KEEPERS
+                && fleet.is_live(holder)
+                && !keepers.contains(&holder)
+            {
                 keepers.push(holder);
                 outbox.ask(holder, Question::Keep { job, manifest: manifest.clone() }, Topic::Keep);
             }

@@ -73,13 +73,15 @@ impl Leader {
         let submits = self.waiting.submits.extract_if(.., |(by, ..)| !is_gathering || *by <= now);
         for (_, ticket, request) in Vec::from_iter(submits) {
             let name = request.name.clone();
-            let reply = self.submit(request).map_err(Refusal::from).and_then(|()| self.job_reply(&name));
+            let reply =
+                self.submit(request).map_err(Refusal::from).and_then(|()| self.job_reply(&name));
             self.reply(ticket, reply);
         }
 
         let jobs = self.cluster.catalog().jobs();
         let is_running = |name: &str| matches!(jobs.named(name), Some((_, None)));
-        let polls = self.waiting.polls.extract_if(.., |(by, _, name)| *by <= now || !is_running(name));
+        let polls =
+            self.waiting.polls.extract_if(.., |(by, _, name)| *by <= now || !is_running(name));
         for (_, ticket, name) in Vec::from_iter(polls) {
             self.reply(ticket, self.job_reply(&name));
         }
@@ -87,7 +89,8 @@ impl Leader {
 
     fn submit(&mut self, request: JobRequest) -> Result<(), Failure> {
         if let Some((known, _)) = self.cluster.catalog().jobs().named(&request.name) {
-            let is_same = (&known.request.into, &known.request.work) == (&request.into, &request.work);
+            let is_same =
+                (&known.request.into, &known.request.work) == (&request.into, &request.work);
             return if is_same { Ok(()) } else { Err(Failure::JobNameTaken(request.name)) };
         }
         check_name(&request.name)?;
@@ -116,7 +119,9 @@ impl Leader {
         let seed = self.cluster.random.random();
         let tables = Sides::try_from_fn(|side| {
             let version = self.cluster.catalog().tables().named(&join.tables[side]);
-            version.map(|it| &it.table).ok_or_else(|| Failure::NoSuchTable(join.tables[side].clone()))
+            version
+                .map(|it| &it.table)
+                .ok_or_else(|| Failure::NoSuchTable(join.tables[side].clone()))
         })?;
         let shape = Shape::new(&tables.map(|table| table.schema.clone()), &join.spec)
             .map_err(|error| Failure::BadJoin(error.to_string()))?;

@@ -18,7 +18,9 @@ const JOINS_MAX: usize = 4;
 pub(crate) enum Run {
     /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
     /// can get a tombstone.
-    Waiting { submitted: u64 },
+    Waiting {
+        submitted: u64,
+    },
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
@@ -29,7 +31,13 @@ impl Run {
         if let Run::Join(join) = self { Some(join) } else { None }
     }
 
-    pub fn answer(&mut self, worker: WorkerId, subject: Subject, answer: Answer, cluster: &mut Cluster) {
+    pub fn answer(
+        &mut self,
+        worker: WorkerId,
+        subject: Subject,
+        answer: Answer,
+        cluster: &mut Cluster,
+    ) {
         match (self, subject) {
             (Run::Join(join), Subject::Copies(at)) => join.confirmed(worker, at, answer, cluster),
             (Run::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
@@ -60,7 +68,8 @@ impl Leader {
 
     fn stop_ended(&mut self) {
         let jobs = self.cluster.catalog().jobs();
-        let ended: Vec<_> = self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()).collect();
+        let ended: Vec<_> =
+            self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()).collect();
         for (job, run) in &ended {
             tracing::info!(%job, "a job has ended");
             if matches!(run, Run::Join(_)) {
@@ -75,9 +84,11 @@ impl Leader {
 
     fn start_waiting(&mut self) -> bool {
         let mut has_started = false;
-        for job in Vec::from_iter(self.cluster.catalog().jobs().all_running().iter().map(|j| j.id)) {
+        for job in Vec::from_iter(self.cluster.catalog().jobs().all_running().iter().map(|j| j.id))
+        {
             // A job from an earlier term is logged already.
-            let Run::Waiting { submitted } = *self.runs.entry(job).or_insert(Run::Waiting { submitted: 0 })
+            let Run::Waiting { submitted } =
+                *self.runs.entry(job).or_insert(Run::Waiting { submitted: 0 })
             else {
                 continue;
             };

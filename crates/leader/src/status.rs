@@ -48,7 +48,8 @@ impl Leader {
         for file in &table.files {
             let holders = || file.holders.iter().copied().filter(counts);
             files_unavailable += u64::from(holders().next().is_none());
-            files_short += u64::from(version.redundancy.is_some_and(|r| !roster.spreads(r, holders())));
+            files_short +=
+                u64::from(version.redundancy.is_some_and(|r| !roster.spreads(r, holders())));
         }
         TableStatus {
             name: name.into(),

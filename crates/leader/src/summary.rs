@@ -39,7 +39,9 @@ impl Record {
 
     pub fn note_traffic(&mut self, worker: WorkerId, total: Traffic) {
         let (earlier, latest) = self.traffic.entry(worker).or_default();
-        if total.shuffled_bytes < latest.shuffled_bytes || total.spilled_bytes < latest.spilled_bytes {
+        if total.shuffled_bytes < latest.shuffled_bytes
+            || total.spilled_bytes < latest.spilled_bytes
+        {
             *earlier += *latest;
         }
         *latest = total;

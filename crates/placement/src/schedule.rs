@@ -141,7 +141,7 @@ impl Schedule {
         let is_ours =
             |claims: &Claims, id| claims.get(id).is_some_and(|open| open.worker == worker);
         match event {
-            JobEvent::Scanned(scanned) => {
+            JobEvent::Scanned(scanned) if self.senders.is_scanning(worker, scanned.split) => {
                 self.scanned(worker, &scanned, view, out);
                 self.after_scan(worker, view, out);
             }
@@ -156,8 +156,8 @@ impl Schedule {
             JobEvent::ClaimFailed(id, fault) if is_ours(&self.claims, id) => {
                 self.claim_failed(id, fault, view, out);
             }
-            // The claim was revoked while this was on its way.
-            JobEvent::Fetched(_) | JobEvent::Written(..) | JobEvent::ClaimFailed(..) => {}
+            // The work was taken back while this was on its way.
+            _ => {}
         }
         self.offer(worker, view, out);
     }

@@ -17,7 +17,7 @@
 //! before it confirms a commit to a client or deletes anything.
 //!
 //! 1. It has a [`Mark`](lazyjoin_model::Mark) at least as new as the commit's.
-//! 2. It has that mark synced by [`witnesses_needed`] workers.
+//! 2. It has that mark synced by [`witnesses_needed`](lazyjoin_model::witnesses_needed) workers.
 //! 3. It calls [`Quorum::confirm`], which succeeds.
 //!
 //! Workers keep the newest mark, refuse a leader of an earlier term, and tell every coordinator
@@ -42,4 +42,3 @@ mod store;
 
 pub use error::{ConfirmError, InitError, ProposeError, StartError};
 pub use quorum::{Config, Machine, Quorum, Standing};
-pub use rules::witnesses_needed;

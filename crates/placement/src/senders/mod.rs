@@ -172,6 +172,10 @@ impl Senders {
         self.list_sources(at, view, shares);
     }
 
+    pub fn is_scanning(&self, worker: WorkerId, id: SplitId) -> bool {
+        self.splits[self.position(id)].scans.iter().any(|scan| scan.0 == worker)
+    }
+
     /// The worker has neither a scan nor runs of this split.
     pub fn unscanned(&mut self, worker: WorkerId, id: SplitId) {
         self.unscan(worker, self.position(id));

@@ -19,13 +19,6 @@ pub const LISTEN_MIN: Duration = Duration::from_secs(2);
 /// How long a complete set of coordinators waits for workers before it trusts its disks.
 pub const WITNESS_PATIENCE: Duration = Duration::from_secs(6);
 
-/// How many workers must have synced a mark before its commit is confirmed: a majority of the
-/// roster, or every live worker if that is fewer. A worker that has merely not yet reconnected to a
-/// new leader counts as live.
-pub fn witnesses_needed(roster: usize, live: usize) -> usize {
-    majority(roster).min(live)
-}
-
 /// The fewest workers that are sure to include one of any majority of the roster.
 pub fn vouchers_needed(roster: usize) -> usize {
     roster.div_ceil(2)

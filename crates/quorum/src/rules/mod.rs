@@ -6,7 +6,6 @@ mod retiring;
 
 pub use founding::{
     LISTEN_MIN, Obstacle, Offer, Prospect, WITNESS_PATIENCE, founder, vouchers_needed,
-    witnesses_needed,
 };
 pub use history::{Era, History, Position};
 pub(crate) use retiring::{Colleague, Guidance, era_is_over};
