@@ -1,0 +1,277 @@
+//! The command line. The comments on these types are the text of `--help`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::parser::ValueSource;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides};
+
+use crate::cluster::{Cluster, parse_address};
+use crate::units::{parse_duration, parse_memory, parse_size};
+
+const EXAMPLES: &str = "\
+Examples:
+  lazyjoin demo
+  lazyjoin join scans/ parcels/ --on parcel_id --into out/
+
+  lazyjoin local --workers 4        # then, in another shell, with the lines that it prints:
+  lazyjoin load scans scans/
+  lazyjoin load parcels parcels/
+  lazyjoin join scans parcels --on parcel_id --into enriched
+  lazyjoin export enriched out/
+
+Exit codes:
+  0  done
+  1  failed, and nothing was published
+  2  bad usage or input
+  3  the outcome is not known; ask `lazyjoin job ID`";
+
+const JOIN_EXAMPLES: &str = "\
+Examples:
+  lazyjoin join scans parcels --on parcel_id --into enriched
+  lazyjoin join scans parcels --on depot,parcel=id --how left --into enriched --replace
+  lazyjoin join scans parcels --on parcel_id --into enriched --job-id nightly-0101 --json
+
+With no cluster configured, LEFT, RIGHT and --into are paths, and the join runs in this process:
+  lazyjoin join scans/ parcels.parquet --on parcel_id --into out/";
+
+const COORDINATOR_EXAMPLE: &str = "\
+Example, on each of three machines, followed by one `lazyjoin init`:
+  lazyjoin coordinator --listen a:7400 --peers a:7400,b:7400,c:7400 --data /var/lib/lazyjoin";
+
+const WORKER_EXAMPLE: &str = "\
+Example:
+  export LAZYJOIN_COORDINATORS=a:7400,b:7400,c:7400 LAZYJOIN_KEYS=/etc/lazyjoin/keys
+  lazyjoin worker --listen w1:7401 --data /var/lib/lazyjoin --input /srv/parquet --memory 8GiB";
+
+/// Joins large Parquet tables on a cluster, on time even when some of its links are slow.
+#[derive(Parser)]
+#[command(name = "lazyjoin", version, after_help = EXAMPLES, max_term_width = 100)]
+pub struct Args {
+    #[command(subcommand)]
+    pub command: Command,
+    /// End stdout with one JSON object, on failure too
+    #[arg(long, global = true, display_order = 100)]
+    pub json: bool,
+    #[command(flatten, next_help_heading = "Cluster")]
+    pub cluster: Cluster,
+}
+
+impl Args {
+    pub fn read() -> Result<Args, clap::Error> {
+        let matches = Args::command().try_get_matches()?;
+        let args = Args::from_arg_matches(&matches)?;
+        // Clap's own rule for conflicts would also refuse keys that come from the environment.
+        if args.cluster.insecure && matches.value_source("keys") == Some(ValueSource::CommandLine) {
+            let kind = clap::error::ErrorKind::ArgumentConflict;
+            return Err(Args::command().error(kind, "pass either --keys or --insecure, not both"));
+        }
+        Ok(args)
+    }
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run the nightly job in small, on a local cluster with a slow link
+    Demo,
+    /// Start a whole cluster on this machine, until Ctrl-C
+    Local(LocalArgs),
+    /// Make a cluster's TLS credentials
+    Keygen { dir: PathBuf },
+    /// Run a coordinator, one of a quorum of three or five
+    #[command(after_help = COORDINATOR_EXAMPLE)]
+    Coordinator(CoordinatorArgs),
+    /// Run a worker
+    #[command(after_help = WORKER_EXAMPLE)]
+    Worker(WorkerArgs),
+    /// Form the quorum, once
+    Init {
+        /// How long to wait for the coordinators to be up
+        #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+        patience: Duration,
+    },
+    /// Register Parquet files that already lie under the workers' --input
+    #[command(after_help = "Example:\n  lazyjoin attach scans scans/2027-01-01 --replace")]
+    Attach(AttachArgs),
+    /// Upload Parquet files, as two scattered copies
+    #[command(after_help = "Example:\n  lazyjoin load parcels parcels/ late-arrivals.parquet")]
+    Load(LoadArgs),
+    /// Join two tables into a third, and wait for the commit
+    #[command(after_help = JOIN_EXAMPLES)]
+    Join(JoinArgs),
+    /// Write a table as DIR/*.parquet: all of it, or an error and no DIR
+    #[command(after_help = "Example:\n  lazyjoin export enriched out/")]
+    Export(ExportArgs),
+    /// Show the leader, the workers, running jobs, and tables short of copies
+    Status,
+    /// List the tables
+    Tables,
+    /// Show whether a job is running, committed, failed or cancelled
+    Job { id: String },
+    /// Stop a job, unless it has committed
+    Cancel { id: String },
+    /// Remove a table. Attached files stay where they are
+    Drop { table: String },
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(clap::Args)]
+pub struct LocalArgs {
+    /// How many workers to start, beside three coordinators
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..=1000))]
+    pub workers: u16,
+    /// Keep the cluster in this folder, to start it again later [default: a temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// The folder under which `attach` finds files
+    #[arg(long, value_name = "DIR")]
+    pub input: Option<PathBuf>,
+    #[command(flatten)]
+    pub resources: Resources,
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The address to listen on
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub listen: Address,
+    /// The address at which others reach this node [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub advertise: Option<Address>,
+    /// This node's own folder, which is made if it is missing
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct CoordinatorArgs {
+    #[command(flatten)]
+    pub node: NodeArgs,
+    /// Every coordinator of the quorum [default: --coordinators]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
+    pub peers: Vec<Address>,
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    pub node: NodeArgs,
+    #[command(flatten)]
+    pub resources: Resources,
+    /// The only folder in which `attach` finds files. It is never written to
+    #[arg(long, value_name = "DIR")]
+    pub input: Option<PathBuf>,
+    /// Two copies never share a machine [default: the advertised host]
+    #[arg(long, value_name = "NAME")]
+    pub machine: Option<String>,
+    /// Two copies go to different racks where they can
+    #[arg(long, value_name = "NAME")]
+    pub rack: Option<String>,
+}
+
+/// What one worker may use.
+#[derive(clap::Args, Clone, Copy, Default, PartialEq)]
+pub struct Resources {
+    /// A worker's resident memory stays within this plus 64 MiB; at least 16MiB
+    /// [default: 8GiB, or less on a small or shared machine]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
+    pub memory: Option<u64>,
+    /// The disk space that a worker may use for overflow [default: three quarters of what is free]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub scratch: Option<u64>,
+    /// A worker's threads for scanning and joining [default: its share of the cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub threads: Option<u16>,
+}
+
+/// What every job takes, be it an attach, a load or a join.
+#[derive(clap::Args)]
+pub struct JobArgs {
+    /// Replace the output if it exists, atomically
+    #[arg(long)]
+    pub replace: bool,
+    /// Name the job. Running the same command again then attaches to it, and never repeats it
+    #[arg(long, value_name = "ID")]
+    pub job_id: Option<String>,
+    /// How long to go without progress, or without a quorum, before giving up
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+    pub patience: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct AttachArgs {
+    /// The table to make
+    pub table: String,
+    /// A folder under the workers' --input. Equal paths on several workers are copies of one file
+    pub subdir: String,
+    #[command(flatten)]
+    pub job: JobArgs,
+}
+
+#[derive(clap::Args)]
+pub struct LoadArgs {
+    /// The table to make
+    pub table: String,
+    /// Parquet files, or folders to search for *.parquet
+    #[arg(value_name = "PATH", required = true)]
+    pub paths: Vec<PathBuf>,
+    #[command(flatten)]
+    pub job: JobArgs,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// The left table. Either one may be the larger
+    pub left: String,
+    /// The right table
+    pub right: String,
+    /// The key columns. Write LEFT=RIGHT for one whose name differs between the tables
+    #[arg(long, value_name = "KEY,...", required = true, value_delimiter = ',', value_parser = parse_key)]
+    pub on: Vec<KeyPair>,
+    /// The table to make
+    #[arg(long, value_name = "TABLE")]
+    pub into: String,
+    /// Which rows to keep, as in SQL
+    #[arg(long, default_value = "inner", value_parser = PossibleValuesParser::new(How::ALL.map(How::name)).try_map(|name| name.parse::<How>()))]
+    pub how: How,
+    /// How work is shared out. Only `lazy` follows the links' rates for the whole job
+    #[arg(long, default_value = "lazy", value_parser = PossibleValuesParser::new(Policy::ALL.map(Policy::name)).try_map(|name| name.parse::<Policy>()))]
+    pub placement: Policy,
+    #[command(flatten)]
+    pub job: JobArgs,
+    #[command(flatten, next_help_heading = "With no cluster")]
+    pub resources: Resources,
+}
+
+impl JoinArgs {
+    pub fn spec(&self) -> JoinSpec {
+        JoinSpec { on: self.on.clone(), how: self.how }
+    }
+
+    pub fn tables(&self) -> Sides<String> {
+        Sides { left: self.left.clone(), right: self.right.clone() }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// The table to read
+    pub table: String,
+    /// A folder that does not exist yet
+    pub dir: PathBuf,
+    /// How long to keep trying when no copy of some file can be read
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
+    pub patience: Duration,
+}
+
+fn parse_key(text: &str) -> Result<KeyPair, &'static str> {
+    let (left, right) = text.split_once('=').unwrap_or((text, text));
+    let key = Sides { left: left.trim().to_owned(), right: right.trim().to_owned() };
+    if key.left.is_empty() || key.right.is_empty() {
+        return Err("give a column's name, or LEFT=RIGHT");
+    }
+    Ok(key)
+}

@@ -1,0 +1,144 @@
+//! The commands that start jobs on a cluster, and those that ask after them.
+
+use std::time::{Duration, SystemTime};
+
+use lazyjoin_client::{Client, Files};
+use lazyjoin_model::{JobRequest, JoinRequest, Outcome, Summary, Work};
+use lazyjoin_protocol::client::{JobState, JobStatus, Progress};
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::args::{AttachArgs, JobArgs, JoinArgs, LoadArgs, Resources};
+use crate::cluster::Cluster;
+use crate::ending::{Exit, Report, Stop, state_after};
+use crate::progress::{self, Meter};
+use crate::{console, process, summary};
+
+/// How long someone who pressed Ctrl-C is kept waiting while their load is cancelled.
+const CANCEL_TIME: Duration = Duration::from_secs(3);
+
+pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    if args.resources != Resources::default() {
+        return Err(Stop::bad_input(
+            "--memory, --scratch and --threads are for a join without a cluster; on a cluster, \
+             give them to `lazyjoin worker`",
+        ));
+    }
+    let join = JoinRequest { tables: args.tables(), spec: args.spec(), policy: args.placement };
+    run_on_cluster(&request(&args.job, &args.into, Work::Join(join)), cluster)
+}
+
+pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    run_on_cluster(&request(&args.job, &args.table, Work::Attach { folder: args.subdir }), cluster)
+}
+
+/// The job needs no client, so a signal only detaches from it.
+fn run_on_cluster(request: &JobRequest, cluster: &Cluster) -> Result<Report, Stop> {
+    let (client, name) = (cluster.client()?, &request.name);
+    let ending = process::run(1, async |signal| {
+        console::remark(format_args!("job {name}"));
+        match signal.run_until_cancelled(submit_and_follow(&client, request)).await {
+            Some(summary) => Ok(summary::report(request, &summary?)),
+            None => Err(detached(name)),
+        }
+    });
+    ending.map_err(|stop| stop.of_job(name))
+}
+
+pub async fn submit_and_follow(
+    client: &Client,
+    request: &JobRequest,
+) -> Result<Summary, lazyjoin_client::Error> {
+    let mut meter = Meter::new();
+    let job = client.submit(request).await?;
+    let summary = client.follow(job, |progress| meter.show(progress)).await?;
+    meter.warn(&summary.warnings);
+    Ok(summary)
+}
+
+pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    let client = cluster.client()?;
+    let request = request(&args.job, &args.table, Work::Load);
+    let name = &request.name;
+    let ending = process::run(1, async |signal| {
+        console::remark(format_args!("job {name}"));
+        let files = signal.run_until_cancelled(Files::inspect(&args.paths)).await;
+        let files = files.ok_or_else(Stop::interrupted)??;
+        let load = async {
+            let mut meter = Meter::new();
+            let job = client.submit(&request).await?;
+            client.load(job, &files, |progress| meter.show(progress)).await
+        };
+        let summary = match signal.run_until_cancelled(load).await {
+            Some(summary) => summary?,
+            None => match timeout(CANCEL_TIME, client.cancel(name)).await {
+                Ok(Ok(job)) => client.follow(job, |_| {}).await?,
+                _ => return Err(detached(name)),
+            },
+        };
+        Ok(summary::report(&request, &summary))
+    });
+    ending.map_err(|stop| stop.of_job(name))
+}
+
+pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
+    let name = args.job_id.clone().unwrap_or_else(|| {
+        let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        let day = now[..10].replace('-', "");
+        format!("{day}-{:012x}", rand::random::<u64>() >> 16)
+    });
+    JobRequest { name, into: into.into(), replace: args.replace, patience: args.patience, work }
+}
+
+fn detached(name: &str) -> Stop {
+    let message = format!(
+        "interrupted, but the job may still commit; `lazyjoin job {name}` shows it, and \
+         `lazyjoin cancel {name}` stops it"
+    );
+    Stop::new(Exit::Unknown, message)
+}
+
+pub async fn show(client: &Client, name: &str) -> Result<Report, Stop> {
+    Ok(describe(&client.job(name).await?))
+}
+
+pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {
+    let job = client.cancel(name).await.map_err(|error| Stop::from(error).of_job(name))?;
+    if matches!(job.state, JobState::Ended(Outcome::Committed(_))) {
+        let table = &job.request.into;
+        let message = format!("too late: job `{name}` has committed table `{table}`");
+        return Err(Stop { state: "committed", ..Stop::failed(message) }.of_job(name));
+    }
+    Ok(describe(&job))
+}
+
+/// The first line of the text is `job NAME: STATE`.
+pub fn describe(job: &JobStatus) -> Report {
+    let request = &job.request;
+    let (state, detail) = match &job.state {
+        JobState::Running(progress) => ("running", running(request, progress)),
+        JobState::Ended(Outcome::Committed(summary)) => {
+            ("committed", summary::report(request, summary))
+        }
+        JobState::Ended(Outcome::Failed(failure)) => {
+            let text = format!("{failure}\nnothing was published");
+            (state_after(failure), Report { text, json: json!({ "error": failure.to_string() }) })
+        }
+    };
+    let mut json = summary::job_json(request, state);
+    summary::extend(&mut json, detail.json);
+    Report { text: format!("job {}: {state}\n{}", request.name, detail.text), json }
+}
+
+fn running(request: &JobRequest, progress: &Progress) -> Report {
+    let mut text = format!("making `{}`: {}", request.into, progress::describe(progress));
+    text.extend(progress.warnings.iter().map(|warning| format!("\nwarning: {warning}")));
+    let json = json!({
+        "phase": progress.phase,
+        "fraction": progress.fraction,
+        "seconds_left": progress.time_left.map(|left| left.as_secs_f64()),
+        "slow_links": progress.slow_links,
+        "warnings": progress.warnings,
+    });
+    Report { text, json }
+}

@@ -1,0 +1,259 @@
+//! `lazyjoin local`: a whole cluster as child processes on loopback, which never outlive it.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use lazyjoin_client::Client;
+use lazyjoin_model::Address;
+use lazyjoin_protocol::client::WorkerState;
+use lazyjoin_wire::{Role, Security};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+use crate::args::LocalArgs;
+use crate::cluster::Cluster;
+use crate::ending::{Report, Stop};
+use crate::node::Allowance;
+use crate::{console, process};
+
+const COORDINATORS: usize = 3;
+/// Below the ports that the kernel gives to outgoing connections, so that none takes one first.
+const PORTS: std::ops::Range<u16> = 20_000..32_000;
+pub const START_TIME: Duration = Duration::from_secs(120);
+const STOP_TIME: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+pub fn run(args: &LocalArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    if let Some(input) = args.input.as_ref().filter(|input| !input.is_dir()) {
+        return Err(Stop::bad_input(format!("--input {} is not a folder", input.display())));
+    }
+    let mut temporary = None;
+    let home = match &args.data {
+        Some(data) => std::path::absolute(data),
+        None => tempfile::Builder::new()
+            .prefix("lazyjoin-local-")
+            .tempdir()
+            .map(|folder| temporary.insert(folder).path().to_owned()),
+    };
+    let home = home.map_err(|error| Stop::bad_input(format!("no folder for --data: {error}")))?;
+    let layout = Layout::prepare(home, args.workers.into(), cluster.insecure)?;
+
+    process::run(1, async |signal| {
+        let mut nodes = Vec::new();
+        let ending = signal.run_until_cancelled(serve(&layout, args, &mut nodes)).await;
+        join_all(nodes.iter_mut().map(Node::stop)).await;
+        ending.map_or(Ok(Report::stopped()), Err)
+    })
+}
+
+/// Returns only if the cluster cannot start, or once all of its nodes have ended.
+async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> Stop {
+    if let Err(error) = layout.start(args, nodes) {
+        return Stop::failed(format!("cannot start a node: {error}"));
+    }
+    let ready = tokio::select! {
+        ready = timeout(START_TIME, layout.wait_until_ready()) => ready,
+        (node, status) = next_to_end(nodes) => {
+            let log = fs::read_to_string(&node.log).unwrap_or_default();
+            let reason = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
+            let message = format!("{} did not start: {reason}", node.name);
+            return match status.ok().and_then(|status| status.code()) {
+                Some(2) => Stop::bad_input(message),
+                _ => Stop::failed(message),
+            };
+        }
+    };
+    match ready {
+        Ok(Ok(())) => layout.announce(nodes),
+        Ok(Err(stop)) => return stop,
+        Err(_) => return Stop::failed("some workers did not come up; see their logs in --data"),
+    }
+    // Killing a node is a fair way to try the cluster out, so the rest carry on.
+    while !nodes.is_empty() {
+        let (node, _) = next_to_end(nodes).await;
+        console::remark(format_args!("{} has ended; its log is {}", node.name, node.log.display()));
+    }
+    Stop::failed("every node has ended")
+}
+
+async fn next_to_end(nodes: &mut Vec<Node>) -> (Node, io::Result<ExitStatus>) {
+    let waits = nodes.iter_mut().map(|node| Box::pin(node.child.wait()));
+    let (status, index, rest) = select_all(waits).await;
+    drop(rest);
+    (nodes.remove(index), status)
+}
+
+struct Layout {
+    home: PathBuf,
+    keys: Option<PathBuf>,
+    coordinators: Vec<Address>,
+    workers: Vec<Address>,
+}
+
+impl Layout {
+    fn prepare(home: PathBuf, workers: usize, insecure: bool) -> Result<Layout, Stop> {
+        let mut coordinators = addresses(&home, COORDINATORS + workers)
+            .map_err(|error| Stop::failed(format!("cannot use {}: {error}", home.display())))?;
+        let workers = coordinators.split_off(COORDINATORS);
+        let keys = (!insecure).then(|| home.join("keys"));
+        if let Some(keys) = keys.as_ref().filter(|keys| !keys.exists()) {
+            lazyjoin_wire::keygen(keys)?;
+        }
+        Ok(Layout { home, keys, coordinators, workers })
+    }
+
+    fn start(&self, args: &LocalArgs, nodes: &mut Vec<Node>) -> io::Result<()> {
+        for (index, address) in self.coordinators.iter().enumerate() {
+            nodes.push(self.spawn("coordinator", index, address, &[])?);
+        }
+        let allowance = Allowance::of(args.resources, self.workers.len());
+        let mut flags: Vec<OsString> = vec![
+            format!("--memory={}", allowance.memory_bytes).into(),
+            format!("--threads={}", allowance.threads).into(),
+        ];
+        flags.extend(allowance.scratch_bytes.map(|bytes| format!("--scratch={bytes}").into()));
+        flags.extend(args.input.iter().flat_map(|input| ["--input".into(), input.into()]));
+        for (index, address) in self.workers.iter().enumerate() {
+            nodes.push(self.spawn("worker", index, address, &flags)?);
+        }
+        Ok(())
+    }
+
+    fn spawn(
+        &self,
+        kind: &str,
+        index: usize,
+        address: &Address,
+        flags: &[OsString],
+    ) -> io::Result<Node> {
+        let name = format!("{kind}-{index}");
+        let log = self.home.join(format!("{name}.log"));
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args([kind, "--listen", &address.0, "--coordinators", &self.coordinator_list()]);
+        command.arg("--data").arg(self.home.join(&name)).args(flags);
+        match &self.keys {
+            Some(keys) => command.arg("--keys").arg(keys),
+            None => command.arg("--insecure"),
+        };
+        command.stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(File::options().create(true).append(true).open(&log)?);
+        // In a group of its own, a node does not hear Ctrl-C before its parent does.
+        command.process_group(0).kill_on_drop(true);
+        end_with_parent(&mut command);
+        Ok(Node { name, address: address.clone(), log, child: command.spawn()? })
+    }
+
+    async fn wait_until_ready(&self) -> Result<(), Stop> {
+        let security = match &self.keys {
+            Some(keys) => Security::load(keys, Role::Client)?,
+            None => Security::insecure(),
+        };
+        let client = Client::new(self.coordinators.clone(), security);
+        client.init(START_TIME).await?;
+        wait_for_workers(&client, self.workers.len()).await
+    }
+
+    fn announce(&self, nodes: &[Node]) {
+        let rows = nodes.iter().map(|node| {
+            let pid = node.child.id().unwrap_or_default();
+            [node.name.clone(), node.address.to_string(), pid.to_string()]
+        });
+        console::remark(console::table(["node", "address", "pid"], 2, rows));
+        console::remark(format_args!(
+            "The cluster is up until Ctrl-C, with its data and logs in {}.\n\
+             To use it from another shell{}:",
+            self.home.display(),
+            if self.keys.is_none() { ", pass --insecure and" } else { "" },
+        ));
+        let mut lines = format!("export LAZYJOIN_COORDINATORS={}", self.coordinator_list());
+        if let Some(keys) = &self.keys {
+            lines += &format!("\nexport LAZYJOIN_KEYS={}", quoted(&keys.to_string_lossy()));
+        }
+        console::answer(lines);
+    }
+
+    fn coordinator_list(&self) -> String {
+        self.coordinators.iter().map(Address::to_string).collect::<Vec<_>>().join(",")
+    }
+}
+
+pub async fn wait_for_workers(client: &Client, count: usize) -> Result<(), Stop> {
+    loop {
+        let workers = client.status().await?.workers;
+        if workers.iter().filter(|worker| worker.state == WorkerState::Up).count() >= count {
+            return Ok(());
+        }
+        sleep(STATUS_INTERVAL).await;
+    }
+}
+
+/// A node is known by its address, so a cluster that starts again must have the same ones.
+fn addresses(home: &Path, count: usize) -> io::Result<Vec<Address>> {
+    fs::create_dir_all(home)?;
+    let path = home.join("addresses");
+    let recorded = if path.exists() { fs::read_to_string(&path)? } else { String::new() };
+    let mut addresses: Vec<String> = recorded.lines().map(String::from).collect();
+    let start = rand::random_range(PORTS);
+    for port in (start..PORTS.end).chain(PORTS.start..start) {
+        if addresses.len() >= count {
+            fs::write(&path, addresses.join("\n") + "\n")?;
+            return Ok(addresses.into_iter().take(count).map(Address).collect());
+        }
+        let address = format!("127.0.0.1:{port}");
+        if !addresses.contains(&address) && TcpListener::bind(&address).is_ok() {
+            addresses.push(address);
+        }
+    }
+    Err(io::Error::other("too few ports are free"))
+}
+
+fn quoted(word: &str) -> String {
+    match word.chars().all(|c| c.is_ascii_alphanumeric() || "/._-".contains(c)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
+struct Node {
+    name: String,
+    address: Address,
+    log: PathBuf,
+    child: Child,
+}
+
+impl Node {
+    async fn stop(&mut self) {
+        if let Some(pid) = self.child.id() {
+            // SAFETY: a child that has an id has not been reaped, so the id is still its own.
+            unsafe { libc::kill(pid as libc::pid_t, libc::SIGTERM) };
+        }
+        if timeout(STOP_TIME, self.child.wait()).await.is_err() {
+            self.child.kill().await.ok();
+        }
+    }
+}
+
+/// The kernel watches the spawning thread, which here is the main one.
+#[cfg(target_os = "linux")]
+fn end_with_parent(command: &mut Command) {
+    let parent = std::process::id();
+    // SAFETY: the closure makes two system calls, both safe between fork and exec.
+    unsafe {
+        command.pre_exec(move || {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+            match libc::getppid() as u32 == parent {
+                true => Ok(()),
+                false => Err(io::ErrorKind::BrokenPipe.into()),
+            }
+        });
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn end_with_parent(_: &mut Command) {}

@@ -1,0 +1,102 @@
+//! The `lazyjoin` command: every node of a cluster, and everything that a user asks of one.
+//!
+//! Each command ends in a [`Report`] or a [`Stop`], and only this file prints either. So the exit
+//! code always matches, and with `--json` the last line of stdout is always one object.
+
+mod args;
+mod catalog;
+mod cluster;
+mod console;
+mod demo;
+mod ending;
+mod jobs;
+mod local;
+mod node;
+mod process;
+mod progress;
+mod standalone;
+mod summary;
+mod units;
+
+use std::process::ExitCode;
+
+use clap::CommandFactory;
+use serde_json::json;
+
+use crate::args::{Args, Command};
+use crate::cluster::Cluster;
+use crate::ending::{Exit, Report, Stop};
+
+fn main() -> ExitCode {
+    process::prepare();
+    let args = match Args::read() {
+        Ok(args) => args,
+        Err(error) => return explain_usage(&error),
+    };
+    match run(args.command, &args.cluster) {
+        Ok(report) => {
+            match args.json {
+                true => console::answer(report.json),
+                false if report.text.is_empty() => {}
+                false => console::answer(report.text.trim_end()),
+            }
+            ExitCode::SUCCESS
+        }
+        Err(stop) => {
+            console::remark(format_args!("error: {}", stop.message));
+            if args.json {
+                console::answer(stop.json());
+            }
+            stop.exit.into()
+        }
+    }
+}
+
+fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
+    match command {
+        Command::Demo => demo::run(),
+        Command::Local(args) => local::run(&args, cluster),
+        Command::Keygen { dir } => {
+            lazyjoin_wire::keygen(&dir)?;
+            let text =
+                format!("wrote keys to {}; point --keys or LAZYJOIN_KEYS at it", dir.display());
+            Ok(Report { text, json: json!({ "keys": dir.to_string_lossy() }) })
+        }
+        Command::Coordinator(args) => node::coordinator(args, cluster),
+        Command::Worker(args) => node::worker(args, cluster),
+        Command::Init { patience } => {
+            cluster.ask(async |client| catalog::init(client, patience).await)
+        }
+        Command::Attach(args) => jobs::attach(args, cluster),
+        Command::Load(args) => jobs::load(args, cluster),
+        Command::Join(args) if cluster.is_configured() => jobs::join(args, cluster),
+        Command::Join(args) => standalone::join(&args),
+        Command::Export(args) => cluster.ask(async |client| catalog::export(client, &args).await),
+        Command::Status => cluster.ask(catalog::status),
+        Command::Tables => cluster.ask(catalog::tables),
+        Command::Job { id } => cluster.ask(async |client| jobs::show(client, &id).await),
+        Command::Cancel { id } => cluster.change(async |client| jobs::cancel(client, &id).await),
+        Command::Drop { table } => {
+            cluster.change(async |client| catalog::drop(client, &table).await)
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Args::command(), "lazyjoin", &mut script);
+            let text = String::from_utf8_lossy(&script).into_owned();
+            Ok(Report { json: json!({ "script": text }), text })
+        }
+    }
+}
+
+fn explain_usage(error: &clap::Error) -> ExitCode {
+    error.print().ok();
+    if !error.use_stderr() {
+        return ExitCode::SUCCESS;
+    }
+    if std::env::args_os().any(|arg| arg == "--json") {
+        let text = error.to_string();
+        let problem = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+        console::answer(Stop::bad_input(problem).json());
+    }
+    Exit::BadInput.into()
+}

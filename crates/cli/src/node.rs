@@ -1,0 +1,141 @@
+//! `lazyjoin coordinator` and `lazyjoin worker`: one node in the foreground, until a signal.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lazyjoin_coordinator::{Coordinator, StartError};
+use lazyjoin_model::GIB;
+use lazyjoin_wire::Role;
+use lazyjoin_worker::{MEMORY_BYTES_MIN, Worker, WorkerError};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tracing::Level;
+
+use crate::args::{CoordinatorArgs, NodeArgs, Resources, WorkerArgs};
+use crate::cluster::Cluster;
+use crate::ending::{Report, Stop};
+use crate::process;
+
+const MEMORY_BYTES_DEFAULT: u64 = 8 * GIB;
+/// A node is safe to kill at any moment, so one that is slow to stop is not waited for.
+const STOP_TIME: Duration = Duration::from_secs(5);
+
+pub fn coordinator(args: CoordinatorArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    let peers = match args.peers.is_empty() && cluster.is_configured() {
+        true => cluster.coordinators()?,
+        false => args.peers,
+    };
+    let security = cluster.security(Role::Node)?;
+    start_logging(&args.node)?;
+    let NodeArgs { listen, advertise, data } = args.node;
+    let config =
+        lazyjoin_coordinator::Config { listen: listen.0, advertise, peers, data, one_copy: false };
+    process::run(2, async |signal| {
+        let life = async {
+            let coordinator = Coordinator::start(config, security).await?;
+            coordinator.run(signal.clone()).await;
+            Ok(())
+        };
+        until_stopped(life, &signal).await
+    })
+}
+
+pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
+    let (coordinators, security) = (cluster.coordinators()?, cluster.security(Role::Node)?);
+    start_logging(&args.node)?;
+    if let Some(input) = args.input.as_ref().filter(|input| !input.is_dir()) {
+        tracing::warn!(
+            "--input {} is not a folder, so there is nothing to attach",
+            input.display()
+        );
+    }
+    let allowance = Allowance::of(args.resources, 1);
+    let config = lazyjoin_worker::Config {
+        listen: args.node.listen.0,
+        advertise: args.node.advertise,
+        coordinators,
+        data: args.node.data,
+        input: args.input,
+        memory_bytes: allowance.memory_bytes,
+        scratch_bytes: allowance.scratch_bytes,
+        threads: allowance.threads,
+        machine: args.machine,
+        rack: args.rack,
+    };
+    process::run(allowance.io_threads(), async |signal| {
+        let life = async {
+            let worker = Worker::start(config, security).await?;
+            Ok(worker.run(signal.clone()).await?)
+        };
+        until_stopped(life, &signal).await
+    })
+}
+
+impl From<StartError> for Stop {
+    fn from(error: StartError) -> Stop {
+        match error {
+            StartError::Quorum(lazyjoin_quorum::StartError::Size { .. }) => Stop::bad_input(error),
+            _ => Stop::failed(error),
+        }
+    }
+}
+
+impl From<WorkerError> for Stop {
+    fn from(error: WorkerError) -> Stop {
+        match error {
+            WorkerError::Refused(_) => Stop::bad_input(error),
+            _ => Stop::failed(error),
+        }
+    }
+}
+
+/// [`Resources`], with the defaults filled in.
+pub struct Allowance {
+    pub memory_bytes: u64,
+    pub scratch_bytes: Option<u64>,
+    pub threads: usize,
+}
+
+impl Allowance {
+    /// For each of `workers` that share this machine.
+    pub fn of(resources: Resources, workers: usize) -> Allowance {
+        let memory_bytes = (process::machine_memory_bytes() / 2).min(MEMORY_BYTES_DEFAULT);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Allowance {
+            memory_bytes: resources
+                .memory
+                .unwrap_or(MEMORY_BYTES_MIN.max(memory_bytes / workers as u64)),
+            scratch_bytes: resources.scratch,
+            threads: resources.threads.map_or(cores.div_ceil(workers), usize::from),
+        }
+    }
+
+    /// Encrypting and moving bytes costs a small part of what joining them does.
+    pub fn io_threads(&self) -> usize {
+        (self.threads / 8).clamp(2, 8)
+    }
+}
+
+fn start_logging(node: &NodeArgs) -> Result<(), Stop> {
+    process::start_logging(Level::INFO)?;
+    let advertised = node.advertise.as_ref().unwrap_or(&node.listen);
+    if advertised.0.parse::<SocketAddr>().is_ok_and(|socket| socket.ip().is_unspecified()) {
+        tracing::warn!("other machines cannot reach this node at {advertised}; pass --advertise");
+    }
+    Ok(())
+}
+
+async fn until_stopped(
+    life: impl Future<Output = Result<(), Stop>>,
+    signal: &CancellationToken,
+) -> Result<Report, Stop> {
+    let overdue = async {
+        signal.cancelled().await;
+        sleep(STOP_TIME).await;
+    };
+    tokio::select! {
+        ending = life => ending?,
+        () = overdue => tracing::warn!("stopping without waiting any longer"),
+    }
+    Ok(Report::stopped())
+}

@@ -1,0 +1,113 @@
+//! What lazyjoin sets for its whole process: the allocator, panics, logs, the runtime and signals.
+
+use std::io;
+use std::time::Duration;
+
+use futures::future::select_all;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::ending::Stop;
+
+/// A thread that is stuck on a dead disk must not keep the process alive.
+const BLOCKED_THREADS_WAIT: Duration = Duration::from_millis(500);
+
+/// Call it first, while the process has one thread.
+pub fn prepare() {
+    tune_allocator();
+    lazyjoin_wire::raise_descriptor_limit();
+    abort_on_bugs();
+}
+
+/// `--memory` counts the bytes in use, so freed memory has to go back to the system.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn tune_allocator() {
+    let settings = [
+        (libc::M_ARENA_MAX, 2),
+        (libc::M_MMAP_THRESHOLD, 1 << 20),
+        (libc::M_TRIM_THRESHOLD, 4 << 20),
+    ];
+    for (parameter, value) in settings {
+        // SAFETY: `mallopt` takes plain integers, and no other thread is allocating yet.
+        unsafe { libc::mallopt(parameter, value) };
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn tune_allocator() {}
+
+/// The runtime would swallow a task's panic, and leave a node that heartbeats but never finishes
+/// its work. The cluster recovers from a crash, so crash.
+fn abort_on_bugs() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Logs to stderr at `level`, or as `LAZYJOIN_LOG` says, such as `info,lazyjoin_worker=debug`.
+pub fn start_logging(level: Level) -> Result<(), Stop> {
+    let mut filter = match std::env::var("LAZYJOIN_LOG") {
+        Ok(text) if !text.is_empty() => text.parse().map_err(|error| {
+            Stop::bad_input(format!("LAZYJOIN_LOG is not a filter such as `debug`: {error}"))
+        })?,
+        _ => Targets::new().with_default(level),
+    };
+    // It reports every lost message as an error, and losing messages is routine here.
+    if !filter.iter().any(|(target, _)| target.starts_with("openraft")) {
+        filter = filter.with_target("openraft", tracing::level_filters::LevelFilter::OFF);
+    }
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    tracing_subscriber::registry().with(lines.with_filter(filter)).init();
+    Ok(())
+}
+
+/// Runs a command to its end. Its token is cancelled by the first signal that asks it to stop.
+pub fn run<T>(
+    io_threads: usize,
+    command: impl AsyncFnOnce(CancellationToken) -> Result<T, Stop>,
+) -> Result<T, Stop> {
+    let failed = |error| Stop::failed(format!("cannot start the runtime: {error}"));
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(io_threads).enable_all().build().map_err(failed)?;
+    let ending = runtime.block_on(async {
+        let signals: io::Result<Vec<_>> = stop_signals().into_iter().map(signal).collect();
+        let mut signals = signals.map_err(failed)?;
+        let token = CancellationToken::new();
+        let relay = async {
+            select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+            token.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            ending = command(token.clone()) => ending,
+            never = relay => never,
+        }
+    });
+    runtime.shutdown_timeout(BLOCKED_THREADS_WAIT);
+    ending
+}
+
+fn stop_signals() -> Vec<SignalKind> {
+    let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate()];
+    // SAFETY: ignoring a signal runs no code. A handler replaces this unless `nohup` had set it.
+    let under_nohup = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
+    if !under_nohup {
+        kinds.push(SignalKind::hangup());
+    }
+    kinds
+}
+
+/// The memory of this machine, or the limit of this container if that is less.
+pub fn machine_memory_bytes() -> u64 {
+    // SAFETY: `sysconf` takes and returns plain integers.
+    let [pages, page_bytes] =
+        [libc::_SC_PHYS_PAGES, libc::_SC_PAGESIZE].map(|name| unsafe { libc::sysconf(name) });
+    let physical = u64::try_from(pages.saturating_mul(page_bytes)).unwrap_or(u64::MAX);
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+    limit.trim().parse().map_or(physical, |limit: u64| limit.min(physical))
+}

@@ -1,0 +1,85 @@
+//! A running job on stderr: a bar on a terminal, and a plain line every few seconds in a log.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
+
+use crate::{console, units};
+
+const LINE_INTERVAL: Duration = Duration::from_secs(3);
+const BAR_STEPS: u64 = 1000;
+const SLOW_LINKS_SHOWN: usize = 3;
+
+/// Dropping it clears the bar.
+pub struct Meter {
+    bar: ProgressBar,
+    started: Instant,
+    last_line: Instant,
+    warned: BTreeSet<String>,
+}
+
+impl Meter {
+    pub fn new() -> Meter {
+        let style = ProgressStyle::with_template("{elapsed_precise} [{bar:20}] {wide_msg}");
+        let style = style.expect("the template is valid").progress_chars("=> ");
+        let bar =
+            ProgressBar::new(BAR_STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
+        Meter { bar, started: Instant::now(), last_line: Instant::now(), warned: BTreeSet::new() }
+    }
+
+    pub fn show(&mut self, progress: &Progress) {
+        self.warn(&progress.warnings);
+        if !self.bar.is_hidden() {
+            self.bar.set_position((progress.fraction * BAR_STEPS as f32) as u64);
+            self.bar.set_message(describe(progress));
+        } else if self.last_line.elapsed() >= LINE_INTERVAL {
+            self.last_line = Instant::now();
+            let elapsed = units::time(self.started.elapsed());
+            console::remark(format_args!("[{elapsed}] {}", describe(progress)));
+        }
+    }
+
+    /// Prints those that it has not printed before.
+    pub fn warn(&mut self, warnings: &[String]) {
+        for warning in warnings {
+            if self.warned.insert(warning.clone()) {
+                self.bar.suspend(|| console::remark(format_args!("warning: {warning}")));
+            }
+        }
+    }
+}
+
+pub fn describe(progress: &Progress) -> String {
+    let phase = match progress.phase {
+        Phase::Waiting => "waiting",
+        Phase::Scanning => "scanning",
+        Phase::Shuffling => "shuffling",
+        Phase::Copying => "copying",
+        Phase::Committing => "committing",
+    };
+    let mut text = format!("{:.0}% {phase}", (100.0 * progress.fraction).floor());
+    if let Some(left) = progress.time_left {
+        text += &format!(", {} left", units::time(left));
+    }
+    let (shown, rest) =
+        progress.slow_links.split_at(progress.slow_links.len().min(SLOW_LINKS_SHOWN));
+    if !shown.is_empty() {
+        let links: Vec<_> = shown.iter().map(describe_link).collect();
+        text += &format!("; slow: {}", links.join(", "));
+    }
+    if !rest.is_empty() {
+        text += &format!(" and {} more", rest.len());
+    }
+    text
+}
+
+fn describe_link(link: &SlowLink) -> String {
+    let direction = match link.direction {
+        Direction::Inbound => "in",
+        Direction::Outbound => "out",
+    };
+    let [rate, typical] = [link.bytes_per_second, link.typical_bytes_per_second].map(units::rate);
+    format!("{} {direction} {rate} (typical {typical})", link.worker)
+}
