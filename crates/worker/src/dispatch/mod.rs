@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, JobId, SegmentId, WorkerId};
-use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order};
+use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order, Question};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::Id;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
@@ -153,6 +153,10 @@ impl Dispatcher {
                 self.node.store.delete_segments(&segments);
             }
             Order::Ask(number, question) => {
+                // A commit follows, and its summary should have the final traffic.
+                if matches!(question, Question::Confirm(_)) {
+                    self.beat();
+                }
                 let answer = questions::answer(self.node.clone(), question);
                 let task = self.tasks.spawn(answer, move |answer| Done::Answer(number, answer));
                 self.questions.insert(task.id(), task);
