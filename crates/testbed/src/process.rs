@@ -94,6 +94,16 @@ impl Drop for Process {
 }
 
 impl Usage {
+    /// The totals since `earlier`, with the peaks as they are.
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
+            disk_read_bytes: self.disk_read_bytes.saturating_sub(earlier.disk_read_bytes),
+            disk_written_bytes: self.disk_written_bytes.saturating_sub(earlier.disk_written_bytes),
+            ..self
+        }
+    }
+
     /// Sums the totals, and keeps the larger of the peaks.
     pub fn and(self, other: Self) -> Self {
         Self {

@@ -2,6 +2,7 @@
 //!
 //! Only ceilings on rates are asserted, which no load on the machine can break.
 
+use std::io::{Read, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -56,6 +57,33 @@ fn a_link_is_limited_each_way_and_can_change_while_running() {
         rate_under_flood(&network, &[(0, 1)], |links| links[0].outbound)
             <= slower.bytes_per_second()
     );
+}
+
+#[test]
+fn what_is_queued_when_a_link_slows_still_arrives() {
+    const BYTES: u64 = 1 << 20;
+    let network = Network::new(2, Links::new(FLOOD, 1500)).unwrap();
+    let (listener, mut sender) =
+        (network.socket(0, Protocol::Tcp).unwrap(), network.socket(1, Protocol::Tcp).unwrap());
+    let address = SocketAddr::from((Network::address(0), 1000)).into();
+    listener
+        .bind(&address)
+        .and_then(|()| listener.listen(1))
+        .and_then(|()| sender.connect(&address))
+        .unwrap();
+    let mut receiver = listener.accept().unwrap().0;
+    receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let sending = thread::spawn(move || while sender.write_all(&[0; 1 << 16]).is_ok() {});
+
+    for rate in [FLOOD, RATE].repeat(3) {
+        network.shape(&[0, 1], Direction::Both, Some(rate)).unwrap();
+        let before = network.counters().unwrap()[0].inbound;
+        while network.counters().unwrap()[0].inbound < before + BYTES {
+            receiver.read_exact(&mut [0; 1 << 16]).unwrap();
+        }
+    }
+    drop(receiver);
+    sending.join().unwrap();
 }
 
 #[test]

@@ -75,6 +75,11 @@ fn properties(sample: &RecordBatch) -> Result<WriterProperties> {
         .set_statistics_enabled(EnabledStatistics::Chunk)
         .set_offset_index_disabled(true);
     for (field, column) in sample.schema().fields().iter().zip(sample.columns()) {
+        // At DuckDB's level throughout, chance decides which of the two writers' files is the smaller.
+        if column.data_type().is_string() {
+            let harder = Compression::ZSTD(ZstdLevel::try_new(4)?);
+            properties = properties.set_column_compression(field.name().as_str().into(), harder);
+        }
         let converter = RowConverter::new(vec![SortField::new(column.data_type().clone())])?;
         let values = converter.convert_columns(std::slice::from_ref(column))?;
         let distinct_max = column.len() / DICTIONARY_REPEATS_MIN;

@@ -46,6 +46,8 @@ pub struct Links {
     pub mtu: u32,
     /// The same for a slow link as for a healthy one: with a queue of a few packets, single flows stall.
     pub queue_bytes: u64,
+    /// The largest run of packets that a host may hand to its link as one.
+    pub offload_bytes: u64,
 }
 
 /// Bytes that have crossed one link, headers included. Offloaded segments count one header for several packets.
@@ -70,13 +72,16 @@ const ROUTER_MAC: &str = "02:00:00:00:00:01";
 const ROUTER_SETTINGS: &str = "cd /proc/sys/net/ipv4 && echo 1 >ip_forward && echo 0 >conf/all/rp_filter && echo 0 >conf/default/rp_filter";
 
 impl Links {
-    /// Links with 50 ms of queue, and at least 64 packets.
+    /// The most that the kernel offloads by default.
+    pub const OFFLOAD_BYTES_MAX: u64 = 1 << 16;
+
+    /// Links with 50 ms of queue, but at least 64 packets, that offload 1 ms at a time.
     pub fn new(rate: Rate, mtu: u32) -> Self {
-        Self {
-            rate,
-            mtu,
-            queue_bytes: ((rate.bytes_per_second() * 0.05) as u64).max(64 * u64::from(mtu)),
-        }
+        let (millisecond_bytes, packet_bytes) =
+            (rate.bytes_per_second() as u64 / 1000, u64::from(mtu));
+        let queue_bytes = (50 * millisecond_bytes).max(64 * packet_bytes);
+        let offload_bytes = millisecond_bytes.max(2 * packet_bytes).min(Self::OFFLOAD_BYTES_MAX);
+        Self { rate, mtu, queue_bytes, offload_bytes }
     }
 
     /// The `tc` line that sets a device's rate. A burst of 10 ms lets a link catch up after a late timer.
@@ -86,7 +91,8 @@ impl Links {
             return self.shaper(device, Some(Rate::mbit(100_000.0)));
         };
         let bytes_per_second = rate.bytes_per_second() as u64;
-        let burst = (bytes_per_second / 100).max(3 * u64::from(self.mtu));
+        // A queued packet that is larger than the burst blocks the link for ever, so no rate may have a smaller one.
+        let burst = (bytes_per_second / 100).max(self.offload_bytes * 5 / 4);
         let limit = self.queue_bytes;
         format!(
             "qdisc replace dev {device} root handle 1: tbf rate {bytes_per_second}bps burst {burst} limit {limit}\n"
@@ -110,7 +116,10 @@ impl Network {
         // Fails early on a machine without `tc` or `tbf`.
         router.batch("tc", links.shaper("lo", None))?;
 
-        let device = format!("mtu {} numtxqueues 1 numrxqueues 1", links.mtu);
+        let device = format!(
+            "mtu {} gso_max_size {} numtxqueues 1 numrxqueues 1",
+            links.mtu, links.offload_bytes
+        );
         let make_host = |host: Host| {
             let (address, gateway, holder) =
                 (Self::address(host), gateway(host), router_holder.id());

@@ -74,12 +74,16 @@ impl Tenants {
             self.shared.received_bytes.each_ref().map(|bytes| bytes.load(Ordering::Relaxed));
         Counters { inbound, outbound }
     }
+
+    pub fn stop(&mut self) {
+        self.shared.stopped.store(true, Ordering::Relaxed);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
 }
 
 impl Drop for Tenants {
     fn drop(&mut self) {
-        self.shared.stopped.store(true, Ordering::Relaxed);
-        let _ = self.thread.take().map(JoinHandle::join);
+        self.stop();
     }
 }
 

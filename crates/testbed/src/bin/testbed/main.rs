@@ -1,12 +1,24 @@
-//! The development tool that makes data and runs nights.
+//! The development tool that makes data and runs nights, as `docs/testbed.md` describes.
 
+mod campaign;
+mod figures;
+mod night;
+mod options;
+mod plan;
+mod plot;
+mod report;
+mod stage;
+mod stock;
+mod timeline;
 mod tpch;
+mod trial;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use bytesize::ByteSize;
 use clap::Parser;
-use lazyjoin_testbed::data::{Keys, Nightly};
+use lazyjoin_testbed::{Checker, Query};
 
 /// Generated data, shaped links and bad nights for lazyjoin.
 #[derive(Parser)]
@@ -21,30 +33,47 @@ enum Command {
         /// Files in both tables together.
         #[arg(long, default_value_t = 16)]
         files: usize,
-        #[arg(long, default_value = "zipf")]
-        keys: Keys,
-        /// Make TPC-H lineitem and orders in place of scans and parcels.
-        #[arg(long, conflicts_with = "keys")]
-        tpch: bool,
+        #[command(flatten)]
+        source: stock::Source,
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Check a folder of results against DuckDB's join of two folders.
+    Check {
+        left: PathBuf,
+        right: PathBuf,
+        result: PathBuf,
+        #[arg(long, required = true, value_delimiter = ',')]
+        on: Vec<String>,
+        #[arg(long, default_value = "inner")]
+        how: String,
+    },
+    /// Run nights on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
+    Night(Box<options::Options>),
 }
 
-fn main() -> anyhow::Result<()> {
-    let Command::Generate { dir, bytes, files, keys, tpch, seed } = Command::parse();
-    let dataset = match tpch {
-        true => tpch::generate(&dir, bytes.0, files)?,
-        false => Nightly { bytes: bytes.0, files, keys, seed }.generate(&dir)?,
-    };
-    for table in dataset.tables() {
-        let (rows, bytes) = (table.rows(), table.bytes());
-        let per_row = bytes as f64 / rows as f64;
-        println!(
-            "{}: {} files, {rows} rows, {bytes} bytes, {per_row:.1} a row",
-            table.dir.display(),
-            table.files.len()
-        );
+fn main() -> anyhow::Result<ExitCode> {
+    match Command::parse() {
+        Command::Generate { dir, bytes, files, source, seed } => {
+            for table in
+                (stock::Recipe { source, bytes: bytes.0, files, seed }).generate(&dir)?.tables()
+            {
+                let (dir, files, rows, bytes) =
+                    (table.dir.display(), table.files.len(), table.rows(), table.bytes());
+                println!(
+                    "{dir}: {files} files, {rows} rows, {bytes} bytes, {:.1} a row",
+                    bytes as f64 / rows as f64
+                );
+            }
+        }
+        Command::Check { left, right, result, on, how } => {
+            let checker = Checker::install()?;
+            let on: Vec<&str> = on.iter().map(String::as_str).collect();
+            let expected = checker.expect(&Query::new(&left, &right, &on, &how))?;
+            checker.check(&result, &expected)?;
+            println!("all {} rows are right", expected.rows);
+        }
+        Command::Night(options) => return campaign::run(&options),
     }
-    Ok(())
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,134 @@
+//! The flags of `testbed night`, and the sizes that they override.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use lazyjoin_testbed::network::{Links, Rate};
+use serde::{Deserialize, Serialize};
+
+use crate::night::{self, Setup};
+use crate::stock::Source;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Names of files in nights/, paths of other such files, or `all`.
+    #[arg(required = true)]
+    pub nights: Vec<String>,
+    /// Placements to alternate. The first one's calm run is what the others are compared with.
+    #[arg(long, default_value = "lazy", value_delimiter = ',')]
+    pub placement: Vec<String>,
+    /// Engines to alternate, each with calm runs of its own [default: the `lazyjoin` beside this program].
+    #[arg(long, value_delimiter = ',')]
+    pub binary: Vec<PathBuf>,
+    #[command(flatten)]
+    pub source: Source,
+    #[arg(long, default_value = "inner", value_parser = ["inner", "left", "right", "full", "semi", "anti"])]
+    pub how: String,
+    /// Each run has new data and new victims.
+    #[arg(long, default_value_t = 3)]
+    pub runs: u64,
+    /// The first run's seed. The next runs count up from it [default: random, or 1 with --data].
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Take this as the calm time of every night, and run no calm night unless it is named.
+    #[arg(long)]
+    pub calm_seconds: Option<f64>,
+    /// Give up on a join after this long [default: 40 times the limit, and at least 600].
+    #[arg(long)]
+    pub timeout_seconds: Option<f64>,
+    /// One more argument for `lazyjoin join`. Repeat as needed.
+    #[arg(long, allow_hyphen_values = true)]
+    pub join_arg: Vec<String>,
+    /// One more argument for `lazyjoin worker`. Repeat as needed.
+    #[arg(long, allow_hyphen_values = true)]
+    pub worker_arg: Vec<String>,
+
+    /// The name of a file in nights/sizes/, or the path of another such file.
+    #[arg(long, default_value = "standard", help_heading = "Size")]
+    size: String,
+    #[arg(long, help_heading = "Size")]
+    workers: Option<usize>,
+    /// Such as 100Mbit.
+    #[arg(long, help_heading = "Size")]
+    rate: Option<Rate>,
+    #[arg(long, help_heading = "Size")]
+    mtu: Option<u32>,
+    /// Each link's queue [default: 50 ms at the healthy rate, and at least 64 packets].
+    #[arg(long, help_heading = "Size")]
+    queue: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    input_per_worker: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    files_per_worker: Option<usize>,
+    #[arg(long, help_heading = "Size")]
+    memory: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    threads: Option<usize>,
+    /// Limit the coordinators' links too.
+    #[arg(long, help_heading = "Size")]
+    pub coordinator_rate: Option<Rate>,
+    /// Lift the limit from healthy links, to measure CPU.
+    #[arg(long, help_heading = "Size")]
+    pub unshaped: bool,
+
+    /// Keep generated data and DuckDB's figures here, and use them again.
+    #[arg(long, help_heading = "Files")]
+    pub data: Option<PathBuf>,
+    /// Where the nodes' disks go.
+    #[arg(long, default_value_os_t = std::env::temp_dir(), help_heading = "Files")]
+    pub work: PathBuf,
+    /// Do not export and check results. The figures are then only for tuning.
+    #[arg(long, help_heading = "Files")]
+    pub no_check: bool,
+    /// Keep every node's and client's output here, in a folder for each join.
+    #[arg(long, help_heading = "Files")]
+    pub keep_logs: Option<PathBuf>,
+    /// Append a line of JSON for each join.
+    #[arg(long, help_heading = "Files")]
+    pub record: Option<PathBuf>,
+    /// Draw each link through the first named night as SVG. Other joins are drawn beside it, under longer names.
+    #[arg(long, help_heading = "Files")]
+    pub plot: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Size {
+    pub workers: usize,
+    pub rate: Rate,
+    mtu: u32,
+    queue: Option<ByteSize>,
+    pub input_per_worker: ByteSize,
+    pub files_per_worker: usize,
+    pub memory: ByteSize,
+    pub threads: usize,
+}
+
+impl Options {
+    pub fn size(&self, setup: Setup) -> Result<Size> {
+        const MEMORY_MIN: ByteSize = ByteSize::mib(16);
+        let named: Size = night::read("sizes", &self.size)?;
+        let times = |bytes: ByteSize, factor: f64| ByteSize((bytes.0 as f64 * factor) as u64);
+        Ok(Size {
+            workers: self.workers.unwrap_or(named.workers),
+            rate: self.rate.unwrap_or(named.rate),
+            mtu: self.mtu.unwrap_or(named.mtu),
+            queue: self.queue.or(named.queue),
+            input_per_worker: times(
+                self.input_per_worker.unwrap_or(named.input_per_worker),
+                setup.input_times,
+            ),
+            files_per_worker: self.files_per_worker.unwrap_or(named.files_per_worker),
+            memory: times(self.memory.unwrap_or(named.memory), setup.memory_times).max(MEMORY_MIN),
+            threads: self.threads.unwrap_or(named.threads),
+        })
+    }
+}
+
+impl Size {
+    pub fn links(&self) -> Links {
+        let links = Links::new(self.rate, self.mtu);
+        Links { queue_bytes: self.queue.map_or(links.queue_bytes, |queue| queue.0), ..links }
+    }
+}

@@ -1,0 +1,202 @@
+//! What is printed: a paragraph for each join as it ends, and a table of medians and worsts after the last.
+
+use serde::Serialize;
+
+use crate::figures::Figures;
+use crate::night::{Bar, Yardstick};
+use crate::options::Size;
+
+/// No single run may take longer than this, over its night's yardstick.
+const WORST_RUN_MAX: f64 = 1.5;
+const LINK_BYTES_OVER_CALM_MAX: f64 = 1.15;
+
+/// One join, as it is recorded.
+#[derive(Serialize)]
+pub struct Entry {
+    pub night: String,
+    /// The placement, and the engine's number if there are several.
+    pub contender: String,
+    pub binary: String,
+    pub data: String,
+    pub how: String,
+    pub seed: u64,
+    pub size: Size,
+    pub bar: Bar,
+    /// Controls are shown without a verdict on their time.
+    pub is_control: bool,
+    pub figures: Option<Figures>,
+    pub failure: Option<String>,
+}
+
+pub fn paragraph(figures: &Figures) -> String {
+    let Figures {
+        seconds,
+        limit_seconds,
+        over_limit,
+        over_calm,
+        over_ideal,
+        workers,
+        coordinators,
+        ..
+    } = figures;
+    let megabytes = |bytes: u64| bytes as f64 / 1e6;
+    let (input, reference) = (megabytes(figures.input_bytes), megabytes(figures.reference.bytes));
+    let links = megabytes(figures.link_bytes);
+    let mut lines = vec![
+        format!(
+            "time    {seconds:.2} s; limit {limit_seconds:.2} s; \
+             {over_limit:.3} x limit, {over_calm:.3} x calm, {over_ideal:.3} x ideal"
+        ),
+        format!(
+            "links   {links:.1} MB; {:.3} x (input {input:.1} + reference {reference:.1}), {} x calm; \
+             busiest coordinator {:.1} MB; other tenants {:.1} MB",
+            links / (input + reference),
+            optional(figures.link_bytes_over_calm, 3),
+            megabytes(figures.coordinator_link_bytes),
+            megabytes(figures.tenant_bytes),
+        ),
+        format!(
+            "memory  worker {} MiB of {} allowed, {} threads; coordinator {} MiB",
+            workers.peak_memory_bytes >> 20,
+            figures.memory_bound_bytes >> 20,
+            workers.threads,
+            coordinators.peak_memory_bytes >> 20,
+        ),
+        format!(
+            "cpu     {:.1} s, of which coordinators {:.1} s; {:.2} x DuckDB's {:.1} s",
+            figures.cpu_seconds,
+            coordinators.cpu_seconds,
+            figures.cpu_over_duckdb,
+            figures.reference.cpu_seconds,
+        ),
+        format!(
+            "disk    {:.2} written and {:.2} read for each input byte; {} device operations for each input MB",
+            megabytes(workers.disk_written_bytes) / input,
+            megabytes(workers.disk_read_bytes) / input,
+            optional(figures.disk_operations.map(|operations| operations as f64 / input), 1),
+        ),
+        match figures.result_bytes.map(megabytes) {
+            Some(result) => {
+                format!(
+                    "result  right: {} rows, {result:.1} MB, {:.3} x reference",
+                    figures.reference.rows,
+                    result / reference
+                )
+            }
+            None => "result  NOT CHECKED".into(),
+        },
+    ];
+    for blow in &figures.blows {
+        lines.push(format!(
+            "victims {blow}{}",
+            if blow.from_seconds < *seconds { "" } else { " (after the end)" }
+        ));
+    }
+    lines.push(format!("engine  {}", figures.engine));
+    lines.iter().map(|line| format!("  {line}\n")).collect()
+}
+
+/// A row for each night and contender. Pairs are median/worst.
+pub fn table(entries: &[Entry]) -> String {
+    let header = "night placement runs seconds limit x-limit x-calm x-ideal link-MB x-calm MiB cpu-s x-duck bar verdict";
+    let mut rows = vec![header.split(' ').map(String::from).collect::<Vec<_>>()];
+    let mut left: Vec<&Entry> = entries.iter().collect();
+    while let Some(&first) = left.first() {
+        let same =
+            |entry: &mut &Entry| entry.night == first.night && entry.contender == first.contender;
+        rows.push(row(&left.extract_if(.., same).collect::<Vec<_>>()));
+    }
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let line = |row: &Vec<String>| {
+        let cells: Vec<String> = row
+            .iter()
+            .enumerate()
+            .map(|(column, cell)| format!("{cell:0$}", width(column)))
+            .collect();
+        format!("{}\n", cells.join(" ").trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+fn row(entries: &[&Entry]) -> Vec<String> {
+    let Entry { night, contender, bar, .. } = entries[0];
+    let runs: Vec<&Figures> = entries.iter().filter_map(|entry| entry.figures.as_ref()).collect();
+    let pair =
+        |digits, figure: fn(&Figures) -> f64| match Spread::of(&runs, |run| Some(figure(run))) {
+            Some(Spread { median, worst }) if runs.len() > 1 => {
+                format!("{median:.digits$}/{worst:.digits$}")
+            }
+            spread => optional(spread.map(|spread| spread.median), digits),
+        };
+    let median = |digits, figure: fn(&Figures) -> Option<f64>| {
+        optional(Spread::of(&runs, figure).map(|spread| spread.median), digits)
+    };
+    vec![
+        night.clone(),
+        contender.clone(),
+        entries.len().to_string(),
+        pair(1, |run| run.seconds),
+        median(1, |run| Some(run.limit_seconds)),
+        pair(2, |run| run.over_limit),
+        pair(2, |run| run.over_calm),
+        pair(2, |run| run.over_ideal),
+        median(0, |run| Some(run.link_bytes as f64 / 1e6)),
+        median(2, |run| run.link_bytes_over_calm),
+        optional(
+            runs.iter().map(|run| (run.workers.peak_memory_bytes >> 20) as f64).reduce(f64::max),
+            0,
+        ),
+        median(0, |run| Some(run.cpu_seconds)),
+        median(2, |run| Some(run.cpu_over_duckdb)),
+        format!("{:.2}x{:?}", bar.at_most, bar.over).to_lowercase(),
+        verdict(entries, &runs),
+    ]
+}
+
+fn verdict(entries: &[&Entry], runs: &[&Figures]) -> String {
+    let Entry { bar, is_control, .. } = *entries[0];
+    let Some(time) =
+        Spread::of(runs, |run| Some(run.over(bar.over))).filter(|_| runs.len() == entries.len())
+    else {
+        return format!("{} FAILED", entries.len() - runs.len());
+    };
+    let link_bytes = Spread::of(runs, |run| run.link_bytes_over_calm);
+    let misses = [
+        ("median", !is_control && time.median > bar.at_most),
+        ("worst", !is_control && bar.over != Yardstick::Limit && time.worst > WORST_RUN_MAX),
+        (
+            "bytes",
+            !is_control && link_bytes.is_some_and(|bytes| bytes.median > LINK_BYTES_OVER_CALM_MAX),
+        ),
+        ("memory", runs.iter().any(|run| run.workers.peak_memory_bytes > run.memory_bound_bytes)),
+    ];
+    let missed: Vec<&str> =
+        misses.iter().filter(|(_, missed)| *missed).map(|(name, _)| *name).collect();
+    let verdict = match (missed.is_empty(), is_control) {
+        (true, true) => "control".into(),
+        (true, false) => "met".into(),
+        (false, _) => format!("MISSED {}", missed.join("+")),
+    };
+    if runs.iter().all(|run| run.checked) { verdict } else { format!("{verdict}, unchecked") }
+}
+
+fn optional(figure: Option<f64>, digits: usize) -> String {
+    figure.map_or("-".into(), |figure| format!("{figure:.digits$}"))
+}
+
+struct Spread {
+    median: f64,
+    worst: f64,
+}
+
+impl Spread {
+    fn of(runs: &[&Figures], figure: impl Fn(&Figures) -> Option<f64>) -> Option<Self> {
+        let mut figures: Vec<f64> = runs.iter().filter_map(|run| figure(run)).collect();
+        figures.sort_by(f64::total_cmp);
+        let worst = *figures.last()?;
+        Some(Self {
+            median: f64::midpoint(figures[(figures.len() - 1) / 2], figures[figures.len() / 2]),
+            worst,
+        })
+    }
+}
