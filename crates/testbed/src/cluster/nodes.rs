@@ -96,7 +96,8 @@ impl Cluster {
         };
         let Some(&node) = self.nodes.keys().find(ended) else { return Ok(()) };
         let log = self.log(node);
-        let lines: Vec<&str> = log.lines().collect();
+        // A backtrace's frames are indented, and would crowd out the message before them.
+        let lines: Vec<&str> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         Err(Error::NodeEnded {
             node,
             log: lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"),
