@@ -1,0 +1,141 @@
+//! Varints and bit packing, least significant bit first, as in Parquet.
+
+/// The bits needed to hold `value`.
+#[inline]
+pub fn width(value: u64) -> u32 {
+    u64::BITS - value.leading_zeros()
+}
+
+#[inline]
+pub fn mask(width: u32) -> u64 {
+    ((1u128 << (width & 127)) - 1) as u64
+}
+
+#[inline]
+pub fn zigzag(value: u64) -> u64 {
+    (value << 1) ^ ((value as i64 >> 63) as u64)
+}
+
+#[inline]
+pub fn unzigzag(code: u64) -> u64 {
+    (code >> 1) ^ (code & 1).wrapping_neg()
+}
+
+#[inline]
+pub fn put_varint(mut value: u64, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Eight bytes from `at`, with zeros for those beyond the end.
+#[inline]
+pub fn load(bytes: &[u8], at: usize) -> u64 {
+    #[cold]
+    fn load_tail(bytes: &[u8], at: usize) -> u64 {
+        let tail = bytes.get(at..).unwrap_or_default();
+        tail.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    }
+    match bytes.get(at..at + 8).and_then(|eight| eight.try_into().ok()) {
+        Some(eight) => u64::from_le_bytes(eight),
+        None => load_tail(bytes, at),
+    }
+}
+
+/// The most bits that one load or store can move from any bit position.
+pub const STEP_BITS: u32 = 56;
+
+/// The `width` bits that start at bit `at`.
+#[inline]
+pub fn bits_at(bytes: &[u8], at: usize, width: u32) -> u64 {
+    let mut word = load(bytes, at / 8) >> (at % 8);
+    if width > STEP_BITS {
+        word |= load(bytes, at / 8 + 4) << (32 - at % 8);
+    }
+    word & mask(width)
+}
+
+pub fn unpack(bytes: &[u8], width: u32, count: usize) -> impl Iterator<Item = u64> {
+    (0..count).map(move |index| bits_at(bytes, index * width as usize, width))
+}
+
+/// Appends `count` values of `width` bits. Any that `values` lacks are zero.
+pub fn pack(values: impl Iterator<Item = u64>, width: u32, count: usize, out: &mut Vec<u8>) {
+    write_bits(count * width as usize, out, |writer| values.for_each(|v| writer.put(v, width)));
+}
+
+/// Appends `bits` bits, rounded up to a byte, for `write` to fill.
+#[inline]
+pub fn write_bits(bits: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut BitWriter<'_>)) {
+    let start = out.len();
+    let end = start + bits.div_ceil(8);
+    out.resize(end + 8, 0);
+    write(&mut BitWriter { bytes: out, at: start, pending: 0, pending_bits: 0 });
+    out.truncate(end);
+}
+
+pub struct BitWriter<'a> {
+    bytes: &'a mut [u8],
+    at: usize,
+    pending: u64,
+    pending_bits: u32,
+}
+
+impl BitWriter<'_> {
+    /// `value` must fit in `width` bits.
+    #[inline]
+    pub fn put(&mut self, value: u64, width: u32) {
+        if width > STEP_BITS {
+            self.step(value & mask(32), 32);
+            self.step(value >> 32, width - 32);
+        } else {
+            self.step(value, width);
+        }
+    }
+
+    #[inline]
+    fn step(&mut self, value: u64, width: u32) {
+        self.pending |= value << self.pending_bits;
+        self.pending_bits += width;
+        self.bytes[self.at..self.at + 8].copy_from_slice(&self.pending.to_le_bytes());
+        self.at += self.pending_bits as usize / 8;
+        self.pending >>= self.pending_bits & !7;
+        self.pending_bits &= 7;
+    }
+}
+
+/// Reads from bytes that may be anything. `None` means that they are malformed.
+pub struct Cursor<'a>(pub &'a [u8]);
+
+impl<'a> Cursor<'a> {
+    #[inline]
+    pub fn take(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..count)
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Option<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    /// A varint that may not exceed `max`.
+    #[inline]
+    pub fn count(&mut self, max: usize) -> Option<usize> {
+        usize::try_from(self.varint()?).ok().filter(|&count| count <= max)
+    }
+}

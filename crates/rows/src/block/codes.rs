@@ -1,0 +1,201 @@
+//! Stores unsigned numbers in close to their entropy, with a table of a few bytes.
+//!
+//! A number is split like a float. Its length and its leading bits make a *symbol*, which gets a
+//! Huffman code, and its other bits are stored as they are. Where that would not pay for the table,
+//! all numbers are packed at one width.
+
+use crate::bits::{
+    Cursor, STEP_BITS, bits_at, load, mask, pack, put_varint, unpack, width, write_bits,
+};
+
+const CODE_BITS_MAX: u32 = 11;
+const SYMBOLS: usize = 256;
+
+/// A first byte up to 64 is a width. Above it is this plus the number of leading bits.
+const HUFFMAN: u8 = 65;
+const LEADING_BITS_MAX: u32 = 6;
+
+/// Fewer numbers than this cannot pay for a table.
+const HUFFMAN_COUNT_MIN: usize = 24;
+
+pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
+    let widest = width(numbers.iter().fold(0, |all, number| all | number));
+    if widest < 2 || numbers.len() < HUFFMAN_COUNT_MIN || !write_huffman(numbers, widest, out) {
+        out.push(widest as u8);
+        pack(numbers.iter().copied(), widest, numbers.len(), out);
+    }
+}
+
+pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
+    match input.byte()? {
+        width @ ..HUFFMAN => {
+            let bytes = input.0;
+            input.take((count * usize::from(width)).div_ceil(8))?;
+            Some(unpack(bytes, width.into(), count).collect())
+        }
+        tag => read_huffman(input, count, (tag - HUFFMAN).into()),
+    }
+}
+
+/// A number's symbol, and how many low bits that leaves out.
+#[inline]
+fn split(number: u64, leading: u32) -> (usize, u32) {
+    let low = width(number | 1 << leading) - leading - 1;
+    ((low << leading) as usize + (number >> low) as usize, low)
+}
+
+fn low_bits(symbol: usize, leading: u32) -> u32 {
+    (symbol as u32 >> leading).saturating_sub(1)
+}
+
+fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
+    let leading = match (widest, numbers.len()) {
+        (..=6, 256..) => 5,
+        (..=16, 1024..) => 3,
+        (..=3, _) | (_, 512..) => 2,
+        (_, 128..) => 1,
+        _ => 0,
+    };
+    // Two sets of counters, so that equal neighbours do not wait for each other.
+    let mut halves = [[0u32; SYMBOLS]; 2];
+    for (index, &number) in numbers.iter().enumerate() {
+        halves[index % 2][split(number, leading).0 % SYMBOLS] += 1;
+    }
+    let end = split(mask(widest), leading).0 + 1;
+    let counts: Vec<u32> = (0..end).map(|symbol| halves[0][symbol] + halves[1][symbol]).collect();
+    let first = counts.iter().take_while(|&&count| count == 0).count();
+    let counts = &counts[first..end - counts.iter().rev().take_while(|&&count| count == 0).count()];
+
+    let lengths = code_lengths(counts);
+    let bits_of = |at: usize| counts[at] * (u32::from(lengths[at]) + low_bits(first + at, leading));
+    let bits = (0..counts.len()).map(|at| bits_of(at) as usize).sum::<usize>();
+    if bits + 4 * counts.len() + 32 >= numbers.len() * widest as usize {
+        return false;
+    }
+
+    out.extend([HUFFMAN + leading as u8, first as u8, (counts.len() - 1) as u8]);
+    pack(lengths.iter().map(|&length| length.into()), 4, lengths.len(), out);
+    let mut table = [(0u16, 0u8); SYMBOLS];
+    for (at, code) in assign_codes(&lengths).expect("Huffman's lengths make a code") {
+        table[first + at] = (code, lengths[at]);
+    }
+    put_varint(bits.div_ceil(8) as u64, out);
+    write_bits(bits, out, |writer| {
+        for &number in numbers {
+            let (symbol, low) = split(number, leading);
+            let (code, length) = table[symbol % SYMBOLS];
+            let (code, length, rest) = (u64::from(code), u32::from(length), number & !(!0 << low));
+            if length + low <= STEP_BITS {
+                writer.put(rest << length | code, length + low);
+            } else {
+                writer.put(code, length);
+                writer.put(rest, low);
+            }
+        }
+    });
+    true
+}
+
+fn read_huffman(input: &mut Cursor<'_>, count: usize, leading: u32) -> Option<Vec<u64>> {
+    let (first, symbols) = (usize::from(input.byte()?), usize::from(input.byte()?) + 1);
+    if leading > LEADING_BITS_MAX || low_bits(first + symbols - 1, leading) > 63 {
+        return None;
+    }
+    let lengths: Vec<u8> =
+        unpack(input.take(symbols.div_ceil(2))?, 4, symbols).map(|it| it as u8).collect();
+    let codes = assign_codes(&lengths)?;
+
+    /// What the next bits mean. The default, for bits that are no code, yields zeros for ever.
+    #[derive(Clone, Copy, Default)]
+    struct Entry {
+        all_bits: u8,
+        code_bits: u8,
+        low_bits: u8,
+        high: u8,
+    }
+    let mut table = vec![Entry::default(); 1 << lengths.iter().max()?];
+    for (at, code) in codes {
+        let (code_bits, low) = (lengths[at], low_bits(first + at, leading));
+        let high = (first + at - (low << leading) as usize) as u8;
+        let entry = Entry { all_bits: code_bits + low as u8, code_bits, low_bits: low as u8, high };
+        table[code.into()..].iter_mut().step_by(1 << code_bits).for_each(|slot| *slot = entry);
+    }
+
+    let length = input.count(usize::MAX)?;
+    let (bytes, mut at) = (input.0, 0);
+    input.take(length)?;
+    let next = |_| {
+        let window = load(bytes, at / 8) >> (at % 8);
+        let entry = table[window as usize & (table.len() - 1)];
+        let low = if u32::from(entry.all_bits) <= STEP_BITS {
+            window >> entry.code_bits & !(!0 << entry.low_bits)
+        } else {
+            bits_at(bytes, at + usize::from(entry.code_bits), entry.low_bits.into())
+        };
+        at += usize::from(entry.all_bits);
+        u64::from(entry.high) << entry.low_bits | low
+    };
+    let numbers = (0..count).map(next).collect();
+    (at.div_ceil(8) == length).then_some(numbers)
+}
+
+/// Huffman's code lengths, with zero for symbols that do not occur.
+fn code_lengths(counts: &[u32]) -> Vec<u8> {
+    let mut leaves: Vec<u32> = (0..)
+        .zip(counts)
+        .filter(|&(_, &count)| count > 0)
+        .map(|(at, count)| count << 8 | at)
+        .collect();
+    leaves.sort_unstable();
+    let mut lengths = vec![0; counts.len()];
+    let nodes = 2 * leaves.len() - 1;
+    let mut floor = counts.iter().sum::<u32>() >> CODE_BITS_MAX;
+    loop {
+        // Merged nodes come about in order of weight, so the lightest is at the head of one of two queues.
+        let mut weights: Vec<u32> = Vec::with_capacity(nodes);
+        weights.extend(leaves.iter().map(|leaf| (leaf >> 8).max(floor)));
+        let mut parents = vec![0u16; nodes];
+        let (mut leaf, mut merged) = (0, leaves.len());
+        for node in leaves.len()..nodes {
+            let mut weight = 0;
+            for _ in 0..2 {
+                let is_leaf =
+                    leaf < leaves.len() && (merged == node || weights[leaf] <= weights[merged]);
+                let child = if is_leaf { &mut leaf } else { &mut merged };
+                (parents[*child], weight) = (node as u16, weight + weights[*child]);
+                *child += 1;
+            }
+            weights.push(weight);
+        }
+        let mut depths = weights;
+        depths[nodes - 1] = 0;
+        (0..nodes - 1).rev().for_each(|node| depths[node] = depths[usize::from(parents[node])] + 1);
+        if depths.iter().all(|&depth| depth <= CODE_BITS_MAX) {
+            leaves
+                .iter()
+                .zip(depths)
+                .for_each(|(leaf, depth)| lengths[(leaf & 0xff) as usize] = depth.max(1) as u8);
+            return lengths;
+        }
+        floor = 2 * floor + 2;
+    }
+}
+
+/// The position and canonical code, first bit lowest, of each symbol that has one.
+fn assign_codes(lengths: &[u8]) -> Option<impl Iterator<Item = (usize, u16)>> {
+    let mut next = [0u32; CODE_BITS_MAX as usize + 1];
+    for &length in lengths {
+        *next.get_mut(usize::from(length))? += 1;
+    }
+    let mut code = 0;
+    for first in &mut next[1..] {
+        code = (code + std::mem::replace(first, code)) << 1;
+    }
+    let assign = move |(at, &length): (usize, &u8)| {
+        let code = &mut next[usize::from(length)];
+        *code += 1;
+        (at, (*code as u16 - 1).reverse_bits() >> (16 - length))
+    };
+    let coded = lengths.iter().enumerate().filter(|&(_, &length)| length > 0);
+    (code <= 2 << CODE_BITS_MAX).then(|| coded.map(assign))
+}

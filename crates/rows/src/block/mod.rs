@@ -1,0 +1,152 @@
+//! A block: some rows of one partition of one side, column by column.
+//!
+//! ```text
+//!   block   = rows, column*, checksum
+//!   column  = how many are null, which (unless none or all), the other values
+//! ```
+//!
+//! Whatever can be put as numbers goes through [`numbers`], whose tables take a few bytes, so that
+//! even a block of a hundred rows compresses well. Only free text goes through zstd.
+//!
+//! The decoder trusts nothing. It returns `None` for bad bytes, and allocates no more than a few
+//! times [`BLOCK_BYTES_MAX`], or for a block of one row what its bytes can decompress to.
+
+mod codes;
+mod floats;
+mod numbers;
+mod pattern;
+mod strings;
+#[cfg(test)]
+mod tests;
+
+use lazyjoin_model::Side;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::bits::{Cursor, put_varint};
+use crate::column::{Batch, Kind, ROW_BYTES_MAX, SLOT_BYTES, reserve};
+
+/// The most that the rows of a block take in memory, unless it has only one.
+pub(crate) const BLOCK_BYTES_MAX: usize = 512 << 10;
+
+/// Which columns a block holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Content {
+    Rows,
+    /// Keys alone, which count for matching but never for pairs or intake.
+    Keys,
+}
+
+/// Some rows of one partition of one side, compressed and checksummed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub partition: u32,
+    pub rows: u32,
+    pub bytes: Vec<u8>,
+}
+
+/// What a block is of. It seeds the checksum, so a block that is filed wrongly fails to decode.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Label {
+    pub side: Side,
+    pub content: Content,
+    pub partition: u32,
+}
+
+impl Label {
+    fn checksum(self, bytes: &[u8]) -> [u8; 8] {
+        let seed = u64::from(self.partition) << 2 | (self.side as u64) << 1 | self.content as u64;
+        xxh3_64_with_seed(bytes, seed).to_le_bytes()
+    }
+}
+
+pub(crate) struct Encoder {
+    zstd: zstd::bulk::Compressor<'static>,
+}
+
+impl Default for Encoder {
+    fn default() -> Encoder {
+        Encoder { zstd: strings::compressor() }
+    }
+}
+
+impl Encoder {
+    pub const MEMORY_BYTES: usize = 1536 << 10;
+
+    /// Encodes the first `rows` rows.
+    pub fn encode(&mut self, label: Label, batch: &Batch, rows: usize) -> Block {
+        let mut out = Vec::with_capacity(4 * rows * batch.columns.len());
+        put_varint(rows as u64, &mut out);
+        for column in &batch.columns {
+            let nulls = &column.nulls[..rows];
+            let null_count = nulls.iter().filter(|&&null| null).count();
+            put_varint(null_count as u64, &mut out);
+            let present: Vec<u64>;
+            let words = match null_count {
+                0 => &column.values.words[..rows],
+                _ if null_count == rows => continue,
+                _ => {
+                    numbers::write(
+                        &nulls.iter().map(|&null| null.into()).collect::<Vec<_>>(),
+                        &mut out,
+                    );
+                    present = column.present().take(rows - null_count).collect();
+                    &present
+                }
+            };
+            match column.values.kind {
+                Kind::Integer => numbers::write(words, &mut out),
+                Kind::Bytes => strings::write(&column.values, words, &mut self.zstd, &mut out),
+                float => floats::write(float, words, &mut out),
+            }
+        }
+        out.extend(label.checksum(&out));
+        out.shrink_to_fit();
+        Block { partition: label.partition, rows: rows as u32, bytes: out }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Decoder {
+    zstd: zstd::bulk::Decompressor<'static>,
+}
+
+impl Decoder {
+    /// Appends a block's rows to `out`, and says how many. After a failure `out` is unusable.
+    pub fn decode(&mut self, label: Label, bytes: &[u8], out: &mut Batch) -> Option<usize> {
+        let (body, stated) = bytes.split_last_chunk()?;
+        let mut input = Cursor(Some(body).filter(|body| label.checksum(body) == *stated)?);
+        let row_bytes = SLOT_BYTES * out.columns.len();
+        let rows = input.count((BLOCK_BYTES_MAX / row_bytes).max(1))?;
+        let mut room_bytes =
+            if rows == 1 { ROW_BYTES_MAX } else { BLOCK_BYTES_MAX - rows * row_bytes };
+
+        for column in &mut out.columns {
+            let (start, null_count) = (column.len(), input.count(rows)?);
+            reserve(&mut column.nulls, rows);
+            reserve(&mut column.values.words, rows);
+            if null_count == 0 || null_count == rows {
+                column.nulls.resize(start + rows, null_count > 0);
+            } else {
+                column.nulls.extend(numbers::read(&mut input, rows)?.iter().map(|&null| null != 0));
+            }
+            let count = column.nulls[start..].iter().filter(|&&null| !null).count();
+            let values = &mut column.values;
+            let words = match values.kind {
+                _ if count == 0 => Vec::new(),
+                Kind::Integer => numbers::read(&mut input, count)?,
+                Kind::Bytes => strings::read(
+                    &mut input,
+                    count,
+                    &mut room_bytes,
+                    &mut self.zstd,
+                    &mut values.data,
+                )?,
+                float => floats::read(float, &mut input, count)?,
+            };
+            values.words.extend(words);
+            column.spread(start);
+        }
+        input.0.is_empty().then_some(rows)
+    }
+}

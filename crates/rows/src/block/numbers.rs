@@ -1,0 +1,200 @@
+//! Turns a sequence of integers into small [`codes`], by whichever regularity it shows.
+
+use super::codes;
+use crate::bits::{Cursor, mask, put_varint, unzigzag, width, zigzag};
+use crate::distinct::Numbering;
+use crate::hash::mix;
+use crate::scale::Divisor;
+
+const CONSTANT: u8 = 0;
+/// Distances from the least, over their common divisor.
+const OFFSETS: u8 = 1;
+/// Differences between those, for numbers that wander.
+const STEPS: u8 = 2;
+/// The same differences wrapped around the range, for numbers that rise and now and then start over.
+const RISES: u8 = 3;
+/// The lengths of runs of equal numbers, and then one number for each run.
+const RUNS: u8 = 4;
+/// [`references`], and then each distinct number once.
+const REPEATS: u8 = 5;
+
+const DEPTH_MAX: u32 = 3;
+const SAMPLE: usize = 64;
+
+/// `numbers` are in two's complement, and there is at least one.
+pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
+    write_at(numbers, 0, out);
+}
+
+pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
+    read_at(input, count, 0)
+}
+
+/// Zero for a value that is new, and otherwise one more than its number in order of appearance.
+/// Frequent values tend to appear early, so they get small codes without any sorting.
+pub fn references(numbers: impl Iterator<Item = u32>) -> Vec<u64> {
+    let mut seen = 0;
+    let refer = |number: u32| {
+        let new = number == seen;
+        seen += u32::from(new);
+        if new { 0 } else { u64::from(number) + 1 }
+    };
+    numbers.map(refer).collect()
+}
+
+/// Replaces references with the values that `read_distinct`, told how many there are, returns.
+pub fn resolve(
+    mut references: Vec<u64>,
+    read_distinct: impl FnOnce(usize) -> Option<Vec<u64>>,
+) -> Option<Vec<u64>> {
+    let distinct = read_distinct(references.iter().filter(|&&it| it == 0).count())?;
+    let mut seen = 0;
+    for reference in &mut references {
+        let new = *reference == 0;
+        *reference = *distinct.get(if new { seen } else { reference.wrapping_sub(1) } as usize)?;
+        seen += u64::from(new);
+    }
+    Some(references)
+}
+
+fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
+    let (mut least, mut most, mut previous, mut runs) = (i64::MAX, i64::MIN, !numbers[0], 0);
+    for &number in numbers {
+        (least, most) = (least.min(number as i64), most.max(number as i64));
+        runs += usize::from(std::mem::replace(&mut previous, number) != number);
+    }
+    let least = least as u64;
+    if runs == 1 {
+        out.push(CONSTANT);
+        return put_varint(zigzag(least), out);
+    }
+    let divisor = Divisor::of(numbers.iter().map(|number| number.wrapping_sub(least)));
+    let offset = |number: u64| divisor.divide(number.wrapping_sub(least));
+    let range_bits = width(offset(most as u64));
+    let (form, bits) = choose_form(numbers, offset, range_bits);
+
+    let count = numbers.len() as f32;
+    if depth < DEPTH_MAX && runs as f32 * (bits + 4.0) + 48.0 < count * bits {
+        return write_runs(numbers, runs, depth, out);
+    }
+    if depth < DEPTH_MAX && bits > 5.0 && write_repeats(numbers, bits, range_bits, out) {
+        return;
+    }
+    out.push(form);
+    put_varint(zigzag(least), out);
+    put_varint(divisor.value, out);
+    let steps = numbers.windows(2).map(|pair| offset(pair[1]).wrapping_sub(offset(pair[0])));
+    let coded: Vec<u64> = match form {
+        OFFSETS => numbers.iter().map(|&number| offset(number)).collect(),
+        STEPS => steps.map(zigzag).collect(),
+        _ => steps.map(|step| step & mask(range_bits)).collect(),
+    };
+    if form != OFFSETS {
+        out.push(range_bits as u8);
+        put_varint(offset(numbers[0]), out);
+    }
+    codes::write(&coded, out);
+}
+
+/// The best of the plain forms, and about how many bits it takes for each number.
+fn choose_form(numbers: &[u64], offset: impl Fn(u64) -> u64, range_bits: u32) -> (u8, f32) {
+    let pairs = numbers.windows(2).step_by((numbers.len() / SAMPLE) | 1);
+    let (count, mut sums, mut widths) = (pairs.len() as f32, [0; 3], [0u64; 3]);
+    for pair in pairs {
+        let step = offset(pair[1]).wrapping_sub(offset(pair[0]));
+        for (form, code) in
+            [offset(pair[1]), zigzag(step), step & mask(range_bits)].into_iter().enumerate()
+        {
+            sums[form] += width(code);
+            widths[form] |= 1 << (width(code) % 64);
+        }
+    }
+    // The more the widths vary, the more it costs to say which one a number has.
+    let bits = |form: usize| sums[form] as f32 / count + 0.15 * widths[form].count_ones() as f32;
+    let forms = [(OFFSETS, bits(0)), (STEPS, bits(1) + 0.4), (RISES, bits(2) + 0.4)];
+    let (form, bits) = forms
+        .into_iter()
+        .reduce(|best, next| if next.1 < best.1 { next } else { best })
+        .expect("there are forms");
+    (form, bits.max(1.0))
+}
+
+fn write_runs(numbers: &[u64], runs: usize, depth: u32, out: &mut Vec<u8>) {
+    let (mut lengths, mut values, mut run) = (vec![0; runs], vec![0; runs], 0);
+    for pair in numbers.windows(2) {
+        let same = pair[0] == pair[1];
+        values[run] = pair[0];
+        lengths[run] += u64::from(same);
+        run += usize::from(!same);
+    }
+    values[run] = numbers[numbers.len() - 1];
+    out.push(RUNS);
+    put_varint(runs as u64, out);
+    codes::write(&lengths, out);
+    write_at(&values, depth + 1, out);
+}
+
+fn write_repeats(numbers: &[u64], bits: f32, range_bits: u32, out: &mut Vec<u8>) -> bool {
+    const TRIAL: usize = 256;
+    let mut numbering = Numbering::with_capacity(numbers.len().min(2 * TRIAL));
+    let (mut distinct, mut numbered) = (Vec::new(), Vec::with_capacity(numbers.len()));
+    for &value in numbers {
+        let (number, new) = numbering.number(mix(value), |number| distinct[number] == value);
+        if new {
+            distinct.push(value);
+        }
+        numbered.push(number);
+        let dense = width(distinct.len() as u64) + 1 >= range_bits;
+        if dense || (numbered.len() == TRIAL && distinct.len() > TRIAL - TRIAL / 32) {
+            return false;
+        }
+    }
+    let references = references(numbered.into_iter());
+    let reference_bits: u32 = references.iter().map(|&reference| width(reference) + 1).sum();
+    if (distinct.len() as f32 * bits + reference_bits as f32 + 96.0) > numbers.len() as f32 * bits {
+        return false;
+    }
+    out.push(REPEATS);
+    codes::write(&references, out);
+    write_at(&distinct, DEPTH_MAX, out);
+    true
+}
+
+fn read_at(input: &mut Cursor<'_>, count: usize, depth: u32) -> Option<Vec<u64>> {
+    match input.byte().filter(|_| count > 0)? {
+        CONSTANT => Some(vec![unzigzag(input.varint()?); count]),
+        form @ (OFFSETS | STEPS | RISES) => {
+            let (least, divisor) = (unzigzag(input.varint()?), input.varint()?);
+            let mut offsets = match form {
+                OFFSETS => codes::read(input, count)?,
+                _ => {
+                    let (range, mut offset) = (mask(input.count(64)? as u32), input.varint()?);
+                    let mut offsets = Vec::with_capacity(count);
+                    offsets.push(offset);
+                    offsets.extend(codes::read(input, count - 1)?.into_iter().map(|code| {
+                        offset =
+                            offset.wrapping_add(if form == STEPS { unzigzag(code) } else { code });
+                        offset & range
+                    }));
+                    offsets
+                }
+            };
+            offsets.iter_mut().for_each(|it| *it = it.wrapping_mul(divisor).wrapping_add(least));
+            Some(offsets)
+        }
+        RUNS if depth < DEPTH_MAX => {
+            let runs = input.count(count)?;
+            let lengths = codes::read(input, runs)?;
+            let mut numbers = Vec::with_capacity(count);
+            for (value, more) in read_at(input, runs, depth + 1)?.into_iter().zip(lengths) {
+                let more = Some(more as usize).filter(|&more| more < count - numbers.len())?;
+                numbers.resize(numbers.len() + more + 1, value);
+            }
+            (numbers.len() == count).then_some(numbers)
+        }
+        REPEATS if depth < DEPTH_MAX => {
+            resolve(codes::read(input, count)?, |distinct| read_at(input, distinct, DEPTH_MAX))
+        }
+        _ => None,
+    }
+}

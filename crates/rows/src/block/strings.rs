@@ -1,0 +1,173 @@
+//! Stores byte strings: each distinct one once, as a [`pattern`] or as text.
+//!
+//! ```text
+//!   strings = whether any repeat, references if so, lengths, which lengths have a pattern,
+//!             a pattern for each of those, the other strings end to end under zstd
+//! ```
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::numbers::{self, references, resolve};
+use super::pattern::{self, LENGTH_MAX, Pattern};
+use crate::bits::{Cursor, put_varint};
+use crate::column::{Values, length_of, place, reserve};
+use crate::distinct::Numbering;
+
+const ZSTD_LEVEL: i32 = 1;
+
+/// Shorter text cannot pay for a zstd frame.
+const ZSTD_BYTES_MIN: usize = 48;
+
+/// No zstd frame expands by more than this.
+const ZSTD_RATIO_MAX: usize = 1 << 15;
+
+const PATTERN_COUNT_MIN: usize = 8;
+
+/// Strings of more lengths than this are free text.
+const PATTERN_LENGTHS_MAX: u32 = 6;
+
+pub fn compressor() -> Compressor<'static> {
+    let mut compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
+    compressor.include_contentsize(false).expect("the parameter is valid");
+    compressor
+}
+
+/// Writes the strings of `values` at `places`, of which there is at least one.
+pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
+    let mut numbering = Numbering::with_capacity(places.len());
+    let mut distinct: Vec<&[u8]> = Vec::new();
+    let references = references(places.iter().map(|&place| {
+        let string = values.bytes(place);
+        let hash = xxhash_rust::xxh3::xxh3_64(string);
+        let (number, new) = numbering.number(hash, |number| distinct[number] == string);
+        if new {
+            distinct.push(string);
+        }
+        number
+    }));
+    if distinct.len() > places.len() - places.len() / 64 - 1 {
+        out.push(false.into());
+        distinct = places.iter().map(|&place| values.bytes(place)).collect();
+    } else {
+        out.push(true.into());
+        numbers::write(&references, out);
+    }
+    write_each(&distinct, zstd, out);
+}
+
+/// Appends the strings to `data` and returns their places. They may take up to `room_bytes`.
+pub fn read(
+    input: &mut Cursor<'_>,
+    count: usize,
+    room_bytes: &mut usize,
+    zstd: &mut Decompressor<'_>,
+    data: &mut Vec<u8>,
+) -> Option<Vec<u64>> {
+    let places = match input.byte()? {
+        0 => read_each(input, count, *room_bytes, zstd, data)?,
+        _ => resolve(numbers::read(input, count)?, |count| {
+            read_each(input, count, *room_bytes, zstd, data)
+        })?,
+    };
+    *room_bytes = room_bytes.checked_sub(places.iter().map(|&place| length_of(place)).sum())?;
+    Some(places)
+}
+
+/// The lengths that have a pattern, as bits.
+#[derive(Clone, Copy)]
+struct Patterned(u64);
+
+impl Patterned {
+    fn has(self, length: usize) -> bool {
+        length <= LENGTH_MAX && self.0 >> length & 1 == 1
+    }
+
+    fn lengths(self) -> impl Iterator<Item = usize> {
+        (1..=LENGTH_MAX).filter(move |&length| self.has(length))
+    }
+}
+
+fn write_each(strings: &[&[u8]], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
+    numbers::write(&strings.iter().map(|string| string.len() as u64).collect::<Vec<_>>(), out);
+
+    let seen = strings.iter().fold(0, |seen, string| seen | 1 << string.len().min(63));
+    let seen = Patterned(if u64::count_ones(seen) <= PATTERN_LENGTHS_MAX { seen } else { 0 });
+    let find = |length| {
+        let alike: Vec<_> =
+            strings.iter().copied().filter(|string| string.len() == length).collect();
+        let pattern = (alike.len() >= PATTERN_COUNT_MIN).then(|| Pattern::of(&alike))??;
+        Some((length, pattern, alike))
+    };
+    let patterns: Vec<_> = seen.lengths().filter_map(find).collect();
+    out.push(patterns.len() as u8);
+    out.extend(patterns.iter().map(|&(length, ..)| length as u8));
+    patterns.iter().for_each(|(_, pattern, alike)| pattern.write(alike, out));
+
+    let patterned = Patterned(patterns.iter().map(|(length, ..)| 1 << length).sum());
+    let rest: Vec<_> =
+        strings.iter().copied().filter(|string| !patterned.has(string.len())).collect();
+    match *rest {
+        [only] => write_text(only, zstd, out),
+        _ => write_text(&rest.concat(), zstd, out),
+    }
+}
+
+/// The size of the frame, or zero if the text follows as it is.
+fn write_text(text: &[u8], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
+    let compress = || zstd.compress(text).expect("zstd has room for any text");
+    let frame =
+        (text.len() >= ZSTD_BYTES_MIN).then(compress).filter(|frame| frame.len() < text.len());
+    if !text.is_empty() {
+        put_varint(frame.as_ref().map_or(0, Vec::len) as u64, out);
+        let bytes = frame.as_deref().unwrap_or(text);
+        reserve(out, bytes.len() + 64);
+        out.extend_from_slice(bytes);
+    }
+}
+
+fn read_each(
+    input: &mut Cursor<'_>,
+    count: usize,
+    room_bytes: usize,
+    zstd: &mut Decompressor<'_>,
+    data: &mut Vec<u8>,
+) -> Option<Vec<u64>> {
+    let mut places = numbers::read(input, count)?;
+    let total = places.iter().try_fold(0u64, |total, &length| total.checked_add(length))? as usize;
+    if total > room_bytes.min(count * LENGTH_MAX + input.0.len() * ZSTD_RATIO_MAX) {
+        return None;
+    }
+    let patterns = input.count(PATTERN_LENGTHS_MAX as usize)?;
+    let patterned =
+        Patterned(input.take(patterns)?.iter().fold(0, |all, length| all | 1 << (length % 64)));
+
+    // The text comes first in `data`, so that it decompresses into place.
+    let unpatterned = places.iter().filter(|&&length| !patterned.has(length as usize));
+    let text = data.len()..data.len() + unpatterned.sum::<u64>() as usize;
+    let mut ends = [text.start, text.end];
+    for length in &mut places {
+        let (bytes, end) =
+            (*length as usize, &mut ends[usize::from(patterned.has(*length as usize))]);
+        *length = place(*end, bytes);
+        *end += bytes;
+    }
+    reserve(data, total);
+    data.resize(text.start + total, 0);
+
+    for length in patterned.lengths() {
+        let alike = places.iter().filter(|&&place| length_of(place) == length);
+        let starts: Vec<_> = alike.map(|place| (place >> 32) as usize).collect();
+        pattern::read(input, length, &starts, data)?;
+    }
+    let text = &mut data[text];
+    if !text.is_empty() {
+        match input.count(usize::MAX)? {
+            0 => text.copy_from_slice(input.take(text.len())?),
+            frame => {
+                let written = zstd.decompress_to_buffer(input.take(frame)?, text).ok()?;
+                (written == text.len()).then_some(())?;
+            }
+        }
+    }
+    Some(places)
+}

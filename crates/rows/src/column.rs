@@ -1,0 +1,199 @@
+//! Rows in memory: columns of 64-bit words, which are either numbers or the places of byte strings.
+
+/// The most that one row may take. With the bounds on batches, this keeps places within 32 bits.
+pub const ROW_BYTES_MAX: usize = 512 << 20;
+
+/// What a value takes in a [`Column`], besides its bytes.
+pub const SLOT_BYTES: usize = 9;
+
+/// How the words of a column are to be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Booleans and integers, with their sign extended.
+    Integer,
+    /// The bits of an `f32`, with their sign extended.
+    Float,
+    /// The bits of an `f64`.
+    Double,
+    /// A start in `data` in the upper half, and a length in the lower. Values may share their bytes.
+    Bytes,
+}
+
+/// A sequence of values of one kind.
+#[derive(Clone, Debug)]
+pub struct Values {
+    pub kind: Kind,
+    pub words: Vec<u64>,
+    pub data: Vec<u8>,
+}
+
+/// Values of which some may be null. The word of a null is zero.
+#[derive(Clone, Debug)]
+pub struct Column {
+    pub values: Values,
+    pub nulls: Vec<bool>,
+}
+
+/// Columns of equal length, the keys first.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub columns: Vec<Column>,
+}
+
+#[inline]
+pub fn place(start: usize, length: usize) -> u64 {
+    (start as u64) << 32 | length as u64
+}
+
+#[inline]
+pub fn length_of(place: u64) -> usize {
+    place as u32 as usize
+}
+
+/// Makes room for `more`, growing by a quarter where a `Vec` would double.
+#[inline]
+pub fn reserve<T>(vec: &mut Vec<T>, more: usize) {
+    if vec.capacity() - vec.len() < more {
+        vec.reserve_exact(more.max(vec.len() / 4));
+    }
+}
+
+impl Values {
+    pub fn new(kind: Kind) -> Values {
+        Values { kind, words: Vec::new(), data: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.words.len()
+    }
+
+    #[inline]
+    pub fn bytes(&self, place: u64) -> &[u8] {
+        &self.data[(place >> 32) as usize..][..length_of(place)]
+    }
+
+    #[inline]
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.words.push(place(self.data.len(), bytes.len()));
+        reserve(&mut self.data, bytes.len());
+        self.data.extend_from_slice(bytes);
+    }
+
+    /// Appends the value that `word` stands for in `source`.
+    #[inline]
+    pub fn push_from(&mut self, source: &Values, word: u64) {
+        match self.kind {
+            Kind::Bytes => self.push_bytes(source.bytes(word)),
+            _ => self.words.push(word),
+        }
+    }
+
+    #[inline]
+    pub fn equal(&self, word: u64, other: &Values, other_word: u64) -> bool {
+        match self.kind {
+            Kind::Bytes => self.bytes(word) == other.bytes(other_word),
+            _ => word == other_word,
+        }
+    }
+
+    /// Forgets the values, and the room for their bytes if that exceeds `keep_bytes`.
+    pub fn clear(&mut self, keep_bytes: usize) {
+        self.words.clear();
+        self.data.clear();
+        if self.data.capacity() > keep_bytes {
+            self.data = Vec::new();
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        8 * self.words.capacity() + self.data.capacity()
+    }
+}
+
+impl Column {
+    pub fn new(kind: Kind) -> Column {
+        Column { values: Values::new(kind), nulls: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.nulls.len()
+    }
+
+    #[inline]
+    pub fn push_null(&mut self) {
+        self.values.words.push(0);
+        self.nulls.push(true);
+    }
+
+    #[inline]
+    pub fn push_from(&mut self, source: &Column, row: usize) {
+        self.values.push_from(&source.values, source.values.words[row]);
+        self.nulls.push(source.nulls[row]);
+    }
+
+    /// The words of the rows that are not null.
+    pub fn present(&self) -> impl Iterator<Item = u64> {
+        let rows = self.values.words.iter().zip(&self.nulls);
+        rows.filter_map(|(&word, &null)| (!null).then_some(word))
+    }
+
+    /// Moves words to their rows, when those from row `start` on were appended without the nulls.
+    pub fn spread(&mut self, start: usize) {
+        let words = &mut self.values.words;
+        let mut unplaced = words.len();
+        words.resize(self.nulls.len(), 0);
+        for row in (start..self.nulls.len()).rev() {
+            if unplaced > row {
+                break;
+            }
+            let null = self.nulls[row];
+            unplaced -= usize::from(!null);
+            words[row] = if null { 0 } else { words[unplaced] };
+        }
+    }
+
+    /// Forgets the first `rows` rows.
+    pub fn advance(&mut self, rows: usize, keep_bytes: usize) {
+        if rows == self.len() {
+            self.values.clear(keep_bytes);
+            self.nulls.clear();
+        } else {
+            let mut rest = Column::new(self.values.kind);
+            (rows..self.len()).for_each(|row| rest.push_from(self, row));
+            *self = rest;
+        }
+    }
+}
+
+impl Batch {
+    pub fn new(kinds: &[Kind]) -> Batch {
+        Batch { columns: kinds.iter().map(|&kind| Column::new(kind)).collect() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.columns.iter().map(Column::len).min().unwrap_or(0)
+    }
+
+    pub fn advance(&mut self, rows: usize, keep_bytes: usize) {
+        self.columns.iter_mut().for_each(|column| column.advance(rows, keep_bytes));
+    }
+
+    /// The size of the values themselves.
+    pub fn bytes(&self) -> usize {
+        self.columns.iter().map(|column| SLOT_BYTES * column.len() + column.values.data.len()).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let bytes = |column: &Column| column.values.memory_bytes() + column.nulls.capacity();
+        self.columns.iter().map(bytes).sum()
+    }
+
+    /// A size that no row exceeds.
+    pub fn row_bytes_max(&self) -> usize {
+        let longest = |values: &Values| match values.kind {
+            Kind::Bytes => values.words.iter().map(|&word| word as u32).max().unwrap_or(0) as usize,
+            _ => 0,
+        };
+        self.columns.iter().map(|column| SLOT_BYTES + longest(&column.values)).sum()
+    }
+}

@@ -1,0 +1,75 @@
+//! Parquet's mix of repeated and bit-packed numbers, used for levels and dictionary indexes.
+
+use super::source::Source;
+use super::{Result, corrupt};
+use crate::bits::{bits_at, load};
+
+/// Packed numbers are taken from the page this many at a time.
+const GROUP: usize = 512;
+
+pub struct Hybrid {
+    width: u32,
+    repeated: u32,
+    repeats_left: usize,
+    /// Those of the current packed run that are still in the page.
+    packed_left: usize,
+    packed: Vec<u8>,
+    unread: std::ops::Range<usize>,
+}
+
+impl Hybrid {
+    pub fn new(width: u32) -> Result<Hybrid> {
+        if width > 32 {
+            return Err(corrupt("a page has numbers of more than 32 bits"));
+        }
+        Ok(Hybrid {
+            width,
+            repeated: 0,
+            repeats_left: 0,
+            packed_left: 0,
+            packed: Vec::new(),
+            unread: 0..0,
+        })
+    }
+
+    /// Appends `count` numbers.
+    pub fn read(&mut self, source: &mut Source, count: usize, out: &mut Vec<u32>) -> Result<()> {
+        let (end, width) = (out.len() + count, self.width);
+        while let wanted @ 1.. = end - out.len() {
+            if self.repeats_left > 0 {
+                let step = wanted.min(self.repeats_left);
+                out.resize(out.len() + step, self.repeated);
+                self.repeats_left -= step;
+            } else if !self.unread.is_empty() {
+                let step = self.unread.start..self.unread.end.min(self.unread.start + wanted);
+                self.unread.start = step.end;
+                out.extend(step.map(|at| bits_at(&self.packed, at * width as usize, width) as u32));
+            } else if self.packed_left > 0 {
+                self.take_group(source)?;
+            } else {
+                let header = source.varint()?;
+                let length = (header >> 1).min(u32::MAX.into()) as usize;
+                if header & 1 == 1 {
+                    self.packed_left = 8 * length;
+                } else {
+                    self.repeated = load(source.take(width.div_ceil(8) as usize)?, 0) as u32;
+                    self.repeats_left = length;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_group(&mut self, source: &mut Source) -> Result<()> {
+        let width = self.width as usize;
+        // Some writers leave out the padding of the last run.
+        let available = (8 * source.remaining()).checked_div(width).unwrap_or(GROUP);
+        let count = self.packed_left.min(GROUP).min(available.max(1));
+        self.packed.clear();
+        self.packed.extend_from_slice(source.take((count * width).div_ceil(8))?);
+        self.packed.extend_from_slice(&[0; 8]);
+        self.packed_left -= count;
+        self.unread = 0..count;
+        Ok(())
+    }
+}

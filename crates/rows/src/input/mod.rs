@@ -1,0 +1,292 @@
+//! Reads Parquet files as leaves, in bounded memory.
+//!
+//! The `parquet` crate parses footers. Pages are decoded here, because its readers hold a whole page
+//! of every column, and common writers make pages of 100 MB and more.
+
+mod convert;
+mod delta;
+mod dictionary;
+mod header;
+mod hybrid;
+mod leaf;
+mod lz;
+mod page;
+mod source;
+mod values;
+mod verified;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::rc::Rc;
+
+use arrow_buffer::i256;
+use lazyjoin_model::{FileFacts, Part, Schema};
+use parquet::file::metadata::{
+    ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
+};
+
+use crate::column::{Batch, Kind, ROW_BYTES_MAX, SLOT_BYTES};
+use crate::schema::{self, Field, Leaf};
+use crate::shape::Shipped;
+use crate::sums::{Checksummer, ChunkSums};
+use convert::Conversion;
+use leaf::{LeafPlan, LeafReader};
+use source::Decompressor;
+use verified::VerifiedFile;
+
+const BATCH_ROWS_MAX: usize = 2048;
+
+/// What [`describe`] learns of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub facts: FileFacts,
+    pub schema: Schema,
+    pub sums: ChunkSums,
+}
+
+/// Why an input file cannot be used. The caller names the file.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("cannot be read: {0}")]
+    Io(#[from] io::Error),
+    /// Every copy of the file has this fault.
+    #[error("is truncated, corrupt or not usable Parquet: {0}")]
+    Corrupt(String),
+    #[error("has changed since it was attached, or its disk is failing")]
+    Changed,
+}
+
+type Result<T, E = FileError> = std::result::Result<T, E>;
+
+fn corrupt(why: impl ToString) -> FileError {
+    FileError::Corrupt(why.to_string())
+}
+
+/// Checksums a whole Parquet file, and decodes its footer and its first rows, in a few MiB.
+pub fn describe(path: &Path) -> Result<Description> {
+    let mut checksummer = Checksummer::new();
+    let (mut file, mut buffer) = (File::open(path)?, vec![0; 128 << 10]);
+    while let count @ 1.. = file.read(&mut buffer)? {
+        checksummer.update(&buffer[..count]);
+    }
+    let sums = checksummer.finish();
+
+    let input = Input::open(path, &sums)?;
+    let schema = schema::encode(&input.fields).map_err(corrupt)?;
+    let groups = input.footer.row_groups();
+    let rows: u64 = groups.iter().map(|group| group.num_rows() as u64).sum();
+    let stored_bytes = groups.iter().flat_map(|group| group.columns());
+    let stored_bytes: f64 = stored_bytes.map(|chunk| chunk.uncompressed_size() as f64).sum();
+    let parts_max = input.occupied_groups().len().max(1) as u32;
+
+    let whole = |source: &Field| Shipped {
+        source: source.clone(),
+        leaves: source.leaves(),
+        factor: i256::ONE,
+    };
+    let columns: Vec<_> = input.fields.iter().map(whole).collect();
+    let mut reader = input.read(&columns, Part { index: 0, count: 1 }, 1 << 20, 256 << 10)?;
+    let row_bytes = reader.next()?.map_or(0.0, |(batch, _)| {
+        let per_row = |bytes: usize, rows: usize| SLOT_BYTES as f64 + bytes as f64 / rows as f64;
+        batch.columns.iter().map(|it| per_row(it.values.data.len(), it.len())).sum()
+    });
+    let decoded_bytes = stored_bytes.max(row_bytes * rows as f64) as u64;
+    let facts = FileFacts {
+        bytes: sums.bytes(),
+        rows,
+        decoded_bytes,
+        parts_max,
+        checksum: sums.checksum(),
+    };
+    Ok(Description { facts, schema, sums })
+}
+
+/// An open file whose footer has been read.
+pub(crate) struct Input {
+    file: Rc<VerifiedFile>,
+    footer: ParquetMetaData,
+    fields: Vec<Field>,
+}
+
+impl Input {
+    pub fn open(path: &Path, sums: &ChunkSums) -> Result<Input> {
+        let file = Rc::new(VerifiedFile::open(path, sums)?);
+        let trailer_start =
+            sums.bytes().checked_sub(8).ok_or_else(|| corrupt("it is too short"))?;
+        let trailer = file.read(trailer_start..sums.bytes())?;
+        if trailer.ends_with(b"PARE") {
+            return Err(corrupt("it is encrypted"));
+        }
+        if !trailer.ends_with(b"PAR1") || file.read(0..4)? != b"PAR1" {
+            return Err(corrupt("it does not begin and end with the Parquet marker"));
+        }
+        let footer_start = trailer_start.checked_sub(crate::bits::load(&trailer[..4], 0));
+        let footer_start = footer_start.ok_or_else(|| corrupt("its footer is cut short"))?;
+        let bytes = file.read(footer_start..trailer_start)?;
+
+        let parse = || {
+            let options = ParquetMetaDataOptions::new()
+                .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+                .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+            let footer =
+                ParquetMetaDataReader::decode_metadata_with_options(&bytes, Some(&options))?;
+            schema::fields_of(footer.file_metadata()).map(|fields| (footer, fields))
+        };
+        let parsed = catch_unwind(AssertUnwindSafe(parse)).map_err(|_| corrupt("a bad footer"))?;
+        let (footer, fields) = parsed.map_err(corrupt)?;
+
+        let rows = footer.row_groups().iter().try_fold(0i64, |rows, group| {
+            rows.checked_add(group.num_rows()).filter(|_| group.num_rows() >= 0)
+        });
+        if rows != Some(footer.file_metadata().num_rows()) {
+            return Err(corrupt("its row groups do not add up to its row count"));
+        }
+        Ok(Input { file, footer, fields })
+    }
+
+    /// Reads `columns` of one part, with about `page_bytes` for pages and `batch_bytes` for a batch.
+    pub fn read(
+        self,
+        columns: &[Shipped],
+        part: Part,
+        page_bytes: usize,
+        batch_bytes: usize,
+    ) -> Result<Reader> {
+        assert!(part.index < part.count, "{part:?}");
+        let mut plans = Vec::new();
+        for column in columns {
+            plans.extend(self.plan(column)?.into_iter().map(Rc::new));
+        }
+        let groups = self.occupied_groups();
+        let cut = |index: u32| groups.len() * index as usize / part.count as usize;
+        let groups = groups[cut(part.index)..cut(part.index + 1)].to_vec();
+
+        let kinds: Vec<_> = plans.iter().map(|plan| plan.shipped.kind()).collect();
+        let strings = kinds.iter().filter(|&&kind| kind == Kind::Bytes).count();
+        let rows_max =
+            (batch_bytes / 2 / (SLOT_BYTES * kinds.len().max(1))).clamp(1, BATCH_ROWS_MAX);
+        Ok(Reader {
+            footer_bytes: self.footer.memory_size(),
+            input: self,
+            plans,
+            groups: groups.into_iter(),
+            leaves: Vec::new(),
+            decompressor: Decompressor::default(),
+            batch: Batch::new(&kinds),
+            given: 0..0,
+            group_rows: 0,
+            rows_max,
+            rows_wanted: rows_max,
+            column_bytes: (batch_bytes / 2 / strings.max(1)).max(1),
+            page_bytes,
+        })
+    }
+
+    fn occupied_groups(&self) -> Vec<usize> {
+        let groups = 0..self.footer.num_row_groups();
+        groups.filter(|&group| self.footer.row_group(group).num_rows() > 0).collect()
+    }
+
+    fn plan(&self, column: &Shipped) -> Result<Vec<LeafPlan>> {
+        let name = column.source.name();
+        let unlike = || corrupt(format!("column `{name}` is not as in the rest of its table"));
+        let position = self.fields.iter().position(|it| it.name() == name).ok_or_else(unlike)?;
+        let field = &self.fields[position];
+        let paths = |field: &Field| field.leaves().into_iter().map(|leaf| leaf.path);
+        let widest = column.source.unify(field).ok_or_else(unlike)?;
+        if !paths(&widest).eq(paths(&column.source)) {
+            return Err(unlike());
+        }
+        let descriptor = self.footer.file_metadata().schema_descr();
+        let chunks = 0..descriptor.num_columns();
+        let chunks = chunks.filter(|&chunk| descriptor.get_column_root_idx(chunk) == position);
+        let plan = |((chunk, normal), shipped): ((usize, Leaf), &Leaf)| {
+            let stored =
+                Leaf { path: normal.path, ..Leaf::of(descriptor.column(chunk).self_type()) };
+            let conversion = Conversion::between(&stored, shipped, column.factor);
+            LeafPlan { name: name.to_owned(), chunk, stored, shipped: shipped.clone(), conversion }
+        };
+        Ok(chunks.zip(field.leaves()).zip(&column.leaves).map(plan).collect())
+    }
+}
+
+/// Yields the rows of one part of a file, a batch at a time.
+pub(crate) struct Reader {
+    input: Input,
+    footer_bytes: usize,
+    plans: Vec<Rc<LeafPlan>>,
+    groups: std::vec::IntoIter<usize>,
+    leaves: Vec<LeafReader>,
+    decompressor: Decompressor,
+    /// Columns fill by bytes, so some run ahead of the rows that were given out.
+    batch: Batch,
+    /// The rows of the current row group that were given out last.
+    given: Range<usize>,
+    group_rows: usize,
+    rows_max: usize,
+    rows_wanted: usize,
+    column_bytes: usize,
+    page_bytes: usize,
+}
+
+impl Reader {
+    /// A batch, and how many of its leading rows are the next of the file.
+    pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {
+        self.batch.advance(self.given.len(), 2 * self.column_bytes);
+        self.given.start = self.given.end;
+        if self.given.end == self.group_rows && !self.open_next_group()? {
+            return Ok(None);
+        }
+        let wanted = self.rows_wanted.min(self.group_rows - self.given.end);
+        for (leaf, column) in self.leaves.iter_mut().zip(&mut self.batch.columns) {
+            leaf.fill(column, wanted, self.column_bytes, &mut self.decompressor)?;
+        }
+        if self.batch.bytes() > ROW_BYTES_MAX {
+            return Err(corrupt(format!("a row is larger than {} MiB", ROW_BYTES_MAX >> 20)));
+        }
+        let rows = self.batch.rows();
+        if rows == 0 {
+            return Err(corrupt("a column has fewer rows than its row group"));
+        }
+        self.rows_wanted = (2 * rows).max(self.rows_wanted / 2).min(self.rows_max);
+        self.given.end += rows;
+        Ok(Some((&self.batch, rows)))
+    }
+
+    /// What the reader holds between batches, or may come to hold within this row group.
+    pub fn memory_bytes(&self) -> usize {
+        let leaves: usize = self.leaves.iter().map(LeafReader::memory_bytes).sum();
+        let file = self.footer_bytes + self.input.file.memory_bytes();
+        file + leaves + Decompressor::MEMORY_BYTES + self.batch.memory_bytes()
+    }
+
+    /// What it takes on top of that for a moment, while it loads a page.
+    pub fn passing_bytes(&self) -> usize {
+        self.leaves.iter().map(LeafReader::passing_bytes).max().unwrap_or(0)
+    }
+
+    fn open_next_group(&mut self) -> Result<bool> {
+        if !self.leaves.drain(..).all(|leaf| leaf.is_exhausted()) {
+            return Err(corrupt("a column has more rows than its row group"));
+        }
+        let Some(group) = self.groups.next() else { return Ok(false) };
+        let group = self.input.footer.row_group(group);
+        let chunk = |plan: &LeafPlan| {
+            group.columns().get(plan.chunk).ok_or_else(|| corrupt("a row group lacks a column"))
+        };
+        let sizes =
+            self.plans.iter().map(|plan| Ok(chunk(plan)?.uncompressed_size().max(1) as f64));
+        let sizes = sizes.collect::<Result<Vec<_>>>()?;
+        let total: f64 = sizes.iter().sum();
+        for (plan, size) in self.plans.iter().zip(sizes) {
+            // Shares by size make every column, if any, pass over its pages equally often.
+            let share_bytes = (self.page_bytes as f64 * size / total) as usize;
+            self.leaves.push(LeafReader::new(plan, &self.input.file, chunk(plan)?, share_bytes)?);
+        }
+        (self.given, self.group_rows) = (0..0, group.num_rows() as usize);
+        Ok(true)
+    }
+}

@@ -1,0 +1,193 @@
+//! Walks the pages of one column chunk, and yields their levels and values.
+
+use std::rc::Rc;
+
+use parquet::basic::CompressionCodec as Codec;
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use super::dictionary::Dictionary;
+use super::header::{self, PageKind};
+use super::hybrid::Hybrid;
+use super::source::{Decompressor, Source, Stored};
+use super::values::{RLE, ValueReader};
+use super::verified::{Stretch, VerifiedFile, unwrap_error};
+use super::{Result, corrupt};
+use crate::bits::width;
+use crate::column::Values;
+use crate::schema::{Leaf, Physical};
+
+pub struct Pages {
+    file: Rc<VerifiedFile>,
+    codec: Codec,
+    physical: Physical,
+    /// For repetition, then definition.
+    levels_max: [u32; 2],
+    share_bytes: usize,
+    next_page: u64,
+    /// Entries whose levels have not been read, in the chunk and in the current page.
+    entries_left: usize,
+    page_entries_left: usize,
+    dictionary: Option<Dictionary>,
+    page: Option<Page>,
+    passing_bytes: usize,
+}
+
+struct Page {
+    levels: Vec<Option<(Hybrid, Source)>>,
+    values: ValueReader,
+}
+
+impl Pages {
+    pub fn new(
+        file: &Rc<VerifiedFile>,
+        chunk: &ColumnChunkMetaData,
+        leaf: &Leaf,
+        share_bytes: usize,
+    ) -> Result<Pages> {
+        if chunk.file_path().is_some_and(|path| !path.is_empty()) {
+            return Err(corrupt("its columns are kept in other files"));
+        }
+        let offsets = [chunk.dictionary_page_offset(), Some(chunk.data_page_offset())];
+        let start = offsets.into_iter().flatten().filter(|&offset| offset > 0).min();
+        let (Some(start), Ok(entries_left)) = (start, usize::try_from(chunk.num_values())) else {
+            return Err(corrupt("its footer misplaces a column"));
+        };
+        Ok(Pages {
+            file: file.clone(),
+            codec: chunk.compression_codec(),
+            physical: leaf.physical,
+            levels_max: [leaf.repetition_max().into(), leaf.definition_max().into()],
+            share_bytes,
+            next_page: start as u64,
+            entries_left,
+            page_entries_left: 0,
+            dictionary: None,
+            page: None,
+            passing_bytes: 0,
+        })
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.entries_left == 0
+    }
+
+    /// Replaces `levels` with those of up to `count` more entries, or of none at the chunk's end.
+    /// The values of all earlier entries must have been read.
+    pub fn read_levels(
+        &mut self,
+        count: usize,
+        levels: &mut [Vec<u32>; 2],
+        decompressor: &mut Decompressor,
+    ) -> Result<()> {
+        levels.iter_mut().for_each(Vec::clear);
+        while self.page_entries_left == 0 && self.entries_left > 0 {
+            self.page = None;
+            self.turn(decompressor)?;
+        }
+        let Some(page) = &mut self.page else { return Ok(()) };
+        let count = count.min(self.page_entries_left);
+        for ((out, reader), max) in levels.iter_mut().zip(&mut page.levels).zip(self.levels_max) {
+            match reader {
+                Some((hybrid, source)) => hybrid.read(source, count, out)?,
+                None => out.resize(count, 0),
+            }
+            if out.iter().fold(0, |highest, &level| level.max(highest)) > max {
+                return Err(corrupt("a page has a level that its column lacks"));
+            }
+        }
+        self.page_entries_left -= count;
+        self.entries_left -= count;
+        Ok(())
+    }
+
+    /// As [`ValueReader::read`].
+    pub fn read_values(
+        &mut self,
+        count: usize,
+        bytes_max: usize,
+        out: &mut Values,
+    ) -> Result<usize> {
+        let page = self.page.as_mut().expect("levels are read before values");
+        page.values.read(self.dictionary.as_mut(), count, bytes_max, out)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let page = self.page.as_ref().map_or(0, |page| {
+            let levels = page.levels.iter().flatten().map(|(_, source)| source.memory_bytes());
+            levels.sum::<usize>() + page.values.memory_bytes()
+        });
+        page + self.dictionary.as_ref().map_or(0, Dictionary::memory_bytes)
+    }
+
+    pub fn passing_bytes(&self) -> usize {
+        self.passing_bytes
+    }
+
+    fn turn(&mut self, decompressor: &mut Decompressor) -> Result<()> {
+        let mut input = Stretch::new(&self.file, self.next_page..self.file.len(), 1);
+        let header = header::read(&mut input).map_err(unwrap_error)?;
+        let range = input.position()..input.position() + header.stored_bytes as u64;
+        self.next_page = range.end;
+        let mut stored = Stored {
+            file: self.file.clone(),
+            range,
+            codec: self.codec,
+            raw_bytes: header.raw_bytes,
+        };
+        if header.crc.is_some() && header.crc != Some(stored.crc()?) {
+            return Err(corrupt("a page fails its checksum"));
+        }
+
+        let held_bytes = self.dictionary.as_ref().map_or(0, Dictionary::memory_bytes);
+        let share_bytes = self.share_bytes.saturating_sub(held_bytes).max(self.share_bytes / 4);
+        let (entries, encoding, levels, source) = match header.page {
+            PageKind::Other => return Ok(()),
+            PageKind::Dictionary { values } => {
+                self.passing_bytes = (header.raw_bytes + header.stored_bytes).min(3 << 20);
+                let opened =
+                    Dictionary::open(stored, values, self.physical, share_bytes, decompressor);
+                self.dictionary = Some(opened?);
+                return Ok(());
+            }
+            PageKind::Data { entries, encoding, level_encodings } => {
+                let mut source = Source::open(stored, share_bytes, decompressor)?;
+                let mut levels = [Vec::new(), Vec::new()];
+                for kind in (0..2).filter(|&kind| self.levels_max[kind] > 0) {
+                    if level_encodings[kind] != RLE {
+                        return Err(corrupt("its levels are in an encoding retired in 2013"));
+                    }
+                    let length = source.length()?;
+                    levels[kind] = source.split_off(length)?;
+                }
+                (entries, encoding, levels, source)
+            }
+            PageKind::DataV2 { entries, encoding, level_bytes: [first, second], compressed } => {
+                if first + second > header.stored_bytes.min(header.raw_bytes) {
+                    return Err(corrupt("a page is shorter than its levels"));
+                }
+                let values_start = stored.range.start + (first + second) as u64;
+                let mut repetitions = self.file.read(stored.range.start..values_start)?;
+                let definitions = repetitions.split_off(first);
+                stored.range.start = values_start;
+                stored.raw_bytes -= first + second;
+                stored.codec = if compressed { self.codec } else { Codec::UNCOMPRESSED };
+                let source = Source::open(stored, share_bytes, decompressor)?;
+                (entries, encoding, [repetitions, definitions], source)
+            }
+        };
+        if entries > self.entries_left {
+            return Err(corrupt("a page has more values than its column"));
+        }
+        let loading_bytes = source.passing_bytes().max(header.stored_bytes.min(share_bytes));
+        self.passing_bytes = self.passing_bytes.max(loading_bytes);
+        let levels = levels.into_iter().zip(self.levels_max).map(|(bytes, max)| {
+            (max > 0)
+                .then(|| Ok((Hybrid::new(width(max.into()))?, Source::from(bytes))))
+                .transpose()
+        });
+        let values = ValueReader::new(self.physical, source, encoding, entries);
+        self.page = Some(Page { levels: levels.collect::<Result<_>>()?, values });
+        self.page_entries_left = entries;
+        Ok(())
+    }
+}

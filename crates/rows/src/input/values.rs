@@ -1,0 +1,223 @@
+//! The values of a data page, in each of Parquet's encodings.
+
+use std::vec::IntoIter;
+
+use super::delta::Delta;
+use super::dictionary::Dictionary;
+use super::hybrid::Hybrid;
+use super::source::Source;
+use super::{Result, corrupt};
+use crate::bits::{bits_at, unpack};
+use crate::column::{Values, place};
+use crate::schema::Physical;
+
+pub const RLE: i64 = 3;
+
+pub struct ValueReader {
+    physical: Physical,
+    pub source: Source,
+    decoder: Decoder,
+}
+
+enum Decoder {
+    /// A page of nulls may have no bytes for values at all, so none are read before they are needed.
+    Unopened {
+        encoding: i64,
+        values_max: usize,
+    },
+    Plain,
+    Bits {
+        bytes: Vec<u8>,
+        at: usize,
+    },
+    Booleans(Hybrid),
+    Indexes {
+        hybrid: Hybrid,
+        ready: Vec<u32>,
+        given: usize,
+    },
+    Delta(Delta),
+    /// Each string may begin like the one before.
+    Strings {
+        prefixes: Option<IntoIter<u32>>,
+        suffixes: IntoIter<u32>,
+        previous: Vec<u8>,
+    },
+}
+
+impl ValueReader {
+    pub fn new(
+        physical: Physical,
+        source: Source,
+        encoding: i64,
+        values_max: usize,
+    ) -> ValueReader {
+        ValueReader { physical, source, decoder: Decoder::Unopened { encoding, values_max } }
+    }
+
+    /// Appends `count` values, or fewer but at least one if `out` reaches `bytes_max`. Says how many.
+    pub fn read(
+        &mut self,
+        dictionary: Option<&mut Dictionary>,
+        count: usize,
+        bytes_max: usize,
+        out: &mut Values,
+    ) -> Result<usize> {
+        let source = &mut self.source;
+        match &mut self.decoder {
+            _ if count == 0 => {}
+            &mut Decoder::Unopened { encoding, values_max } => {
+                self.decoder = self.open(encoding, values_max)?;
+                return self.read(dictionary, count, bytes_max, out);
+            }
+            Decoder::Plain => return read_plain(self.physical, source, count, bytes_max, out),
+            Decoder::Bits { bytes, at } => {
+                if *at + count > 8 * bytes.len() {
+                    return Err(corrupt("a page ends too soon"));
+                }
+                out.words.extend((*at..*at + count).map(|bit| bits_at(bytes, bit, 1)));
+                *at += count;
+            }
+            Decoder::Booleans(hybrid) => {
+                let mut bits = Vec::new();
+                hybrid.read(source, count, &mut bits)?;
+                out.words.extend(bits.iter().map(|&bit| u64::from(bit & 1)));
+            }
+            Decoder::Indexes { hybrid, ready, given } => {
+                let dictionary = dictionary.ok_or_else(|| corrupt("a dictionary is missing"))?;
+                ready.drain(..*given);
+                hybrid.read(source, count.saturating_sub(ready.len()), ready)?;
+                *given = dictionary.look_up(&ready[..count], bytes_max, out)?;
+                return Ok(*given);
+            }
+            Decoder::Delta(delta) => {
+                let start = out.len();
+                delta.read(source, count, &mut out.words)?;
+                if self.physical == Physical::Int32 {
+                    out.words[start..].iter_mut().for_each(|word| *word = *word as i32 as u64);
+                }
+            }
+            Decoder::Strings { prefixes, suffixes, previous } => {
+                return until_full(count, bytes_max, out, |data| {
+                    let bad = || corrupt("a page has bad string lengths");
+                    let (start, suffix) = (data.len(), suffixes.next().ok_or_else(bad)? as usize);
+                    if let Some(prefixes) = prefixes {
+                        let prefix = prefixes.next().filter(|&it| it as usize <= previous.len());
+                        previous.truncate(prefix.ok_or_else(bad)? as usize);
+                        source.append_to(suffix, previous)?;
+                        data.extend_from_slice(previous);
+                    } else {
+                        source.append_to(suffix, data)?;
+                    }
+                    match self.physical {
+                        Physical::Fixed(length) if length != data.len() - start => Err(bad()),
+                        _ => Ok(()),
+                    }
+                });
+            }
+        }
+        Ok(count)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.source.memory_bytes()
+            + match &self.decoder {
+                Decoder::Bits { bytes, .. } => bytes.capacity(),
+                Decoder::Indexes { ready, .. } => 4 * ready.capacity(),
+                Decoder::Strings { suffixes, previous, .. } => {
+                    16 * suffixes.len() + previous.capacity()
+                }
+                _ => 0,
+            }
+    }
+
+    fn open(&mut self, encoding: i64, values_max: usize) -> Result<Decoder> {
+        use Physical::*;
+        let source = &mut self.source;
+        Ok(match (encoding, self.physical) {
+            (0, Boolean) => Decoder::Bits { bytes: source.split_off(source.remaining())?, at: 0 },
+            (0, _) => Decoder::Plain,
+            (2 | 8, _) => {
+                let hybrid = Hybrid::new(source.take(1)?[0].into())?;
+                Decoder::Indexes { hybrid, ready: Vec::new(), given: 0 }
+            }
+            (RLE, Boolean) => source.length().and(Hybrid::new(1)).map(Decoder::Booleans)?,
+            (5, Int32 | Int64) => Decoder::Delta(Delta::open(source, values_max)?),
+            (6 | 7, Bytes | Fixed(_)) => Decoder::Strings {
+                prefixes: (encoding == 7)
+                    .then(|| Delta::lengths(source, values_max))
+                    .transpose()?,
+                suffixes: Delta::lengths(source, values_max)?,
+                previous: Vec::new(),
+            },
+            (9, Int32 | Float) => self.unsplit(4)?,
+            (9, Int64 | Double) => self.unsplit(8)?,
+            (9, Fixed(length @ 1..)) => self.unsplit(length)?,
+            _ => return Err(corrupt(format!("a page has the unknown encoding {encoding}"))),
+        })
+    }
+
+    /// Turns a BYTE_STREAM_SPLIT page into a plain one.
+    fn unsplit(&mut self, width: usize) -> Result<Decoder> {
+        if !self.source.remaining().is_multiple_of(width) {
+            return Err(corrupt("a page has the wrong size"));
+        }
+        let count = self.source.remaining() / width;
+        let mut plain = vec![0; count * width];
+        for lane in 0..width {
+            let bytes = self.source.take(count)?;
+            plain.chunks_exact_mut(width).zip(bytes).for_each(|(value, &byte)| value[lane] = byte);
+        }
+        self.source = Source::from(plain);
+        Ok(Decoder::Plain)
+    }
+}
+
+/// As [`ValueReader::read`]. Booleans must be read all at once.
+pub fn read_plain(
+    physical: Physical,
+    source: &mut Source,
+    count: usize,
+    bytes_max: usize,
+    out: &mut Values,
+) -> Result<usize> {
+    match physical {
+        Physical::Boolean => out.words.extend(unpack(source.take(count.div_ceil(8))?, 1, count)),
+        Physical::Int32 | Physical::Float => {
+            let (values, _) = source.take(4 * count)?.as_chunks();
+            out.words.extend(values.iter().map(|&value| i32::from_le_bytes(value) as u64));
+        }
+        Physical::Int64 | Physical::Double => {
+            let (values, _) = source.take(8 * count)?.as_chunks();
+            out.words.extend(values.iter().map(|&value| u64::from_le_bytes(value)));
+        }
+        Physical::Fixed(length) => {
+            return until_full(count, bytes_max, out, |data| source.append_to(length, data));
+        }
+        Physical::Bytes => {
+            return until_full(count, bytes_max, out, |data| {
+                let length = source.length()?;
+                source.append_to(length, data)
+            });
+        }
+    }
+    Ok(count)
+}
+
+#[inline]
+fn until_full(
+    count: usize,
+    bytes_max: usize,
+    out: &mut Values,
+    mut append: impl FnMut(&mut Vec<u8>) -> Result<()>,
+) -> Result<usize> {
+    for done in 1..=count {
+        let start = out.data.len();
+        append(&mut out.data)?;
+        out.words.push(place(start, out.data.len() - start));
+        if out.data.len() >= bytes_max {
+            return Ok(done);
+        }
+    }
+    Ok(count)
+}

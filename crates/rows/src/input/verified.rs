@@ -1,0 +1,173 @@
+//! A file of which every byte that is read is checked against the sums taken when it was attached.
+//!
+//! Reads are small and scattered, and the sums cover a MiB each. So the first read in a chunk checks
+//! the whole chunk and notes the sums of its *pieces*, against which all reads are then checked.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::{FileError, Result, corrupt};
+use crate::sums::{CHUNK_BYTES, ChunkSums};
+
+const PIECE_BYTES: u64 = 8 << 10;
+const PIECES: usize = (CHUNK_BYTES / PIECE_BYTES) as usize;
+
+/// Forgetting them all costs each column one more look at its current chunk.
+const NOTED_CHUNKS_MAX: usize = 256;
+
+pub struct VerifiedFile {
+    file: File,
+    sums: ChunkSums,
+    pieces: RefCell<HashMap<u64, Vec<u32>>>,
+}
+
+impl VerifiedFile {
+    pub fn open(path: &Path, sums: &ChunkSums) -> Result<VerifiedFile> {
+        let file = File::open(path)?;
+        if file.metadata()?.len() != sums.bytes() {
+            return Err(FileError::Changed);
+        }
+        Ok(VerifiedFile { file, sums: sums.clone(), pieces: RefCell::default() })
+    }
+
+    pub fn len(&self) -> u64 {
+        self.sums.bytes()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.pieces.borrow().len() * (4 * PIECES + 64) + 8 * (self.len() / CHUNK_BYTES) as usize
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        if range.start > range.end || range.end > self.len() {
+            return Err(corrupt("it points beyond its own end"));
+        }
+        let start = range.start - range.start % PIECE_BYTES;
+        let end = range.end.next_multiple_of(PIECE_BYTES).min(self.len());
+        let mut bytes = vec![0; (end - start) as usize];
+        self.read_unverified(&mut bytes, start)?;
+        let mut noted = self.pieces.borrow_mut();
+        for (piece, bytes) in (start / PIECE_BYTES..).zip(bytes.chunks(PIECE_BYTES as usize)) {
+            let chunk = piece / PIECES as u64;
+            if !noted.contains_key(&chunk) {
+                if noted.len() == NOTED_CHUNKS_MAX {
+                    noted.clear();
+                }
+                noted.insert(chunk, self.sum_pieces(chunk)?);
+            }
+            if noted[&chunk][piece as usize % PIECES] != xxh3_64(bytes) as u32 {
+                return Err(FileError::Changed);
+            }
+        }
+        bytes.truncate((range.end - start) as usize);
+        bytes.drain(..(range.start - start) as usize);
+        Ok(bytes)
+    }
+
+    fn sum_pieces(&self, chunk: u64) -> Result<Vec<u32>> {
+        const STEP_BYTES: usize = 8 * PIECE_BYTES as usize;
+        let (mut whole, mut pieces) = (Xxh3Default::new(), Vec::with_capacity(PIECES));
+        let mut buffer = vec![0; STEP_BYTES];
+        let end = ((chunk + 1) * CHUNK_BYTES).min(self.len());
+        for start in (chunk * CHUNK_BYTES..end).step_by(STEP_BYTES) {
+            let bytes = &mut buffer[..STEP_BYTES.min((end - start) as usize)];
+            self.read_unverified(bytes, start)?;
+            whole.update(bytes);
+            pieces.extend(bytes.chunks(PIECE_BYTES as usize).map(|piece| xxh3_64(piece) as u32));
+        }
+        if self.sums.hash(chunk) == Some(whole.digest()) {
+            Ok(pieces)
+        } else {
+            Err(FileError::Changed)
+        }
+    }
+
+    fn read_unverified(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => FileError::Changed,
+            _ => FileError::Io(error),
+        })
+    }
+}
+
+/// A range of a file as a stream. Its errors hold a [`FileError`], which [`unwrap_error`] recovers.
+pub struct Stretch {
+    file: std::rc::Rc<VerifiedFile>,
+    unread: Range<u64>,
+    step_bytes: u64,
+    buffer: Vec<u8>,
+    consumed: usize,
+}
+
+impl Stretch {
+    pub fn new(file: &std::rc::Rc<VerifiedFile>, range: Range<u64>, pieces: u64) -> Stretch {
+        let step_bytes = pieces * PIECE_BYTES;
+        Stretch { file: file.clone(), unread: range, step_bytes, buffer: Vec::new(), consumed: 0 }
+    }
+
+    pub fn position(&self) -> u64 {
+        self.unread.start - (self.buffer.len() - self.consumed) as u64
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> io::Result<u8> {
+        let byte = *io::BufRead::fill_buf(self)?.first().ok_or(ErrorKind::UnexpectedEof)?;
+        self.consumed += 1;
+        Ok(byte)
+    }
+
+    pub fn varint(&mut self) -> io::Result<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(ErrorKind::InvalidData.into())
+    }
+
+    #[cold]
+    fn refill(&mut self) -> io::Result<()> {
+        let start = self.unread.start;
+        let end = (start - start % PIECE_BYTES + self.step_bytes).min(self.unread.end);
+        self.buffer = self.file.read(start..end).map_err(io::Error::other)?;
+        (self.unread.start, self.consumed) = (end, 0);
+        Ok(())
+    }
+}
+
+impl io::BufRead for Stretch {
+    #[inline]
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.consumed == self.buffer.len() && !self.unread.is_empty() {
+            self.refill()?;
+        }
+        Ok(&self.buffer[self.consumed..])
+    }
+
+    fn consume(&mut self, amount: usize) {
+        self.consumed += amount;
+    }
+}
+
+impl io::Read for Stretch {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = io::BufRead::fill_buf(self)?.read(out)?;
+        self.consumed += count;
+        Ok(count)
+    }
+}
+
+/// An error that did not come from the file itself came from a decoder that was reading it.
+pub fn unwrap_error(error: io::Error) -> FileError {
+    error.downcast().unwrap_or_else(|error| corrupt(format!("a bad page: {error}")))
+}

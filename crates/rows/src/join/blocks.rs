@@ -1,0 +1,114 @@
+//! Decodes a join's blocks on demand, and tallies each once however often it is decoded.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use lazyjoin_model::{Side, Sides, Tally};
+
+use super::JoinError;
+use crate::block::{Decoder, Label};
+use crate::column::Batch;
+use crate::hash::row_hashes;
+use crate::{Allowance, Content, Shape};
+
+pub struct Blocks<'a> {
+    shape: &'a Shape,
+    /// By partition, side and content.
+    listed: Vec<Listed>,
+    read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
+    decoder: Decoder,
+    pub allowance: Allowance<'a>,
+    pub intake: Sides<Tally>,
+}
+
+struct Listed {
+    label: Label,
+    rows: u32,
+    tallied: bool,
+}
+
+/// The positions of one partition's blocks.
+pub struct Partition {
+    pub rows: Sides<Range<usize>>,
+    pub keys: Sides<Range<usize>>,
+}
+
+impl<'a> Blocks<'a> {
+    pub fn new(
+        shape: &'a Shape,
+        sorted: impl Iterator<Item = (u32, Side, Content, u32)>,
+        read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
+        allowance: Allowance<'a>,
+    ) -> Blocks<'a> {
+        let list = |(partition, side, content, rows)| Listed {
+            label: Label { side, content, partition },
+            rows,
+            tallied: content == Content::Keys,
+        };
+        let (listed, decoder) = (sorted.map(list).collect(), Decoder::default());
+        Blocks { shape, listed, read, decoder, allowance, intake: Sides::default() }
+    }
+
+    /// The partition whose first block is at `start`.
+    pub fn partition_at(&self, start: usize) -> Option<Partition> {
+        let partition = self.listed.get(start)?.label.partition;
+        let find = |side, content| {
+            let sought = (partition, side, content);
+            let place = |it: &Listed| (it.label.partition, it.label.side, it.label.content);
+            self.listed.partition_point(|it| place(it) < sought)
+                ..self.listed.partition_point(|it| place(it) <= sought)
+        };
+        Some(Partition {
+            rows: Sides::from_fn(|side| find(side, Content::Rows)),
+            keys: Sides::from_fn(|side| find(side, Content::Keys)),
+        })
+    }
+
+    pub fn rows(&self, blocks: Range<usize>) -> u64 {
+        self.listed[blocks].iter().map(|block| u64::from(block.rows)).sum()
+    }
+
+    /// The rows of the larger side among the blocks from `start` on.
+    pub fn rows_from(&self, start: usize) -> u64 {
+        let mut rows = Sides::<u64>::default();
+        for block in self.listed[start..].iter().filter(|it| it.label.content == Content::Rows) {
+            rows[block.label.side] += u64::from(block.rows);
+        }
+        rows.left.max(rows.right)
+    }
+
+    /// Appends a block's rows to `out`, and says where they are.
+    pub fn append(&mut self, block: usize, out: &mut Batch) -> Result<Range<usize>, JoinError> {
+        if self.allowance.is_cancelled() {
+            return Err(JoinError::Cancelled);
+        }
+        let bytes = (self.read)(block).map_err(JoinError::Read)?;
+        let Listed { label, rows, tallied } = &mut self.listed[block];
+        let appended = out.rows()..out.rows() + *rows as usize;
+        if self.decoder.decode(*label, &bytes, out) != Some(appended.len()) {
+            return Err(JoinError::Corrupt { side: label.side, partition: label.partition });
+        }
+        if !std::mem::replace(tallied, true) {
+            let hashes = row_hashes(&out.columns, appended.clone()).into_iter();
+            self.intake[label.side] += hashes.map(|hash_sum| Tally { rows: 1, hash_sum }).sum();
+        }
+        Ok(appended)
+    }
+
+    pub fn decode(&mut self, block: usize) -> Result<Batch, JoinError> {
+        let Label { side, content, .. } = self.listed[block].label;
+        let mut batch = Batch::new(self.shape.kinds(side, content));
+        self.append(block, &mut batch).map(|_| batch)
+    }
+
+    /// Tallies those of `blocks` that the join had no use for.
+    pub fn tally(&mut self, blocks: Range<usize>) -> Result<(), JoinError> {
+        for block in blocks {
+            if !self.listed[block].tallied {
+                self.decode(block)?;
+            }
+        }
+        Ok(())
+    }
+}

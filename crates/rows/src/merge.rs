@@ -1,0 +1,211 @@
+//! Gathers partitions from many runs into blocks, a bounded amount at a time.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lazyjoin_model::{Side, Span};
+
+use crate::Shape;
+use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Label};
+use crate::column::{Batch, SLOT_BYTES, reserve};
+use crate::run::Run;
+
+const READ_BYTES: u64 = 128 << 10;
+
+/// Wherever a run's bytes are kept. Offsets count from the run's first byte.
+pub trait ReadAt: Send + Sync {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+impl ReadAt for Vec<u8> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+}
+
+/// A run with its bytes.
+#[derive(Clone)]
+pub struct StoredRun {
+    pub run: Arc<Run>,
+    pub bytes: Arc<dyn ReadAt>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum MergeError {
+    /// `run` is a position in the list given to [`Merge::new`].
+    #[error("cannot read run {run}: {source}")]
+    Read { run: usize, source: io::Error },
+    #[error("run {run} is corrupt")]
+    Corrupt { run: usize },
+}
+
+/// A cursor that turns some partitions of many runs into blocks. It is `Send`, and holds a few
+/// bytes for each run between calls.
+pub struct Merge {
+    shape: Shape,
+    side: Side,
+    content: Content,
+    runs: Vec<StoredRun>,
+    partitions: Span,
+    /// Where the first of `partitions` continues, if it was too large for one call.
+    resume: Option<Position>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Position {
+    run: usize,
+    granule: usize,
+}
+
+/// Cells lifted out of their runs.
+#[derive(Default)]
+struct Gathered {
+    rows: Vec<u8>,
+    cells: Vec<Cell>,
+}
+
+struct Cell {
+    partition: u32,
+    run: u32,
+    rows: Range<u32>,
+}
+
+impl Merge {
+    /// All runs must come from scans of `side`. Given in the order of their scans, they compress best.
+    pub fn new(
+        shape: &Shape,
+        side: Side,
+        runs: Vec<StoredRun>,
+        partitions: Span,
+        content: Content,
+    ) -> Merge {
+        Merge { shape: shape.clone(), side, content, runs, partitions, resume: None }
+    }
+
+    /// The most memory that a call to [`Merge::next`] takes, unless single rows are larger.
+    pub fn memory_bytes(run_bytes_target: usize) -> usize {
+        4 * run_bytes_target + 3 * BLOCK_BYTES_MAX + block::Encoder::MEMORY_BYTES
+    }
+
+    /// Turns about `run_bytes_target` more bytes of the runs into blocks, in partition order.
+    /// Returns no blocks only at the end. A good target is 256 KiB to 1 MiB.
+    pub fn next(&mut self, run_bytes_target: usize) -> Result<Vec<Block>, MergeError> {
+        let target = run_bytes_target.clamp(1, 256 << 20);
+        while !self.partitions.is_empty() {
+            let mut span = self.next_span(target);
+            let (gathered, stop) = loop {
+                match self.gather(span, target + target / 2)? {
+                    // The sparse indexes underestimated the span.
+                    (_, Some(_)) if span.len() > 1 => span.end = span.start + span.len() / 2,
+                    outcome => break outcome,
+                }
+            };
+            self.resume = stop;
+            if stop.is_none() {
+                self.partitions.start = span.end;
+            }
+            if !gathered.cells.is_empty() {
+                return Ok(self.encode(gathered));
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The next partitions that should come to at most `target` bytes, and at least one.
+    fn next_span(&self, target: usize) -> Span {
+        let Span { start, end } = self.partitions;
+        let (mut fitting, mut too_far) = (start + 1, u64::from(end) + 1);
+        if self.resume.is_none() {
+            let before =
+                |partition| self.runs.iter().map(|it| it.run.bytes_before(partition)).sum::<u64>();
+            let limit = before(start) + target as u64;
+            // Partitions are mostly alike, so stepping outwards finds the end in fewer tries.
+            let mut step = 1;
+            while u64::from(fitting) + 1 < too_far {
+                let trial =
+                    (u64::from(fitting) + step).min(too_far.midpoint(fitting.into())) as u32;
+                if before(trial) <= limit {
+                    (fitting, step) = (trial, 2 * step);
+                } else {
+                    too_far = trial.into();
+                }
+            }
+        }
+        Span::new(start, fitting)
+    }
+
+    /// The cells of `span`, and where they stop short if they would exceed `bytes_max`.
+    fn gather(
+        &self,
+        span: Span,
+        bytes_max: usize,
+    ) -> Result<(Gathered, Option<Position>), MergeError> {
+        let mut gathered = Gathered::default();
+        let mut buffer = Vec::new();
+        let from = self.resume.unwrap_or_default();
+        for (position, StoredRun { run, bytes }) in self.runs.iter().enumerate().skip(from.run) {
+            let mut granules = run.granules_of(span);
+            if position == from.run {
+                granules.start = granules.start.max(from.granule);
+            }
+            let mut buffered = 0..0;
+            for granule in granules.clone() {
+                if gathered.rows.len() + size_of_val(&*gathered.cells) >= bytes_max {
+                    return Ok((gathered, Some(Position { run: position, granule })));
+                }
+                let (start, end) = (run.offset(granule), run.offset(granule + 1));
+                if end > buffered.end {
+                    let ends = (granule + 1..=granules.end).map(|next| run.offset(next));
+                    buffered = start
+                        ..ends.take_while(|end| end - start <= READ_BYTES).last().unwrap_or(end);
+                    buffer.resize((buffered.end - start) as usize, 0);
+                    let read = bytes.read_exact_at(&mut buffer, start);
+                    read.map_err(|source| MergeError::Read { run: position, source })?;
+                }
+                let bytes =
+                    &buffer[(start - buffered.start) as usize..(end - buffered.start) as usize];
+                let cells =
+                    run.cells(granule, bytes).ok_or(MergeError::Corrupt { run: position })?;
+                for (partition, rows) in cells.filter(|&(partition, _)| span.contains(partition)) {
+                    let start = gathered.rows.len() as u32;
+                    reserve(&mut gathered.rows, rows.len());
+                    gathered.rows.extend_from_slice(rows);
+                    let rows = start..gathered.rows.len() as u32;
+                    gathered.cells.push(Cell { partition, run: position as u32, rows });
+                }
+            }
+        }
+        Ok((gathered, None))
+    }
+
+    fn encode(&self, Gathered { rows, mut cells }: Gathered) -> Vec<Block> {
+        cells.sort_by_key(|cell| cell.partition);
+        let kinds = self.shape.kinds(self.side, self.content);
+        let (mut batch, mut encoder, mut blocks) =
+            (Batch::new(kinds), block::Encoder::default(), Vec::new());
+        for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
+            let label =
+                Label { side: self.side, content: self.content, partition: cells[0].partition };
+            let mut batch_bytes = 0;
+            for cell in cells {
+                let codec = &self.runs[cell.run as usize].run.codec;
+                let mut at = cell.rows.start as usize;
+                while at < cell.rows.end as usize {
+                    let (next, string_bytes) = codec.decode(&rows, at, &mut batch.columns);
+                    let row_bytes = SLOT_BYTES * kinds.len() + string_bytes;
+                    if batch_bytes > 0 && batch_bytes + row_bytes > BLOCK_BYTES_MAX {
+                        let before = batch.rows() - 1;
+                        blocks.push(encoder.encode(label, &batch, before));
+                        batch.advance(before, 0);
+                        batch_bytes = 0;
+                    }
+                    (at, batch_bytes) = (next, batch_bytes + row_bytes);
+                }
+            }
+            blocks.push(encoder.encode(label, &batch, batch.rows()));
+            batch.advance(batch.rows(), BLOCK_BYTES_MAX / 2);
+        }
+        blocks
+    }
+}

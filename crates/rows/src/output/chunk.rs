@@ -1,0 +1,307 @@
+//! Stages the values of one leaf, and turns them into the pages of a column chunk.
+//!
+//! A chunk starts with a dictionary and keeps it while that is cheapest. The question is put again
+//! whenever the dictionary has doubled. Once it is given up, it stays so until the chunk ends, because
+//! some readers expect that order.
+
+use parquet::basic::{CompressionCodec, Encoding};
+use parquet::errors::Result;
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::schema::types::ColumnDescPtr;
+
+use super::choice::{self, Layout};
+use super::pages::{Body, Compressor, Pages};
+use super::{Sink, encode, unwritable};
+use crate::JoinError;
+use crate::bits::Cursor;
+use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, reserve};
+use crate::distinct::Distinct;
+use crate::schema::{Field, Leaf, Physical};
+
+/// How many pages are written in an encoding before it is chosen anew.
+const PAGES_PER_CHOICE: usize = 16;
+
+pub struct ChunkWriter {
+    leaf: Leaf,
+    column: ColumnDescPtr,
+    candidates: &'static [Encoding],
+    repetitions: Vec<u8>,
+    definitions: Vec<u8>,
+    /// Without the nulls. A value that follows itself is not copied again.
+    staged: Values,
+    /// The length of the staged strings, were each a copy.
+    string_bytes: usize,
+    mode: Mode,
+    pages: Pages,
+}
+
+enum Mode {
+    Dictionary { distinct: Distinct, layout: Layout, len_when_chosen: usize },
+    Direct { encoding: Encoding, pages_left: usize },
+}
+
+impl Mode {
+    fn initial(physical: Physical) -> Mode {
+        if physical == Physical::Boolean {
+            return Mode::Direct { encoding: Encoding::PLAIN, pages_left: usize::MAX };
+        }
+        let distinct = Distinct::new(physical.kind(), 0);
+        Mode::Dictionary { distinct, layout: Layout::Tight, len_when_chosen: 0 }
+    }
+}
+
+impl ChunkWriter {
+    pub fn new(field: &Field, leaf: Leaf, column: &ColumnDescPtr) -> ChunkWriter {
+        ChunkWriter {
+            column: column.clone(),
+            candidates: choice::candidates(leaf.physical, field.hints_dictionary()),
+            repetitions: Vec::new(),
+            definitions: Vec::new(),
+            staged: Values::new(leaf.physical.kind()),
+            string_bytes: 0,
+            mode: Mode::initial(leaf.physical),
+            pages: Pages::default(),
+            leaf,
+        }
+    }
+
+    pub fn is_nested(&self) -> bool {
+        self.leaf.is_nested()
+    }
+
+    pub fn staged_bytes(&self) -> usize {
+        (SLOT_BYTES + 1) * self.definitions.len() + self.staged.data.len()
+    }
+
+    /// About what the staged values take in the widest encoding.
+    pub fn plain_bytes(&self) -> usize {
+        SLOT_BYTES * self.definitions.len() + self.string_bytes
+    }
+
+    /// What the chunk holds, and would take to finish.
+    pub fn group_bytes(&self) -> usize {
+        self.pages.stored_bytes
+            + match &self.mode {
+                Mode::Dictionary { distinct, .. } => {
+                    distinct.memory_bytes() + distinct.values.data.len()
+                }
+                Mode::Direct { .. } => 0,
+            }
+    }
+
+    /// Stages `count` rows: the given rows of a column, or nulls.
+    pub fn stage(
+        &mut self,
+        source: Option<(&Column, &[u32])>,
+        count: usize,
+    ) -> Result<(), JoinError> {
+        reserve(&mut self.definitions, count);
+        let suits = match source {
+            None => self.stage_nulls(count),
+            Some((column, rows)) if self.leaf.is_nested() => self.stage_nested(column, rows),
+            Some((column, rows)) => self.stage_flat(column, rows),
+        };
+        suits.ok_or_else(|| {
+            JoinError::Unwritable(format!("a value does not suit column {}", self.column.path()))
+        })
+    }
+
+    fn stage_nulls(&mut self, count: usize) -> Option<()> {
+        self.definitions.resize(self.definitions.len() + count, 0);
+        if self.leaf.is_nested() {
+            self.repetitions.resize(self.definitions.len(), 0);
+        }
+        (self.leaf.definition_shift() == 0 || count == 0).then_some(())
+    }
+
+    fn stage_flat(&mut self, Column { values, nulls }: &Column, rows: &[u32]) -> Option<()> {
+        let start = self.staged.len();
+        self.definitions.extend(rows.iter().map(|&row| u8::from(!nulls[row as usize])));
+        let defined = &self.definitions[self.definitions.len() - rows.len()..];
+        let words = &mut self.staged.words;
+        reserve(words, rows.len());
+        words.extend(rows.iter().map(|&row| values.words[row as usize]));
+        if defined.contains(&0) {
+            let mut end = start;
+            for (at, &defined) in (start..).zip(defined) {
+                words[end] = words[at];
+                end += usize::from(defined);
+            }
+            words.truncate(end);
+            (self.leaf.definition_shift() == 0).then_some(())?;
+        }
+        if values.kind == Kind::Bytes {
+            let (data, mut previous) = (&mut self.staged.data, (u64::MAX, 0));
+            for word in &mut words[start..] {
+                if *word != previous.0 {
+                    let string = values.bytes(*word);
+                    if matches!(self.leaf.physical, Physical::Fixed(length) if length != string.len())
+                    {
+                        return None;
+                    }
+                    previous = (*word, crate::column::place(data.len(), string.len()));
+                    reserve(data, string.len());
+                    data.extend_from_slice(string);
+                }
+                self.string_bytes += length_of(*word);
+                *word = previous.1;
+            }
+        }
+        Some(())
+    }
+
+    fn stage_nested(&mut self, Column { values, nulls }: &Column, rows: &[u32]) -> Option<()> {
+        let repetitions = usize::from(self.leaf.repetition_max()) + 1;
+        let (shift, defined) = (self.leaf.definition_shift(), self.leaf.definition_max());
+        for &row in rows {
+            if nulls[row as usize] {
+                self.stage_nulls(1)?;
+                continue;
+            }
+            let mut entries = Cursor(values.bytes(values.words[row as usize]));
+            let mut is_first = true;
+            while is_first || !entries.0.is_empty() {
+                let levels = entries.count(usize::from(defined + shift + 1) * repetitions - 1)?;
+                let (definition, repetition) = (levels / repetitions, levels % repetitions);
+                (definition > 0 && (repetition == 0) == std::mem::take(&mut is_first))
+                    .then_some(())?;
+                self.repetitions.push(repetition as u8);
+                self.definitions.push(definition as u8 - shift);
+                if definition as u8 - shift == defined {
+                    self.leaf.physical.take(&mut entries, &mut self.staged)?;
+                }
+            }
+        }
+        self.string_bytes = self.staged.data.len();
+        Some(())
+    }
+
+    /// Encodes what is staged, and keeps no more room for the next page than `keep_bytes` allows.
+    pub fn write_page(
+        &mut self,
+        zstd: &mut Compressor,
+        is_last: bool,
+        keep_bytes: usize,
+    ) -> Result<()> {
+        let mut body = Body::default();
+        encode::levels(&self.repetitions, self.leaf.repetition_max(), &mut body);
+        encode::levels(&self.definitions, self.leaf.definition_max(), &mut body);
+        let encoding = match self.write_indexes(&mut body, zstd, is_last)? {
+            true => Encoding::RLE_DICTIONARY,
+            false => self.write_values(&mut body, zstd),
+        };
+        let entries = self.definitions.len();
+        self.staged.clear(keep_bytes);
+        self.string_bytes = 0;
+        if self.leaf.is_nested() {
+            (self.staged.words, self.repetitions, self.definitions) = Default::default();
+        }
+        self.definitions.clear();
+        self.pages.push(body, entries, encoding, zstd)
+    }
+
+    /// Does nothing, and says so, unless the page is best written with the dictionary.
+    fn write_indexes(
+        &mut self,
+        body: &mut Body,
+        zstd: &mut Compressor,
+        is_last: bool,
+    ) -> Result<bool> {
+        let Mode::Dictionary { distinct, layout, len_when_chosen } = &mut self.mode else {
+            return Ok(false);
+        };
+        let (staged, physical, known) = (&self.staged, self.leaf.physical, distinct.len());
+        if staged.len() == 1 && known == 0 && self.string_bytes > 0 {
+            self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 1 };
+            return Ok(false);
+        }
+        let indexes = distinct.number_all(staged, &staged.words);
+        if distinct.len() > 2 * *len_when_chosen {
+            let added = &distinct.values.words[known..];
+            let (best_layout, index_bytes) = choice::best_layout(&indexes, distinct.len(), zstd);
+            // With so few new values a dictionary cannot be far wrong, and a trial says little.
+            if added.len() > 32.min(indexes.len() / 2) {
+                let (encoding, direct_bytes) =
+                    choice::best_encoding(self.candidates, physical, staged, &staged.words, zstd);
+                let (_, added_bytes) = choice::best_encoding(
+                    &[Encoding::PLAIN],
+                    physical,
+                    &distinct.values,
+                    added,
+                    zstd,
+                );
+                let novelty = if is_last { 1.0 } else { choice::novelty(&indexes, known) };
+                if direct_bytes < index_bytes + novelty * added_bytes {
+                    distinct.values.words.truncate(known);
+                    self.end_dictionary(
+                        Mode::Direct { encoding, pages_left: PAGES_PER_CHOICE },
+                        zstd,
+                    )?;
+                    return Ok(false);
+                }
+            }
+            (*layout, *len_when_chosen) = (best_layout, distinct.len());
+        }
+        layout.write(&indexes, distinct.len(), body);
+        Ok(true)
+    }
+
+    fn write_values(&mut self, body: &mut Body, zstd: &mut Compressor) -> Encoding {
+        let Mode::Direct { encoding, pages_left } = &mut self.mode else {
+            unreachable!("the dictionary was given up");
+        };
+        let (staged, physical) = (&self.staged, self.leaf.physical);
+        if *pages_left == 0 {
+            *encoding =
+                choice::best_encoding(self.candidates, physical, staged, &staged.words, zstd).0;
+            *pages_left = PAGES_PER_CHOICE;
+        }
+        *pages_left -= 1;
+        let encoding = if staged.len() == 0 { Encoding::PLAIN } else { *encoding };
+        encode::values(encoding, physical, staged, &staged.words, body);
+        encoding
+    }
+
+    fn end_dictionary(&mut self, next: Mode, zstd: &mut Compressor) -> Result<()> {
+        let Mode::Dictionary { distinct, .. } = std::mem::replace(&mut self.mode, next) else {
+            return Ok(());
+        };
+        if self.pages.data.is_empty() {
+            return Ok(());
+        }
+        let (mut body, len) = (Body::default(), distinct.len());
+        encode::values(
+            Encoding::PLAIN,
+            self.leaf.physical,
+            &distinct.values,
+            &distinct.values.words,
+            &mut body,
+        );
+        drop(distinct);
+        self.pages.set_dictionary(body, len, zstd)
+    }
+
+    pub(super) fn write_chunk(
+        &mut self,
+        zstd: &mut Compressor,
+        sink: &mut Sink<'_>,
+    ) -> Result<ColumnChunkMetaData, JoinError> {
+        self.end_dictionary(Mode::initial(self.leaf.physical), zstd).map_err(unwritable)?;
+        let mut pages = std::mem::take(&mut self.pages);
+        pages.encodings.push(Encoding::RLE);
+        let start = sink.position();
+        pages.dictionary.iter().try_for_each(|page| sink.write(page))?;
+        let data_start = sink.position();
+        pages.data.iter().try_for_each(|page| sink.write(page))?;
+        ColumnChunkMetaData::builder(self.column.clone())
+            .set_compression_codec(CompressionCodec::ZSTD)
+            .set_encodings(pages.encodings)
+            .set_num_values(pages.entries as i64)
+            .set_total_uncompressed_size(pages.raw_bytes as i64)
+            .set_total_compressed_size(pages.stored_bytes as i64)
+            .set_dictionary_page_offset(pages.dictionary.map(|_| start))
+            .set_data_page_offset(data_start)
+            .build()
+            .map_err(unwritable)
+    }
+}

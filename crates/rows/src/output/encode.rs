@@ -1,0 +1,152 @@
+//! Parquet's encodings.
+
+use parquet::basic::Encoding;
+
+use super::pages::Body;
+use crate::bits::{mask, pack, put_varint, width, zigzag};
+use crate::column::{Values, length_of};
+use crate::schema::Physical;
+
+const DELTA_BLOCK: usize = 128;
+const DELTA_MINIBLOCK: usize = 32;
+
+/// Appends `words`, which are values in `values`, in any encoding but a dictionary's.
+pub fn values(
+    encoding: Encoding,
+    physical: Physical,
+    values: &Values,
+    words: &[u64],
+    body: &mut Body,
+) {
+    let strings = words.iter().map(|&word| values.bytes(word));
+    let lengths = || words.iter().map(|&word| length_of(word) as u64).collect::<Vec<_>>();
+    let string_bytes = || words.iter().map(|&word| length_of(word)).sum::<usize>();
+    let narrow = matches!(physical, Physical::Int32 | Physical::Float);
+    let out = &mut body.bytes;
+    match (encoding, physical) {
+        (Encoding::PLAIN, Physical::Boolean) => {
+            pack(words.iter().map(|word| word & 1), 1, words.len(), out)
+        }
+        (Encoding::PLAIN, Physical::Fixed(length)) => {
+            out.reserve_exact(length * words.len());
+            strings.for_each(|string| out.extend_from_slice(string));
+        }
+        (Encoding::PLAIN, Physical::Bytes) => {
+            out.reserve_exact(string_bytes() + 4 * words.len());
+            for string in strings {
+                out.extend_from_slice(&(string.len() as u32).to_le_bytes());
+                out.extend_from_slice(string);
+            }
+        }
+        (Encoding::PLAIN, _) if narrow => {
+            out.extend(words.iter().flat_map(|&it| (it as u32).to_le_bytes()))
+        }
+        (Encoding::PLAIN, _) => out.extend(words.iter().flat_map(|word| word.to_le_bytes())),
+        (Encoding::DELTA_BINARY_PACKED, _) => delta(words, if narrow { 32 } else { 64 }, out),
+        (Encoding::BYTE_STREAM_SPLIT, _) => {
+            for lane in 0..if narrow { 4 } else { 8 } {
+                body.seam();
+                body.bytes.extend(words.iter().map(|word| (word >> (8 * lane)) as u8));
+            }
+        }
+        (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
+            delta(&lengths(), 32, out);
+            body.seam();
+            body.bytes.reserve_exact(string_bytes());
+            strings.for_each(|string| body.bytes.extend_from_slice(string));
+        }
+        (Encoding::DELTA_BYTE_ARRAY, _) => {
+            let mut previous: &[u8] = &[];
+            let share =
+                |string| shared_prefix(std::mem::replace(&mut previous, string), string) as u64;
+            let prefixes: Vec<u64> = strings.clone().map(share).collect();
+            let suffixes: Vec<u64> =
+                lengths().iter().zip(&prefixes).map(|(all, head)| all - head).collect();
+            delta(&prefixes, 32, out);
+            delta(&suffixes, 32, out);
+            body.seam();
+            body.bytes.reserve_exact(suffixes.iter().sum::<u64>() as usize);
+            for (string, prefix) in strings.zip(prefixes) {
+                body.bytes.extend_from_slice(&string[prefix as usize..]);
+            }
+        }
+        _ => unreachable!("{encoding} is never chosen for {physical:?}"),
+    }
+}
+
+/// Repetition or definition levels, after their length.
+pub fn levels(levels: &[u8], level_max: u8, body: &mut Body) {
+    if level_max > 0 {
+        let start = body.bytes.len();
+        body.bytes.extend([0; 4]);
+        hybrid(levels, width(level_max.into()), 64, &mut body.bytes);
+        let length = (body.bytes.len() - start - 4) as u32;
+        body.bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        body.seam();
+    }
+}
+
+/// Runs of at least `run_min` equal numbers are stored as such, and all others are packed.
+pub fn hybrid<T: Copy + Eq + Into<u64>>(
+    numbers: &[T],
+    width: u32,
+    run_min: usize,
+    out: &mut Vec<u8>,
+) {
+    let put_packed = |numbers: &[T], out: &mut Vec<u8>| {
+        if !numbers.is_empty() {
+            let groups = numbers.len().div_ceil(8);
+            put_varint((groups as u64) << 1 | 1, out);
+            pack(numbers.iter().map(|&number| number.into()), width, 8 * groups, out);
+        }
+    };
+    let (mut packed_start, mut at) = (0, 0);
+    // Only the last packed stretch may end within a group of eight, so runs are sought group by group.
+    while let Some(&first) = numbers.get(at) {
+        let run = numbers[at..].iter().take_while(|&&number| number == first).count();
+        if run < run_min {
+            at += run.next_multiple_of(8);
+            continue;
+        }
+        put_packed(&numbers[packed_start..at], out);
+        put_varint((run as u64) << 1, out);
+        out.extend(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
+        at += run;
+        packed_start = at;
+    }
+    put_packed(&numbers[packed_start..], out);
+}
+
+/// DELTA_BINARY_PACKED, with differences that wrap around at `bits`.
+fn delta(numbers: &[u64], bits: u32, out: &mut Vec<u8>) {
+    let signed = |number: u64| (number << (64 - bits)) as i64 >> (64 - bits);
+    let first = zigzag(signed(numbers.first().copied().unwrap_or(0)) as u64);
+    let header = [DELTA_BLOCK, DELTA_BLOCK / DELTA_MINIBLOCK, numbers.len()].map(|it| it as u64);
+    header.into_iter().chain([first]).for_each(|number| put_varint(number, out));
+
+    let mut steps = [0u64; DELTA_BLOCK];
+    for start in (1..numbers.len()).step_by(DELTA_BLOCK) {
+        let steps = &mut steps[..DELTA_BLOCK.min(numbers.len() - start)];
+        let mut least = i64::MAX;
+        for (step, pair) in steps.iter_mut().zip(numbers[start - 1..].windows(2)) {
+            *step = pair[1].wrapping_sub(pair[0]);
+            least = least.min(signed(*step));
+        }
+        steps.iter_mut().for_each(|step| *step = step.wrapping_sub(least as u64) & mask(bits));
+        put_varint(zigzag(least as u64), out);
+        let widths = out.len();
+        out.extend([0; DELTA_BLOCK / DELTA_MINIBLOCK]);
+        for (index, steps) in steps.chunks(DELTA_MINIBLOCK).enumerate() {
+            let width = width(steps.iter().fold(0, |all, step| all | step));
+            out[widths + index] = width as u8;
+            pack(steps.iter().copied(), width, DELTA_MINIBLOCK, out);
+        }
+    }
+}
+
+fn shared_prefix(ours: &[u8], theirs: &[u8]) -> usize {
+    if std::ptr::eq(ours, theirs) {
+        return ours.len();
+    }
+    ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count()
+}

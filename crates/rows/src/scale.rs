@@ -1,0 +1,112 @@
+//! Finds the small whole numbers behind wide values: seconds kept as microseconds, or cents as floats.
+
+use crate::column::Kind;
+
+/// A number that divides many others, and a way to divide by it with one multiplication.
+#[derive(Clone, Copy, Debug)]
+pub struct Divisor {
+    pub value: u64,
+    inverse_of_odd_part: u64,
+}
+
+impl Divisor {
+    /// The greatest common divisor, or 1 if there is nothing but zeros.
+    pub fn of(numbers: impl Iterator<Item = u64>) -> Divisor {
+        let (mut divisor, mut quotient_max) = (None::<Divisor>, 0);
+        for number in numbers.filter(|&number| number != 0) {
+            let divides = |it: Divisor| {
+                let odd_quotient = number.wrapping_mul(it.inverse_of_odd_part);
+                odd_quotient.rotate_right(it.value.trailing_zeros()) <= quotient_max
+            };
+            if !divisor.is_some_and(divides) {
+                let (mut common, mut rest) = (number, divisor.map_or(0, |it| it.value));
+                while rest != 0 {
+                    (common, rest) = (rest, common % rest);
+                }
+                (divisor, quotient_max) = (Some(Divisor::new(common)), u64::MAX / common);
+                if common == 1 {
+                    break;
+                }
+            }
+        }
+        divisor.unwrap_or(Divisor::new(1))
+    }
+
+    fn new(value: u64) -> Divisor {
+        let odd = value >> value.trailing_zeros();
+        // Newton's method doubles the number of correct low bits in each step, from three.
+        let step = |x: u64, _| x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x)));
+        Divisor { value, inverse_of_odd_part: (0..5).fold(odd, step) }
+    }
+
+    /// Exact for a multiple of the divisor, and meaningless otherwise.
+    #[inline]
+    pub fn divide(self, number: u64) -> u64 {
+        (number >> self.value.trailing_zeros()).wrapping_mul(self.inverse_of_odd_part)
+    }
+
+    /// As [`Divisor::divide`], for a number in two's complement.
+    #[inline]
+    pub fn divide_signed(self, number: u64) -> u64 {
+        ((number as i64 >> self.value.trailing_zeros()) as u64)
+            .wrapping_mul(self.inverse_of_odd_part)
+    }
+}
+
+/// Maps floats with a few decimal places to their digits and back. Not every float survives the
+/// trip, so callers compare, and keep whatever is lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Decimals {
+    pub places: u8,
+    single: bool,
+    factor: f64,
+}
+
+impl Decimals {
+    const PLACES_MAX: u8 = 12;
+    const SAMPLE: usize = 32;
+
+    pub fn new(kind: Kind, places: u8) -> Option<Decimals> {
+        let factor = || 10u64.pow(places.into()) as f64;
+        let single = kind == Kind::Float;
+        (places <= Self::PLACES_MAX).then(|| Decimals { places, single, factor: factor() })
+    }
+
+    /// The fewest places that suit the most of `words`, if they suit three quarters.
+    pub fn of(kind: Kind, words: &[u64]) -> Option<Decimals> {
+        // Beyond these sizes any float would pass, and its digits would save nothing.
+        let (digits_max, error_max) = if kind == Kind::Float { (1 << 22, 0) } else { (1 << 46, 1) };
+        let sample = words.iter().step_by(words.len().div_ceil(Self::SAMPLE).max(1));
+        let (mut best, mut best_hits) = (None, sample.len() * 3 / 4);
+        for decimals in (0..).map_while(|places| Decimals::new(kind, places)) {
+            let suits = |&&word: &&u64| {
+                let digits = decimals.digits(word);
+                (digits as i64).unsigned_abs() < digits_max
+                    && decimals.float(digits).abs_diff(word) <= error_max
+            };
+            let hits = sample.clone().filter(suits).count();
+            if hits > best_hits {
+                (best, best_hits) = (Some(decimals), hits);
+            }
+            if hits == sample.len() {
+                break;
+            }
+        }
+        best
+    }
+
+    #[inline]
+    pub fn digits(self, word: u64) -> u64 {
+        // Adding this rounds to a whole number and leaves it in the low bits.
+        const ROUNDER: f64 = (3u64 << 51) as f64;
+        let value =
+            if self.single { f32::from_bits(word as u32).into() } else { f64::from_bits(word) };
+        (value * self.factor + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits())
+    }
+
+    #[inline]
+    pub fn float(self, digits: u64) -> u64 {
+        let value = digits as i64 as f64 / self.factor;
+        if self.single { (value as f32).to_bits() as i32 as u64 } else { value.to_bits() }
+    }
+}

@@ -1,0 +1,171 @@
+//! Reads a split into runs.
+//!
+//! A row's partition and its share of the tally depend on the plan, the row and its position in the
+//! split. Memory decides only where one run ends and the next begins.
+
+use std::io;
+use std::path::Path;
+
+use lazyjoin_model::{Part, Partitioning, Side, Span, SplitId, SplitTotals, Tally};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::column::Batch;
+use crate::hash::{key_hashes, mix, reduce, row_hashes};
+use crate::input::{FileError, Input};
+use crate::run::{Run, RunBuilder};
+use crate::{Allowance, ChunkSums, Shape};
+
+const HEAVY_MAX: usize = 64;
+
+/// Keeps offsets within 32 bits, and a sort's random reads within reason.
+const MEMORY_BYTES_MAX: usize = 512 << 20;
+
+/// A split, and where this machine keeps its file.
+#[derive(Clone, Copy, Debug)]
+pub struct Split<'a> {
+    pub id: SplitId,
+    pub path: &'a Path,
+    pub part: Part,
+    pub sums: &'a ChunkSums,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scanned {
+    /// Over all partitions, kept or not.
+    pub totals: SplitTotals,
+    /// What the runs take, or roughly what they would if all partitions were kept.
+    pub run_bytes: u64,
+    /// At most 64 partitions, kept or not, that are well above the mean, with their run bytes.
+    pub heavy: Vec<(u32, u64)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScanError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The sink's own error, unchanged.
+    #[error("cannot store a run: {0}")]
+    Sink(io::Error),
+    #[error("the scan was cancelled")]
+    Cancelled,
+}
+
+/// Reads a split, and hands the rows of the partitions in `keep` to `sink` as runs.
+///
+/// A run's bytes are at most half of the allowance, and count towards it until `sink` returns.
+pub fn scan(
+    shape: &Shape,
+    partitioning: Partitioning,
+    split: Split<'_>,
+    keep: Span,
+    allowance: Allowance<'_>,
+    mut sink: impl FnMut(Run, Vec<u8>) -> io::Result<()>,
+) -> Result<Scanned, ScanError> {
+    let memory_bytes = allowance.memory_bytes.min(MEMORY_BYTES_MAX);
+    let batch_bytes = (memory_bytes / 24).min(2 << 20);
+    let columns = shape.shipped(split.id.side);
+    let input = Input::open(split.path, split.sums)?;
+    let mut reader = input.read(columns, split.part, memory_bytes / 3, batch_bytes)?;
+
+    let keep = keep.intersect(Span::new(0, partitioning.partitions));
+    let mut builder = RunBuilder::new(keep, (memory_bytes / 3072).clamp(2 << 10, 64 << 10));
+    let mut router = Router::new(shape, partitioning, split.id);
+    let mut partition_bytes = vec![0u64; partitioning.partitions as usize];
+    let mut run_bytes = 0;
+    let mut store = |builder: &mut RunBuilder, salt| match builder.finish(salt) {
+        Some((run, bytes)) => {
+            run_bytes += run.bytes();
+            sink(run, bytes).map_err(ScanError::Sink)
+        }
+        None => Ok(()),
+    };
+
+    while let Some((batch, rows)) = reader.next()? {
+        if allowance.is_cancelled() {
+            return Err(ScanError::Cancelled);
+        }
+        builder.push(batch, &router.route(batch, rows), |partition, bytes| {
+            partition_bytes[partition as usize] += bytes as u64;
+        });
+        let others_bytes = reader.memory_bytes() + 8 * partition_bytes.len() + 2 * batch_bytes;
+        // The next batch may grow the builder by a quarter, and load a page.
+        let peak_bytes =
+            builder.memory_bytes() * 5 / 4 + builder.finishing_bytes().max(reader.passing_bytes());
+        let over = others_bytes + peak_bytes > memory_bytes;
+        if over && builder.finishing_bytes() > memory_bytes / 16 {
+            store(&mut builder, router.salt())?;
+        }
+    }
+    drop(reader);
+    store(&mut builder, router.salt())?;
+
+    let unkept = (0..).zip(&partition_bytes).filter(|&(partition, _)| !keep.contains(partition));
+    let run_bytes = run_bytes + unkept.map(|(_, bytes)| bytes).sum::<u64>();
+    let heavy = heavy(&partition_bytes, router.totals.shipped.rows);
+    Ok(Scanned { totals: router.totals, run_bytes, heavy })
+}
+
+/// Decides what becomes of each row of a split, and counts them.
+struct Router {
+    partitioning: Partitioning,
+    keys: usize,
+    keeps_null_keys: bool,
+    split_seed: u64,
+    position: u64,
+    totals: SplitTotals,
+}
+
+impl Router {
+    fn new(shape: &Shape, partitioning: Partitioning, split: SplitId) -> Router {
+        let name = u64::from(split.index) << 1 | u64::from(split.side == Side::Right);
+        Router {
+            partitioning,
+            keys: shape.keys(),
+            keeps_null_keys: shape.how().keeps_unmatched(split.side),
+            split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
+            position: 0,
+            totals: SplitTotals::default(),
+        }
+    }
+
+    /// The partition of each of the next rows, unless it is dropped.
+    fn route(&mut self, batch: &Batch, rows: usize) -> Vec<Option<u32>> {
+        let Partitioning { seed, partitions } = self.partitioning;
+        let keys = &batch.columns[..self.keys];
+        let hashes = key_hashes(keys, 0..rows, seed);
+        let mut routes: Vec<_> =
+            hashes.iter().map(|&hash| Some(reduce(hash, partitions))).collect();
+        for key in keys {
+            for row in (0..rows).filter(|&row| key.nulls[row]) {
+                // A null key matches nothing, so its row can go anywhere.
+                let hash =
+                    xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
+                routes[row] = self.keeps_null_keys.then_some(reduce(hash, partitions));
+            }
+        }
+        for (route, hash_sum) in routes.iter().zip(row_hashes(&batch.columns, 0..rows)) {
+            match route {
+                Some(_) => self.totals.shipped += Tally { rows: 1, hash_sum },
+                None => self.totals.dropped_rows += 1,
+            }
+        }
+        self.position += rows as u64;
+        routes
+    }
+
+    fn salt(&self) -> u64 {
+        mix(self.split_seed ^ self.position)
+    }
+}
+
+/// The partitions that are half as large again as the mean, by more than chance can explain.
+fn heavy(partition_bytes: &[u64], rows: u64) -> Vec<(u32, u64)> {
+    let total = partition_bytes.iter().sum::<u64>() as f64;
+    let (mean, row) = (total / partition_bytes.len() as f64, total / rows.max(1) as f64);
+    let threshold = 1.5 * mean + 5.0 * (mean * row).sqrt() + 4.0 * row;
+    let sizes = (0..).zip(partition_bytes.iter().copied());
+    let mut heavy: Vec<_> = sizes.filter(|&(_, bytes)| bytes as f64 > threshold).collect();
+    heavy.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+    heavy.truncate(HEAVY_MAX);
+    heavy
+}

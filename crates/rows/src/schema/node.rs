@@ -1,0 +1,204 @@
+//! One spelling for each Parquet type, so that files from different writers can be compared.
+
+use std::sync::Arc;
+
+use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Storage};
+use parquet::errors::{ParquetError, Result};
+use parquet::schema::types::{Type, TypePtr};
+
+/// Levels are kept in a byte.
+const DEPTH_MAX: usize = 100;
+
+/// Gives lists and maps their standard three levels, and decimals their narrowest
+/// storage. Only required nodes are added, so repetition and definition levels stay as they are.
+pub fn normalise(node: &Type, depth: usize) -> Result<TypePtr> {
+    match repetition(node) {
+        Repetition::REPEATED => {
+            let elements = vec![legacy_elements(node, depth)?];
+            group(node, node.name(), Repetition::REQUIRED, Some(LogicalType::List), elements)
+        }
+        repetition => normalise_as(node, node.name(), repetition, depth),
+    }
+}
+
+/// The node that holds the values of both, if they differ only in which parts may be null, and in
+/// the names that writers give to the inner levels of lists and maps.
+pub fn unify(ours: &TypePtr, theirs: &TypePtr) -> Option<TypePtr> {
+    let repetition = match (repetition(ours), repetition(theirs)) {
+        (ours, theirs) if ours == theirs => ours,
+        (Repetition::REPEATED, _) | (_, Repetition::REPEATED) => return None,
+        _ => Repetition::OPTIONAL,
+    };
+    if meaning(ours) != meaning(theirs) {
+        return None;
+    }
+    if ours.is_group() && theirs.is_group() && ours.get_fields().len() == theirs.get_fields().len()
+    {
+        let pairs = ours.get_fields().iter().zip(theirs.get_fields());
+        let is_struct = repetition != Repetition::REPEATED
+            && !matches!(meaning(ours).0, Some(LogicalType::List | LogicalType::Map));
+        let children = pairs.map(|(ours, theirs)| {
+            unify(ours, theirs).filter(|_| !is_struct || ours.name() == theirs.name())
+        });
+        let children = children.collect::<Option<_>>()?;
+        return group(ours, ours.name(), repetition, meaning(ours).0, children).ok();
+    }
+    (storage(ours)? == storage(theirs)?).then(|| relabel(ours, ours.name(), repetition))
+}
+
+pub fn relabel(node: &Type, name: &str, repetition: Repetition) -> TypePtr {
+    let relabelled = match storage(node) {
+        Some(storage) => primitive(node, name, repetition, storage),
+        None => group(node, name, repetition, meaning(node).0, node.get_fields().to_vec()),
+    };
+    relabelled.expect("a node that was built once can be built again")
+}
+
+pub fn repetition(node: &Type) -> Repetition {
+    let info = node.get_basic_info();
+    if info.has_repetition() { info.repetition() } else { Repetition::REQUIRED }
+}
+
+/// The physical type of a leaf, and its length if that is fixed.
+pub fn storage(node: &Type) -> Option<(Storage, i32)> {
+    match *node {
+        Type::PrimitiveType { physical_type, type_length, .. } => {
+            let fixed = physical_type == Storage::FIXED_LEN_BYTE_ARRAY;
+            Some((physical_type, if fixed { type_length } else { -1 }))
+        }
+        Type::GroupType { .. } => None,
+    }
+}
+
+pub fn decimal_storage(precision: i32) -> (Storage, i32) {
+    match precision {
+        ..=9 => (Storage::INT32, -1),
+        10..=18 => (Storage::INT64, -1),
+        19..=38 => (Storage::FIXED_LEN_BYTE_ARRAY, 16),
+        _ => (Storage::FIXED_LEN_BYTE_ARRAY, 32),
+    }
+}
+
+/// A node's annotation in today's terms, and whether it is an interval, which has no such term.
+pub fn meaning(node: &Type) -> (Option<LogicalType>, bool) {
+    use ConvertedType as Old;
+    let info = node.get_basic_info();
+    let logical = match (info.logical_type_ref(), info.converted_type()) {
+        (Some(LogicalType::Integer(int)), _) if int.is_signed && int.bit_width >= 32 => None,
+        (Some(LogicalType::Time(time)), _) => Some(LogicalType::time(false, time.unit)),
+        (Some(LogicalType::_Unknown { .. }), _) => None,
+        (Some(logical), _) => Some(logical.clone()),
+        (None, Old::UTF8) => Some(LogicalType::String),
+        (None, Old::MAP | Old::MAP_KEY_VALUE) => Some(LogicalType::Map),
+        (None, Old::LIST) => Some(LogicalType::List),
+        (None, Old::ENUM) => Some(LogicalType::Enum),
+        (None, Old::JSON) => Some(LogicalType::Json),
+        (None, Old::BSON) => Some(LogicalType::Bson),
+        (None, Old::DATE) => Some(LogicalType::Date),
+        (None, Old::DECIMAL) if node.is_primitive() => {
+            Some(LogicalType::decimal(node.get_scale(), node.get_precision()))
+        }
+        (None, Old::TIME_MILLIS) => Some(LogicalType::time(false, TimeUnit::MILLIS)),
+        (None, Old::TIME_MICROS) => Some(LogicalType::time(false, TimeUnit::MICROS)),
+        (None, Old::TIMESTAMP_MILLIS) => Some(LogicalType::timestamp(true, TimeUnit::MILLIS)),
+        (None, Old::TIMESTAMP_MICROS) => Some(LogicalType::timestamp(true, TimeUnit::MICROS)),
+        (None, Old::INT_8) => Some(LogicalType::integer(8, true)),
+        (None, Old::INT_16) => Some(LogicalType::integer(16, true)),
+        (None, Old::UINT_8) => Some(LogicalType::integer(8, false)),
+        (None, Old::UINT_16) => Some(LogicalType::integer(16, false)),
+        (None, Old::UINT_32) => Some(LogicalType::integer(32, false)),
+        (None, Old::UINT_64) => Some(LogicalType::integer(64, false)),
+        (None, _) => None,
+    };
+    (logical, info.converted_type() == Old::INTERVAL)
+}
+
+fn normalise_as(node: &Type, name: &str, repetition: Repetition, depth: usize) -> Result<TypePtr> {
+    if depth > DEPTH_MAX {
+        return Err(ParquetError::General(format!("`{name}` is nested too deeply")));
+    }
+    let logical = meaning(node).0;
+    if let Some(storage) = storage(node) {
+        return match logical {
+            Some(LogicalType::Decimal(decimal)) => {
+                primitive(node, name, repetition, decimal_storage(decimal.precision))
+            }
+            _ => primitive(node, name, repetition, storage),
+        };
+    }
+    let repeated = |node: &Type| self::repetition(node) == Repetition::REPEATED;
+    match (logical, node.get_fields()) {
+        (Some(LogicalType::List), [inner]) if repeated(inner) => {
+            // The format's rules for the lists of older writers, which lack the middle level.
+            let legacy =
+                inner.name() == "array" || inner.name() == format!("{}_tuple", node.name());
+            let elements = match inner.is_group().then(|| inner.get_fields()) {
+                Some([element]) if !repeated(element) && !legacy => {
+                    repeated_group(inner.name(), vec![normalise(element, depth + 2)?])?
+                }
+                _ => legacy_elements(inner, depth)?,
+            };
+            group(node, name, repetition, Some(LogicalType::List), vec![elements])
+        }
+        (Some(LogicalType::Map), [inner]) if repeated(inner) && inner.is_group() => {
+            let parts = inner.get_fields().iter().map(|part| normalise(part, depth + 2));
+            let entries = repeated_group(inner.name(), parts.collect::<Result<_>>()?)?;
+            group(node, name, repetition, Some(LogicalType::Map), vec![entries])
+        }
+        (logical, children) => {
+            let logical = logical.filter(|it| !matches!(it, LogicalType::List | LogicalType::Map));
+            let children = children.iter().map(|child| normalise(child, depth + 1));
+            group(node, name, repetition, logical, children.collect::<Result<_>>()?)
+        }
+    }
+}
+
+/// The inner levels of a list whose repeated node is itself the element.
+fn legacy_elements(element: &Type, depth: usize) -> Result<TypePtr> {
+    repeated_group("list", vec![normalise_as(element, "element", Repetition::REQUIRED, depth + 2)?])
+}
+
+fn repeated_group(name: &str, children: Vec<TypePtr>) -> Result<TypePtr> {
+    let builder = Type::group_type_builder(name).with_repetition(Repetition::REPEATED);
+    builder.with_fields(children).build().map(Arc::new)
+}
+
+fn group(
+    like: &Type,
+    name: &str,
+    repetition: Repetition,
+    logical: Option<LogicalType>,
+    children: Vec<TypePtr>,
+) -> Result<TypePtr> {
+    let builder = Type::group_type_builder(name).with_repetition(repetition).with_id(id(like));
+    builder.with_logical_type(logical).with_fields(children).build().map(Arc::new)
+}
+
+fn primitive(
+    like: &Type,
+    name: &str,
+    repetition: Repetition,
+    (storage, length): (Storage, i32),
+) -> Result<TypePtr> {
+    let info = like.get_basic_info();
+    let logical = info.logical_type_ref().filter(|it| !matches!(it, LogicalType::_Unknown { .. }));
+    let (precision, scale) = match meaning(like).0 {
+        Some(LogicalType::Decimal(decimal)) => (decimal.precision, decimal.scale),
+        _ => (-1, -1),
+    };
+    Type::primitive_type_builder(name, storage)
+        .with_repetition(repetition)
+        .with_length(length)
+        .with_logical_type(logical.cloned())
+        .with_converted_type(info.converted_type())
+        .with_precision(precision)
+        .with_scale(scale)
+        .with_id(id(like))
+        .build()
+        .map(Arc::new)
+}
+
+fn id(node: &Type) -> Option<i32> {
+    let info = node.get_basic_info();
+    info.has_id().then(|| info.id())
+}

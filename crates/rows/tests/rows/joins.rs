@@ -1,0 +1,175 @@
+//! Every kind of join, cut into claims in any way, equals a nested loop.
+
+use std::sync::Arc;
+
+use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
+use lazyjoin_model::{Cover, How, Side, Sides, Span, Tally};
+use lazyjoin_rows::JoinError;
+use parquet::file::properties::WriterProperties;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::pipeline::{Job, batch, lines, parquet, parquet_with, read};
+
+/// Two key columns and a payload.
+type Row = (Option<i32>, Option<String>, Option<i32>);
+
+fn rows() -> impl Strategy<Value = Vec<Row>> {
+    let number = prop_oneof![1 => Just(None), 3 => Just(Some(0)), 8 => (-20..40).prop_map(Some)];
+    let text =
+        prop::option::weighted(0.9, prop::sample::select(vec!["", "a"]).prop_map(str::to_owned));
+    vec((number, text, prop::option::of(0..5)), 0..120)
+}
+
+fn table(rows: &[Row], payload: &str) -> RecordBatch {
+    batch([
+        (payload, Arc::new(Int32Array::from_iter(rows.iter().map(|row| row.2)))),
+        ("text", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.1.clone())))),
+        ("number", Arc::new(Int32Array::from_iter(rows.iter().map(|row| row.0)))),
+    ])
+}
+
+fn nested_loop(left: &[Row], right: &[Row], how: How) -> Vec<String> {
+    fn show(value: &Option<impl ToString>) -> String {
+        value.as_ref().map_or("null".to_owned(), ToString::to_string)
+    }
+    let meet = |l: &Row, r: &Row| l.0.is_some() && l.1.is_some() && (&l.0, &l.1) == (&r.0, &r.1);
+    let start = |key: &Row, payload| format!("{},{},{}", show(&key.0), show(&key.1), show(payload));
+    let mut lines = Vec::new();
+    for l in left {
+        let partners: Vec<_> = right.iter().filter(|r| meet(l, r)).collect();
+        match (how, partners.is_empty()) {
+            (How::Semi, false) | (How::Anti, true) => lines.push(start(l, &l.2)),
+            (How::Semi | How::Anti, _) => {}
+            (How::Left | How::Full, true) => lines.push(start(l, &l.2) + ",null"),
+            _ => lines.extend(partners.iter().map(|r| start(l, &l.2) + "," + &show(&r.2))),
+        }
+    }
+    if matches!(how, How::Right | How::Full) {
+        let unmatched = right.iter().filter(|r| !left.iter().any(|l| meet(l, r)));
+        lines.extend(unmatched.map(|r| start(r, &None) + "," + &show(&r.2)));
+    }
+    lines.sort();
+    lines
+}
+
+/// Cuts one of the covers in two along some axis, for each of `cuts`.
+fn tile(whole: Cover, cuts: &[(usize, usize, u32)]) -> Vec<Cover> {
+    let mut covers = vec![whole];
+    for &(which, axis, at) in cuts {
+        let cover = covers.swap_remove(which % covers.len());
+        let mut half = cover;
+        let span = [&mut half.partitions, &mut half.splits.left, &mut half.splits.right]
+            .into_iter()
+            .nth(axis)
+            .unwrap();
+        span.end = span.start + 1 + at % span.len();
+        covers.push(half);
+        covers.extend(cover.without(half));
+    }
+    covers
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(400))]
+
+    #[test]
+    fn segments_that_tile_the_box_hold_the_join(
+        (left, right) in (rows(), rows()),
+        how in prop::sample::select(How::ALL.to_vec()),
+        cuts in vec((0..8usize, 0..3usize, 0..8u32), 0..4),
+        partitions in 1..6u32,
+        memory_bytes in prop_oneof![Just(0), 10_000..80_000usize, Just(8 << 20)],
+        merge_bytes in prop_oneof![1..300usize, Just(1 << 20)],
+    ) {
+        let files = |rows: &[Row], payload| {
+            let properties = || WriterProperties::builder().set_max_row_group_row_count(Some(25)).build();
+            let (first, second) = rows.split_at(rows.len() / 3);
+            [first, second].map(|rows| parquet_with(&table(rows, payload), properties()))
+        };
+        let mut job = Job::new(&files(&left, "l"), &files(&right, "r"), &["number", "text"], how).unwrap();
+        let shipped = job.shipped().unwrap();
+        (job.memory_bytes, job.merge_bytes, job.partitioning.partitions) = (memory_bytes, merge_bytes, partitions);
+
+        let (mut found, mut intake) = (Vec::new(), Sides::<Tally>::default());
+        for cover in tile(job.extent().whole(), &cuts) {
+            let (joined, file) = job.join(job.intake(cover).unwrap()).unwrap();
+            let rows = lines(&read(file));
+            prop_assert_eq!(joined.facts.rows, rows.len() as u64);
+            found.extend(rows);
+            for side in Side::BOTH.into_iter().filter(|&side| job.extent().owns(cover, side)) {
+                intake[side] += joined.intake[side];
+            }
+        }
+        found.sort();
+        prop_assert_eq!(found, nested_loop(&left, &right, how));
+        prop_assert_eq!(intake, shipped);
+    }
+}
+
+fn keyed(payload: &str, keys: impl Iterator<Item = Option<i64>>) -> [Vec<u8>; 1] {
+    let keys = Int64Array::from_iter(keys);
+    let positions = Int64Array::from_iter_values(0..keys.len() as i64);
+    [parquet(&batch([("key", Arc::new(keys)), (payload, Arc::new(positions))]))]
+}
+
+#[test]
+fn sides_far_larger_than_memory_give_the_same_rows() {
+    let left = keyed("l", (0..150_000).map(|row| Some(if row % 3 == 0 { 7 } else { row * 2 })));
+    let right = keyed("r", (0..120_000).map(|row| (row % 50 != 0).then_some(row * 3 + 1)));
+    for how in How::ALL {
+        let mut job = Job::new(&left, &right, &["key"], how).unwrap();
+        job.partitioning.partitions = 1;
+        let cramped = lines(&read(job.segment().unwrap()));
+        job.memory_bytes = 1 << 30;
+        assert!(!cramped.is_empty() && cramped == lines(&read(job.segment().unwrap())), "{how}");
+    }
+}
+
+#[test]
+fn a_scan_finds_the_same_whatever_its_memory_and_whatever_it_keeps() {
+    let keys =
+        (0..200_000).map(|row| (row % 3 != 0).then_some(if row % 5 == 0 { -1 } else { row }));
+    let mut job =
+        Job::new(&keyed("l", keys), &keyed("r", None.into_iter()), &["key"], How::Left).unwrap();
+    job.partitioning.partitions = 500;
+    let some = Span::new(100, 110);
+    let kept = |job: &Job| {
+        let cover = Cover { partitions: some, ..job.extent().whole() };
+        job.join(job.intake(cover).unwrap()).unwrap().0.intake.left
+    };
+    let (roomy, roomy_kept) = (job.scan(Side::Left, 0, Span::new(0, 500)).unwrap().0, kept(&job));
+    job.memory_bytes = 300_000;
+    let cramped = job.scan(Side::Left, 0, some).unwrap().0;
+
+    assert_eq!((roomy.totals, roomy_kept), (cramped.totals, kept(&job)));
+    assert_eq!((roomy.totals.shipped.rows, roomy.totals.dropped_rows), (200_000, 0));
+    // The hot key is heavy, and the null keys, which are more, are not.
+    assert_eq!((roomy.heavy.len(), roomy.heavy[0].0), (1, cramped.heavy[0].0));
+}
+
+#[test]
+fn null_keys_are_dropped_unless_the_join_keeps_them() {
+    let table = |payload| keyed(payload, [Some(1), None, None].into_iter());
+    let job = Job::new(&table("l"), &table("r"), &["key"], How::Right).unwrap();
+    let dropped =
+        Sides::from_fn(|side| job.scan(side, 0, Span::new(0, 3)).unwrap().0.totals.dropped_rows);
+    assert_eq!(dropped, Sides { left: 2, right: 0 });
+}
+
+#[test]
+fn too_many_pairs_stop_the_join_with_an_estimate() {
+    let hot = |payload, rows| keyed(payload, std::iter::repeat_n(Some(1), rows));
+    let limited = |job: &Job, result_rows_max| {
+        let intake = job.intake(job.extent().whole()).unwrap();
+        job.join(lazyjoin_rows::Intake { result_rows_max, ..intake }).map(|(it, _)| it.facts.rows)
+    };
+    let small = Job::new(&hot("l", 30), &hot("r", 20), &["key"], How::Inner).unwrap();
+    assert_eq!(limited(&small, 600).unwrap(), 600);
+    assert!(matches!(limited(&small, 599), Err(JoinError::TooLarge { rows_estimate: 600 })));
+    let huge = Job::new(&hot("l", 300_000), &hot("r", 200_000), &["key"], How::Inner).unwrap();
+    assert!(matches!(
+        limited(&huge, 1_000_000),
+        Err(JoinError::TooLarge { rows_estimate: 60_000_000_000 })
+    ));
+}

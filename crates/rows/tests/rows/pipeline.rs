@@ -1,0 +1,168 @@
+//! Files in, rows out.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::Result;
+use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
+use bytes::Bytes;
+use lazyjoin_model::{
+    Cover, Extent, How, JoinSpec, Part, Partitioning, Side, Sides, Span, SplitId,
+};
+use lazyjoin_rows::*;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::file::properties::WriterProperties;
+use tempfile::TempDir;
+
+static NEVER: AtomicBool = AtomicBool::new(false);
+
+pub fn allowance(memory_bytes: usize) -> Allowance<'static> {
+    Allowance { memory_bytes, cancelled: &NEVER }
+}
+
+pub fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+pub fn parquet_with(batch: &RecordBatch, properties: WriterProperties) -> Vec<u8> {
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+pub fn parquet(batch: &RecordBatch) -> Vec<u8> {
+    parquet_with(batch, WriterProperties::default())
+}
+
+pub fn read(file: impl Into<Bytes>) -> RecordBatch {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file.into()).unwrap();
+    let reader = reader.with_batch_size(1 << 20).build().unwrap();
+    let schema = reader.schema();
+    let batches: Vec<_> = reader.map(Result::unwrap).collect();
+    arrow_select::concat::concat_batches(&schema, &batches).unwrap()
+}
+
+/// Each row as its values with commas between, sorted.
+pub fn lines(batch: &RecordBatch) -> Vec<String> {
+    let options = FormatOptions::new().with_null("null");
+    let format = |column| ArrayFormatter::try_new(column, &options).unwrap();
+    let columns: Vec<_> = batch.columns().iter().map(|column| format(column.as_ref())).collect();
+    let line =
+        |row| columns.iter().map(|it| it.value(row).to_string()).collect::<Vec<_>>().join(",");
+    let mut lines: Vec<_> = (0..batch.num_rows()).map(line).collect();
+    lines.sort();
+    lines
+}
+
+pub struct Job {
+    _folder: TempDir,
+    pub shape: Shape,
+    pub partitioning: Partitioning,
+    pub splits: Sides<Vec<(PathBuf, ChunkSums, Part)>>,
+    pub memory_bytes: usize,
+    pub merge_bytes: usize,
+}
+
+impl Job {
+    pub fn new(left: &[Vec<u8>], right: &[Vec<u8>], on: &[&str], how: How) -> Result<Job> {
+        let folder = tempfile::tempdir()?;
+        let mut splits = Sides::<Vec<_>>::default();
+        let schemas = Sides::try_from_fn(|side| -> Result<_> {
+            let mut schema = None;
+            for (index, bytes) in (Sides { left, right })[side].iter().enumerate() {
+                let path = folder.path().join(format!("{side}{index}"));
+                std::fs::write(&path, bytes)?;
+                let file = describe(&path)?;
+                schema = Some(unify(schema.as_ref().unwrap_or(&file.schema), &file.schema)?);
+                let count = file.facts.parts_max.min(3);
+                let part = |index| (path.clone(), file.sums.clone(), Part { index, count });
+                splits[side].extend((0..count).map(part));
+            }
+            Ok(schema.expect("a table has a file"))
+        })?;
+        let on = on.iter().map(|&name| Sides::from_fn(|_| name.to_owned())).collect();
+        Ok(Job {
+            _folder: folder,
+            shape: Shape::new(&schemas, &JoinSpec { on, how })?,
+            partitioning: Partitioning { seed: 1, partitions: 3 },
+            splits,
+            memory_bytes: MEMORY_BYTES_MIN,
+            merge_bytes: 256 << 10,
+        })
+    }
+
+    pub fn extent(&self) -> Extent {
+        let splits = self.splits.map(|splits| splits.len() as u32);
+        Extent { partitions: self.partitioning.partitions, splits }
+    }
+
+    pub fn split(&self, side: Side, index: u32) -> Split<'_> {
+        let (path, sums, part) = &self.splits[side][index as usize];
+        Split { id: SplitId { side, index }, path, part: *part, sums }
+    }
+
+    pub fn scan(
+        &self,
+        side: Side,
+        index: u32,
+        keep: Span,
+    ) -> Result<(Scanned, Vec<StoredRun>), ScanError> {
+        let mut runs = Vec::new();
+        let sink = |run, bytes| {
+            runs.push(StoredRun { run: Arc::new(run), bytes: Arc::new(bytes) });
+            Ok(())
+        };
+        let (split, allowance) = (self.split(side, index), allowance(self.memory_bytes));
+        scan(&self.shape, self.partitioning, split, keep, allowance, sink).map(|it| (it, runs))
+    }
+
+    /// What the receiver of a claim over `cover` would pull.
+    pub fn intake(&self, cover: Cover) -> Result<Intake<Bytes>> {
+        let extent = self.extent();
+        let owns = Sides::from_fn(|side| extent.owns(cover, side));
+        let mut blocks = Vec::new();
+        for side in Side::BOTH {
+            let (mut rows, mut keys) = (Vec::new(), Vec::new());
+            for index in 0..extent.splits[side] {
+                if cover.splits[side].contains(index) {
+                    rows.extend(self.scan(side, index, extent.whole().partitions)?.1);
+                } else if owns[side.other()] {
+                    keys.extend(self.scan(side, index, cover.partitions)?.1);
+                }
+            }
+            for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
+                let mut merge = Merge::new(&self.shape, side, runs, cover.partitions, content);
+                while let merged @ [_, ..] = merge.next(self.merge_bytes)?.as_mut_slice() {
+                    blocks.extend(merged.iter_mut().map(|Block { partition, rows, bytes }| {
+                        let handle = std::mem::take(bytes).into();
+                        StoredBlock { side, content, partition: *partition, rows: *rows, handle }
+                    }));
+                }
+            }
+        }
+        Ok(Intake { blocks, owns, result_rows_max: u64::MAX })
+    }
+
+    pub fn join(&self, intake: Intake<Bytes>) -> Result<(Joined, Vec<u8>), JoinError> {
+        let (mut file, allowance) = (Vec::new(), allowance(self.memory_bytes));
+        let joined = join(&self.shape, intake, |bytes| Ok(bytes.clone()), allowance, &mut file)?;
+        Ok((joined, file))
+    }
+
+    /// The whole result as one segment, after checking that it took in what was scanned.
+    pub fn segment(&self) -> Result<Vec<u8>> {
+        let (joined, file) = self.join(self.intake(self.extent().whole())?)?;
+        assert_eq!(joined.intake, self.shipped()?);
+        Ok(file)
+    }
+
+    pub fn shipped(&self) -> Result<Sides<lazyjoin_model::Tally>, ScanError> {
+        Sides::try_from_fn(|side| {
+            let shipped = |index| Ok(self.scan(side, index, Span::new(0, 0))?.0.totals.shipped);
+            (0..self.extent().splits[side]).map(shipped).sum()
+        })
+    }
+}
