@@ -1,1 +1,334 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
+use lazyjoin_model::{Cover, Extent, How, JobId, MIB, SegmentId, Side, Sides, Span, SplitId};
+use proptest::prelude::*;
+
+use super::choice::{PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
+use super::*;
+
+const JOB: JobId = JobId(7);
+const WHOLE: Outcome = Outcome::Whole { bytes: MIB };
+const MILLI: Duration = Duration::from_millis(1);
+
+/// A receiver on a virtual clock, with a record of what it has asked for.
+struct Script {
+    pulling: Pulling,
+    extent: Extent,
+    now: Instant,
+    flying: BTreeMap<PullId, (u64, u32, Pull)>,
+    fetched: Vec<u64>,
+    hungers: usize,
+}
+
+impl Script {
+    fn new(me: u32, how: How, left: u32, right: u32) -> Script {
+        let limits = Limits { block_bytes_max: 1000 * MIB, local_pulls: 2, joins: 1 };
+        let mut pulling = Pulling::new(limits);
+        let extent = Extent { partitions: 100, splits: Sides { left, right } };
+        pulling.begin_session(WorkerId(me));
+        pulling.open(JOB, extent, how);
+        let (flying, fetched) = Default::default();
+        Script { pulling, extent, now: Instant::now(), flying, fetched, hungers: 0 }
+    }
+
+    /// Worker 0 receives, and each of the workers from 1 to `peers` has one left split.
+    fn with_peers(peers: u32) -> Script {
+        let mut script = Script::new(0, How::Inner, peers, 0);
+        (0..peers).for_each(|index| script.source(Side::Left, index, &[index + 1]));
+        script
+    }
+
+    fn source(&mut self, side: Side, index: u32, workers: &[u32]) {
+        let workers = workers.iter().copied().map(WorkerId).collect();
+        self.pulling
+            .set_sources(JOB, &[Sources { split: SplitId { side, index }, workers, kib: 1 }]);
+        self.wait(Duration::ZERO);
+    }
+
+    fn claim(&mut self, serial: u64, bytes: u64) {
+        self.claim_over(serial, bytes, self.extent.whole());
+    }
+
+    fn claim_over(&mut self, serial: u64, bytes: u64, cover: Cover) {
+        let id = SegmentId { job: JOB, serial };
+        self.pulling.claim(Claim { id, cover, bytes, result_rows_max: u64::MAX });
+        self.wait(Duration::ZERO);
+    }
+
+    fn end(&mut self, peer: u32, outcome: Outcome) -> (u64, Pull) {
+        let id = *self.flying.iter().find(|(_, it)| it.1 == peer).expect("no such pull").0;
+        let (claim, _, pull) = self.flying.remove(&id).unwrap();
+        self.pulling.finish(id, outcome, self.now);
+        self.wait(Duration::ZERO);
+        (claim, pull)
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        while let Some(action) = self.pulling.poll(self.now) {
+            match action {
+                Action::Start { id, claim, from, pull } => {
+                    self.flying.insert(id, (claim.serial, from.0, pull));
+                }
+                Action::Abandon(id) => drop(self.flying.remove(&id).unwrap()),
+                Action::Fetched(claim) => self.fetched.push(claim.serial),
+                Action::Hungry(_) => self.hungers += 1,
+            }
+        }
+    }
+
+    /// Lets `time` pass without a byte arriving.
+    fn starve(&mut self, time: Duration) {
+        self.flying.keys().for_each(|&id| self.pulling.observe(id, 0, self.now + time));
+        self.wait(time);
+    }
+
+    /// The senders of the pulls in flight, oldest first.
+    fn peers(&self) -> Vec<u32> {
+        self.flying.values().map(|it| it.1).collect()
+    }
+}
+
+#[test]
+fn the_oldest_claim_fills_the_slots_from_different_peers() {
+    let mut script = Script::with_peers(20);
+    script.claim(1, 20 * MIB);
+    script.claim(2, 20 * MIB);
+    for _ in 0..20 {
+        assert_eq!(BTreeSet::from_iter(script.peers()).len(), PULLS_IN_FLIGHT);
+        assert_eq!(script.end(script.peers()[0], WHOLE).0, 1);
+    }
+    assert_eq!(script.fetched, [1]);
+}
+
+#[test]
+fn receivers_spread_over_the_senders() {
+    let mut asked = BTreeMap::<u32, usize>::new();
+    for me in 100..200 {
+        let mut script = Script::new(me, How::Inner, 100, 0);
+        (0..100).for_each(|index| script.source(Side::Left, index, &[index]));
+        script.claim(1, 100 * MIB);
+        script.peers().into_iter().for_each(|peer| *asked.entry(peer).or_default() += 1);
+    }
+    assert!(asked.values().all(|&pulls| pulls <= 3 * PULLS_IN_FLIGHT), "{asked:?}");
+}
+
+#[test]
+fn few_peers_each_serve_several_pulls() {
+    let mut script = Script::with_peers(2);
+    (1..20).for_each(|serial| script.claim(serial, MIB));
+    assert_eq!(script.peers().iter().filter(|&&peer| peer == 1).count(), PULLS_IN_FLIGHT / 2);
+    assert_eq!(script.peers().len(), PULLS_IN_FLIGHT);
+}
+
+#[test]
+fn a_claim_that_decides_lone_rows_also_wants_the_other_keys() {
+    let splits = |left, right| Sides { left: Span::new(0, left), right: Span::new(1, right) };
+    for (how, splits, keys) in [
+        (How::Left, splits(1, 4), Sides { left: vec![], right: vec![0] }),
+        (How::Left, splits(1, 3), Sides::default()),
+        (How::Inner, splits(1, 4), Sides::default()),
+        (How::Right, splits(1, 4), Sides::default()),
+    ] {
+        let mut script = Script::new(0, how, 2, 3);
+        for (side, index) in Side::BOTH.into_iter().flat_map(|side| [0, 1, 2].map(|i| (side, i))) {
+            script.source(side, index, &[1]);
+        }
+        script.claim_over(1, MIB, Cover { partitions: Span::single(5), splits });
+        let rows = Sides { left: vec![0], right: vec![1, 2] };
+        assert_eq!(
+            script.end(1, WHOLE).1,
+            Pull { job: JOB, partitions: Span::single(5), rows, keys }
+        );
+        assert_eq!(script.fetched, [1]);
+    }
+}
+
+#[test]
+fn a_later_source_serves_only_while_the_first_is_avoided() {
+    let mut script = Script::new(0, How::Inner, 1, 0);
+    script.source(Side::Left, 0, &[1, 2]);
+    script.claim(1, MIB);
+    script.end(1, Outcome::Broken);
+    assert_eq!(script.pulling.unreachable(script.now), [WorkerId(1)]);
+    script.end(2, WHOLE);
+
+    script.wait(1000 * MILLI);
+    script.claim(2, MIB);
+    script.claim(3, MIB);
+    assert_eq!(script.peers(), [1, 2], "only one pull is risked on the first source");
+    script.end(1, WHOLE);
+    script.claim(4, MIB);
+    assert_eq!(script.peers(), [2, 1]);
+    assert_eq!(script.pulling.unreachable(script.now), []);
+}
+
+#[test]
+fn an_only_source_is_tried_ever_less_often_and_reported_if_it_keeps_refusing() {
+    let mut script = Script::with_peers(1);
+    script.claim(1, MIB);
+    let mut rests = Vec::new();
+    for _ in 0..6 {
+        script.end(1, Outcome::Refused);
+        let (failed, reported) = (script.now, script.pulling.unreachable(script.now).len());
+        while script.flying.is_empty() {
+            script.wait(10 * MILLI);
+        }
+        rests.push(((script.now - failed).as_millis(), reported));
+    }
+    assert_eq!(rests, [(50, 0), (100, 0), (200, 0), (400, 0), (800, 1), (1600, 1)]);
+}
+
+#[test]
+fn a_pull_is_given_up_only_when_its_sender_is_no_longer_listed() {
+    let mut script = Script::new(0, How::Inner, 2, 0);
+    (0..2).for_each(|index| script.source(Side::Left, index, &[1]));
+    script.claim(1, MIB);
+    script.source(Side::Left, 0, &[2, 1]);
+    assert_eq!(script.peers(), [1]);
+    script.source(Side::Left, 0, &[3]);
+    assert_eq!(script.end(3, WHOLE).1.rows.left, [0]);
+    assert_eq!(script.end(1, WHOLE).1.rows.left, [1]);
+    assert_eq!(script.fetched, [1]);
+}
+
+#[test]
+fn stragglers_give_up_their_slots_but_only_so_many() {
+    let mut script = Script::with_peers(40);
+    script.claim(1, 40 * MIB);
+    script.wait(50 * MILLI);
+    script.end(script.peers()[0], WHOLE);
+    script.starve(10 * MILLI);
+    assert_eq!(script.flying.len(), PULLS_IN_FLIGHT);
+    for _ in 0..3 {
+        script.starve(1000 * MILLI);
+        assert_eq!(script.flying.len(), PULLS_IN_FLIGHT + STRAGGLERS_MAX);
+    }
+}
+
+#[test]
+fn small_pulls_wait_and_grow_while_sources_trickle_in() {
+    let mut script = Script::new(0, How::Inner, 1000, 0);
+    script.claim(1, MIB);
+    (0..10).for_each(|index| script.source(Side::Left, index, &[index + 1]));
+    assert_eq!(script.peers(), [1], "one small pull keeps the link from idling");
+    (10..13).for_each(|index| script.source(Side::Left, index, &[5]));
+    script.wait(SMALL_PULL_GAP);
+    assert_eq!(script.peers(), [1, 5], "the largest goes next");
+    script.wait(100 * SMALL_PULL_GAP);
+    (13..40).for_each(|index| script.source(Side::Left, index, &[7]));
+    assert_eq!(script.peers(), [1, 5, 7], "a large one waits for nothing");
+}
+
+#[test]
+fn hunger_comes_before_slots_go_idle_and_once_for_each_claim() {
+    let mut script = Script::with_peers(20);
+    assert_eq!(script.hungers, 1);
+    script.claim(1, 20 * MIB);
+    while script.hungers == 1 {
+        script.end(script.peers()[0], WHOLE);
+    }
+    assert_eq!(script.flying.len(), PULLS_IN_FLIGHT);
+    while let Some(&peer) = script.peers().first() {
+        script.end(peer, WHOLE);
+    }
+    assert_eq!(script.hungers, 2);
+    script.pulling.begin_session(WorkerId(0));
+    script.wait(MILLI);
+    assert_eq!(script.hungers, 3);
+}
+
+#[test]
+fn a_backlog_at_one_peer_does_not_still_hunger() {
+    let mut script = Script::with_peers(20);
+    for serial in 1..30 {
+        let hungers = script.hungers;
+        script.claim(serial, MIB);
+        while let Some(&peer) = script.peers().iter().find(|&&peer| peer != 1) {
+            script.end(peer, Outcome::Whole { bytes: 1 });
+        }
+        assert_eq!(script.hungers, hungers + 1);
+    }
+}
+
+#[test]
+fn there_is_no_hunger_without_room() {
+    let mut script = Script::with_peers(1);
+    script.claim(1, 600 * MIB);
+    script.end(1, Outcome::Whole { bytes: 600 * MIB });
+    assert_eq!(script.hungers, 1);
+    script.pulling.release(SegmentId { job: JOB, serial: 1 });
+    script.wait(MILLI);
+    assert_eq!(script.hungers, 2);
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Source(Side, u32, Vec<u32>),
+    ForgetSources,
+    Claim,
+    Release(u64),
+    End(usize, Outcome),
+    Starve(u32),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let side = prop_oneof![Just(Side::Left), Just(Side::Right)];
+    let outcome = prop::sample::select(vec![WHOLE, WHOLE, Outcome::Broken, Outcome::Refused]);
+    prop_oneof![
+        20 => (side, 0..6_u32, prop::collection::vec(0..5_u32, 0..3))
+            .prop_map(|(side, index, workers)| Step::Source(side, index, workers)),
+        1 => Just(Step::ForgetSources),
+        4 => Just(Step::Claim),
+        1 => (0..8_u64).prop_map(Step::Release),
+        20 => (any::<usize>(), outcome).prop_map(|(which, outcome)| Step::End(which, outcome)),
+        5 => (0..2000_u32).prop_map(Step::Starve),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn every_split_is_had_exactly_once_whatever_happens(
+        steps in prop::collection::vec(step(), 0..200),
+    ) {
+        let splits = || Side::BOTH.into_iter().flat_map(|side| (0..6).map(move |i| (side, i)));
+        let healing = splits().map(|(side, index)| Step::Source(side, index, vec![index % 5]));
+        let draining = (0..300).flat_map(|_| [Step::Starve(5000), Step::End(0, WHOLE)]);
+        let mut script = Script::new(0, How::Full, 6, 6);
+        let (mut had, mut serials) = (BTreeMap::<u64, Vec<(Side, u32)>>::new(), 0..);
+        for step in steps.into_iter().chain(healing).chain(draining) {
+            match step {
+                Step::Source(side, index, workers) => script.source(side, index, &workers),
+                Step::ForgetSources => script.pulling.forget_sources(JOB),
+                Step::Claim => {
+                    let serial = serials.next().unwrap();
+                    had.insert(serial, Vec::new());
+                    script.claim(serial, serial % 3 * 20_000);
+                }
+                Step::Release(serial) => {
+                    had.remove(&serial);
+                    script.pulling.release(SegmentId { job: JOB, serial });
+                    script.wait(Duration::ZERO);
+                }
+                Step::End(..) if script.flying.is_empty() => {}
+                Step::End(which, outcome) => {
+                    let (claim, pull) = script.end(script.peers()[which % script.flying.len()], outcome);
+                    for side in Side::BOTH.into_iter().filter(|_| outcome == WHOLE) {
+                        had.get_mut(&claim).unwrap().extend(pull.rows[side].iter().map(|&i| (side, i)));
+                    }
+                }
+                Step::Starve(millis) => script.starve(millis * MILLI),
+            }
+            prop_assert!(script.flying.len() <= PULLS_IN_FLIGHT + STRAGGLERS_MAX + 2);
+            for (serial, splits) in &had {
+                let reports = script.fetched.iter().filter(|&fetched| fetched == serial).count();
+                prop_assert_eq!(reports, usize::from(splits.len() == 12));
+            }
+        }
+        for mut had in had.into_values() {
+            had.sort();
+            prop_assert_eq!(had, splits().collect::<Vec<_>>());
+        }
+    }
+}
