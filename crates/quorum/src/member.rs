@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::storage::{RaftLogStorage, RaftStateMachine};
+use openraft::storage::RaftLogStorage;
 use openraft::{Instant as _, LogIdOptionExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -50,13 +50,13 @@ impl<M: Machine> Member<M> {
         let term = last_term.unwrap_or(charter.era.founding_term());
         log.save_vote(&Vote::new(term, Identity::vacant(identity.seat()))).await?;
 
-        let mut state = State::new(writer.clone(), stored.map(|stored| stored.snapshot)).await?;
         let mut welcomes = BTreeMap::new();
-        if let Some(first) = founding {
-            state.install_snapshot(&first.meta, first.snapshot).await?;
+        if let Some(first) = &founding {
+            log.begin_with(first);
             welcomes
                 .extend(first.meta.last_membership.voter_ids().map(|voter| (voter.seat(), voter)));
         }
+        let state = State::new(writer.clone(), founding.or(stored.map(|it| it.snapshot))).await?;
         let network = Network { peers: node.peers.clone(), founder: charter.founder };
         let raft = Raft::new(identity, settings(), network, log, state.clone()).await;
         Ok(Self {

@@ -58,7 +58,7 @@ pub(crate) struct Status {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Place {
-    /// `era` is the one on its disk, even if that never had a leader.
+    /// `era` is the one on its disk.
     Outside {
         offer: Offer,
         era: Option<Era>,

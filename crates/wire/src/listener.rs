@@ -186,3 +186,42 @@ async fn refuse(socket: &Arc<Socket>, verdict: Verdict) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::Authority;
+    use crate::security::Tls;
+
+    /// Whether the listener hangs up on a dialer that skips its own checks and knows the knock.
+    async fn is_thrown_out(mut dialer: Tls, node: Tls, purpose: Purpose) -> bool {
+        dialer.knock = node.knock;
+        let [dialer, node] = [dialer, node].map(|tls| Security { tls: Some(Arc::new(tls)) });
+        let mut listener = Listener::bind(&Address("127.0.0.1:0".into()), node).await.unwrap();
+        let mut connection = dialer.dial(&listener.local_address(), purpose).await.unwrap();
+        tokio::select! {
+            _ = listener.accept() => false,
+            _ = connection.recv_bytes() => true,
+        }
+    }
+
+    #[tokio::test]
+    async fn the_listener_enforces_roles_itself() {
+        let authority = Authority::generate();
+        let tls = |role| Tls::new(&authority.issue(role), role).unwrap();
+        assert!(is_thrown_out(tls(Role::Client), tls(Role::Node), Purpose::Quorum).await);
+        assert!(!is_thrown_out(tls(Role::Client), tls(Role::Node), Purpose::Client).await);
+    }
+
+    #[tokio::test]
+    async fn a_certificate_from_another_authority_is_refused() {
+        let ours = Authority::generate().issue(Role::Node);
+        let forged = Authority::generate().issue(Role::Node);
+        let [forged, ours] = [forged, ours].map(|it| Tls::new(&it, Role::Node).unwrap());
+        let mut config = rustls::ClientConfig::clone(ours.connector.config());
+        config.client_auth_cert_resolver =
+            forged.connector.config().client_auth_cert_resolver.clone();
+        let forger = Tls { connector: Arc::new(config).into(), ..forged };
+        assert!(is_thrown_out(forger, ours, Purpose::Data).await);
+    }
+}

@@ -83,7 +83,7 @@ impl fmt::Debug for Security {
 }
 
 impl Tls {
-    fn new(credentials: &Credentials, role: Role) -> Result<Self, Box<dyn Error>> {
+    pub fn new(credentials: &Credentials, role: Role) -> Result<Self, Box<dyn Error>> {
         let authority = CertificateDer::from_pem_slice(credentials.authority.as_bytes())?;
         let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;

@@ -59,7 +59,7 @@ impl From<Mark> for Position {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct History {
     pub cluster: ClusterId,
-    /// Oldest first. An era that never elected a leader is left out: anyone can found one.
+    /// Oldest first. An era is left out until the log has an entry from one of its leaders.
     ends: Vec<Position>,
 }
 

@@ -21,6 +21,8 @@ use crate::rules::{Era, History};
 const FILE_NAME: &str = "quorum.redb";
 const SET_ASIDE_NAME: &str = "quorum.redb.set-aside";
 const CACHE_BYTES: usize = 16 << 20;
+/// redb rounds a value, with its key, up to a power of two.
+const CHUNK_BYTES: usize = (1 << 20) - 4096;
 
 /// A checksum, and the bytes that it covers.
 type Record = (u64, &'static [u8]);
@@ -173,6 +175,14 @@ impl Disk {
             }
         }
         Ok(())
+    }
+}
+
+impl Change {
+    pub fn to_store(Snapshot { meta, snapshot }: &Snapshot) -> Vec<Self> {
+        let chunks = snapshot.chunks(CHUNK_BYTES).map(|chunk| snapshot.slice_ref(chunk));
+        let head = Self::MoveHead { meta: meta.clone(), chunks: chunks.len() as u64 };
+        (0..).zip(chunks).map(|(number, chunk)| Self::Chunk(number, chunk)).chain([head]).collect()
     }
 }
 

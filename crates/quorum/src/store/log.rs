@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::disk::Change;
 use super::{Stored, Writer, weight_bytes};
-use crate::raft::{Entry, LogId, Types, Vote};
+use crate::raft::{Entry, LogId, Snapshot, Types, Vote};
 
 /// Replication sends no more than this at once, except for a single larger entry.
 const BATCH_BYTES_MAX: usize = 2 << 20;
@@ -28,6 +28,7 @@ struct Held {
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
+    unwritten: Vec<Change>,
 }
 
 impl Log {
@@ -35,15 +36,23 @@ impl Log {
         // The disk may have entries of this era that the head does not lead to.
         writer.queue(Change::TruncateAfter(stored.and_then(Stored::last)), IOFlushed::noop())?;
         let held = stored.map(|stored| Held {
-            vote: None,
             purged: stored.snapshot.meta.last_log_id,
             entries: stored
                 .entries
                 .iter()
                 .map(|entry| (entry.log_id.index, entry.clone()))
                 .collect(),
+            ..Held::default()
         });
         Ok(Self { held: Arc::new(Mutex::new(held.unwrap_or_default())), writer })
+    }
+
+    /// Has a founder's snapshot written just before the first entry, which only an election brings.
+    /// Until then the old era may go on, and take this coordinator back with its old log.
+    pub fn begin_with(&self, founding: &Snapshot) {
+        let mut held = self.held.lock();
+        held.purged = founding.meta.last_log_id;
+        held.unwritten = Change::to_store(founding);
     }
 }
 
@@ -96,7 +105,11 @@ impl RaftLogStorage<Types> for Log {
     {
         let entries: Vec<_> = entries.into_iter().collect();
         let by_index = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
-        self.held.lock().entries.extend(by_index);
+        let mut held = self.held.lock();
+        held.entries.extend(by_index);
+        held.unwritten
+            .drain(..)
+            .try_for_each(|change| self.writer.queue(change, IOFlushed::noop()))?;
         self.writer.queue(Change::Append(entries), on_sync)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::storage::{EntryResponder, IOFlushed, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 
@@ -14,8 +14,7 @@ use super::{Stored, Writer, decode, encode, off_runtime, weight_bytes};
 use crate::Machine;
 use crate::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 
-/// Log entries are synced between chunks. redb rounds a value up to a power of two with its key.
-const CHUNK_BYTES: usize = (1 << 20) - 4096;
+/// Log entries are synced in between, so a large snapshot does not hold up commits.
 const CHUNKS_PER_SYNC: usize = 8;
 /// The log may grow to this, or to the size of the snapshot if that is more, so that snapshots at
 /// most double what is written.
@@ -84,17 +83,14 @@ impl<M: Machine> State<M> {
         if self.0.snapshot.lock().as_ref().is_some_and(is_newer) {
             return Ok(());
         }
-        let (bytes, mut chunks) = (&snapshot.snapshot, 0);
-        for chunk in bytes.chunks(CHUNK_BYTES) {
-            let change = Change::Chunk(chunks, bytes.slice_ref(chunk));
-            chunks += 1;
-            if chunks.is_multiple_of(CHUNKS_PER_SYNC as u64) {
+        let changes = Change::to_store(snapshot);
+        for (still_to_come, change) in (0..changes.len()).rev().zip(changes) {
+            if still_to_come.is_multiple_of(CHUNKS_PER_SYNC) {
                 writer.sync(change).await?;
             } else {
-                writer.queue(change, openraft::storage::IOFlushed::noop())?;
+                writer.queue(change, IOFlushed::noop())?;
             }
         }
-        writer.sync(Change::MoveHead { meta: snapshot.meta.clone(), chunks }).await?;
         *self.0.snapshot.lock() = Some(snapshot.clone());
         Ok(())
     }

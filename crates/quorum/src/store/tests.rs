@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::Machine;
-use crate::raft::{Charter, LogId, Proposal, SnapshotMeta, Types};
+use crate::raft::{Charter, LogId, Proposal, Snapshot, SnapshotMeta, Types};
 use crate::rules::{Era, History};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -101,6 +101,23 @@ async fn the_old_era_stays_whole_until_the_new_one_has_a_snapshot() {
     install(&mut state, 0, "new").await;
     thread.finish().await.unwrap();
     assert_eq!(stored_text(folder.path()).unwrap(), "new");
+}
+
+#[tokio::test]
+async fn a_founding_snapshot_replaces_the_old_era_only_with_the_first_entry() {
+    let folder = folder_holding("old").await;
+    let meta =
+        SnapshotMeta { last_log_id: Some(LogId::new_term_index(1, 0)), ..Default::default() };
+    let founding = Snapshot { meta, snapshot: encode(&"new").into() };
+    for (is_elected, expected) in [(false, "old!"), (true, "new?")] {
+        let (thread, mut log, _) = enter(folder.path(), 2).await;
+        log.begin_with(&founding);
+        if is_elected {
+            log.blocking_append([entry(1, 1, "?")]).await.unwrap();
+        }
+        thread.finish().await.unwrap();
+        assert_eq!(stored_text(folder.path()).unwrap(), expected);
+    }
 }
 
 #[tokio::test]

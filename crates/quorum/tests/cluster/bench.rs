@@ -96,13 +96,17 @@ impl Bench {
     /// A settled cluster with one confirmed note.
     pub fn formed(seats: usize, workers: usize) -> Self {
         let mut bench = Self::new(seats);
-        (0..seats).for_each(|seat| bench.start(seat));
-        bench.call(0, async |quorum| quorum.init().await).unwrap();
-        bench.workers = (0..workers).map(|at| (Address(format!("worker{at}:1")), None)).collect();
-        bench.write(Write::Roster(bench.workers.keys().cloned().collect()));
-        bench.commit();
-        bench.settle();
+        bench.form(workers);
         bench
+    }
+
+    pub fn form(&mut self, workers: usize) {
+        (0..self.addresses.len()).for_each(|seat| self.start(seat));
+        self.call(0, async |quorum| quorum.init().await).unwrap();
+        self.workers = (0..workers).map(|at| (Address(format!("worker{at}:1")), None)).collect();
+        self.write(Write::Roster(self.workers.keys().cloned().collect()));
+        self.commit();
+        self.settle();
     }
 
     pub fn config(&self, seat: usize) -> Config {
@@ -296,7 +300,11 @@ impl Bench {
     }
 }
 
-async fn listen(mut listener: Listener, quorum: Quorum<Notebook>, mut deaf: watch::Receiver<bool>) {
+pub async fn listen(
+    mut listener: Listener,
+    quorum: Quorum<Notebook>,
+    mut deaf: watch::Receiver<bool>,
+) {
     let (quorum, mut served) = (Arc::new(quorum), JoinSet::new());
     loop {
         tokio::select! {

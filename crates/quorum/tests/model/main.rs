@@ -1,0 +1,139 @@
+//! An exhaustive search of how coordinators restart, found eras and confirm a commit.
+//!
+//! `cargo test --release -p lazyjoin-quorum --test model -- --include-ignored --nocapture` also
+//! runs the larger searches, and prints each one's size and each flaw's shortest trace.
+
+mod judge;
+mod world;
+
+use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasher;
+
+use judge::Judge;
+use world::World;
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
+
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    seats: usize,
+    workers: usize,
+    eras: usize,
+    commands: u8,
+    restarts: u8,
+    disks_regress: bool,
+    clocks_jump: bool,
+    flaw: Option<Flaw>,
+}
+
+/// A part of the protocol left out, or an assumption broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Flaw {
+    VoteAtOnce,
+    OneWitnessFewer,
+    OneVoucherFewer,
+    NoConfirmAfterMarks,
+    NoRollCall,
+    WelcomeWithoutBarrier,
+    FounderWritesAtOnce,
+    /// No disk has the commit any more, and all the workers that have its mark stay silent.
+    NoTraceLeft,
+}
+
+const SMALL: Bounds = Bounds {
+    seats: 3,
+    workers: 3,
+    eras: 2,
+    commands: 1,
+    restarts: 2,
+    disks_regress: true,
+    clocks_jump: false,
+    flaw: None,
+};
+const EVEN_ROSTER: Bounds = Bounds { workers: 4, commands: 0, ..SMALL };
+const FOUR_ERAS: Bounds = Bounds { workers: 1, eras: 4, commands: 0, restarts: 1, ..SMALL };
+
+/// What went wrong first, if anything can.
+fn search(bounds: Bounds, check: impl Fn(&World) -> Option<&'static str>) -> Option<&'static str> {
+    let (hasher, mut judge) = (Xxh3DefaultBuilder::new(), Judge::new(bounds));
+    let mut queue = VecDeque::from([(World::formed(&bounds), 0)]);
+    let mut seen = HashSet::new();
+    let mut reached_by = vec![(0, "start")];
+    while let Some((world, number)) = queue.pop_front() {
+        if let Some(violation) = check(&world) {
+            let path = std::iter::successors(Some(number), |&at: &usize| Some(reached_by[at].0));
+            let mut trace: Vec<_> =
+                path.take_while(|&at| at > 0).map(|at| reached_by[at].1).collect();
+            trace.reverse();
+            println!("{bounds:?}: {violation} after {} steps: {}", trace.len(), trace.join(", "));
+            return Some(violation);
+        }
+        for (step, next) in world.steps(&bounds, &mut judge) {
+            if seen.insert(hasher.hash_one(&next)) {
+                queue.push_back((next, reached_by.len()));
+                reached_by.push((number, step));
+            }
+        }
+    }
+    println!("{bounds:?}: holds in {} states", seen.len());
+    None
+}
+
+fn assert_safe(bounds: Bounds) {
+    assert_eq!(search(bounds, World::violation), None);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_with_an_odd_roster() {
+    assert_safe(SMALL);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_with_an_even_roster() {
+    assert_safe(EVEN_ROSTER);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_over_four_eras() {
+    assert_safe(FOUR_ERAS);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_among_five() {
+    assert_safe(Bounds { seats: 5, workers: 1, commands: 0, restarts: 3, ..SMALL });
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nothing_confirmed_is_lost_in_larger_searches() {
+    assert_safe(Bounds { restarts: 3, ..SMALL });
+    assert_safe(Bounds { workers: 1, eras: 3, ..SMALL });
+    assert_safe(Bounds { restarts: 2, ..FOUR_ERAS });
+    assert_safe(Bounds { workers: 2, eras: 3, commands: 0, clocks_jump: true, ..SMALL });
+}
+
+#[test]
+fn with_intact_disks_any_majority_and_any_half_of_the_workers_can_go_on() {
+    let bounds = Bounds { workers: 2, eras: 3, restarts: 0, disks_regress: false, ..SMALL };
+    let is_stuck = |world: &World| (!judge::can_recover(&bounds, world)).then_some("it is stuck");
+    assert_eq!(search(bounds, is_stuck), None);
+}
+
+#[test]
+fn every_flaw_loses_a_confirmed_commit() {
+    let one_worker = Bounds { workers: 1, ..SMALL };
+    for (flaw, bounds) in [
+        (Flaw::VoteAtOnce, SMALL),
+        (Flaw::OneWitnessFewer, SMALL),
+        (Flaw::OneWitnessFewer, EVEN_ROSTER),
+        (Flaw::OneVoucherFewer, SMALL),
+        (Flaw::OneVoucherFewer, EVEN_ROSTER),
+        (Flaw::NoConfirmAfterMarks, SMALL),
+        (Flaw::NoRollCall, one_worker),
+        (Flaw::NoTraceLeft, one_worker),
+        (Flaw::WelcomeWithoutBarrier, Bounds { eras: 3, ..FOUR_ERAS }),
+        (Flaw::FounderWritesAtOnce, FOUR_ERAS),
+    ] {
+        let found = search(Bounds { flaw: Some(flaw), ..bounds }, World::violation);
+        assert_eq!(found, Some("a confirmed commit is lost"), "{flaw:?}");
+    }
+}
