@@ -44,8 +44,10 @@ fn tune_allocator() {}
 fn abort_on_bugs() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
+        if !lazyjoin_rows::expects_panic() {
+            report(panic);
+            std::process::abort();
+        }
     }));
 }
 

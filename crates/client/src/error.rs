@@ -34,7 +34,7 @@ pub enum Error {
     OutcomeUnknown { job: String, cause: Box<Error> },
     #[error("the coordinator answered another question; run the same release everywhere")]
     Misanswered,
-    #[error("`{}` {cause}; mend or remove it", path.display())]
+    #[error("cannot read `{}`: {cause}; check the path, or mend or remove the file", path.display())]
     BadFile { path: PathBuf, cause: FileError },
     #[error("`{}` changed while it was being loaded; load it once it is complete", .0.display())]
     FileChanged(PathBuf),

@@ -19,6 +19,7 @@ mod block;
 mod column;
 mod distinct;
 mod groups;
+mod guard;
 mod hash;
 mod input;
 mod join;
@@ -34,6 +35,7 @@ mod sums;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use block::{Block, Content};
+pub use guard::expects_panic;
 pub use input::{Description, FileError, describe};
 pub use join::{Intake, JoinError, Joined, StoredBlock, join};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};

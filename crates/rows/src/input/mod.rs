@@ -18,7 +18,6 @@ mod verified;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::rc::Rc;
 
@@ -50,12 +49,12 @@ pub struct Description {
 /// Why an input file cannot be used. The caller names the file.
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
-    #[error("cannot be read: {0}")]
+    #[error("{0}")]
     Io(#[from] io::Error),
     /// Every copy of the file has this fault.
-    #[error("is truncated, corrupt or not usable Parquet: {0}")]
+    #[error("it is truncated, corrupt or not usable Parquet: {0}")]
     Corrupt(String),
-    #[error("has changed since it was attached, or its disk is failing")]
+    #[error("it has changed since it was attached, or its disk is failing")]
     Changed,
 }
 
@@ -135,7 +134,7 @@ impl Input {
                 ParquetMetaDataReader::decode_metadata_with_options(&bytes, Some(&options))?;
             schema::fields_of(footer.file_metadata()).map(|fields| (footer, fields))
         };
-        let parsed = catch_unwind(AssertUnwindSafe(parse)).map_err(|_| corrupt("a bad footer"))?;
+        let parsed = crate::guard::guarded(parse).ok_or_else(|| corrupt("a bad footer"))?;
         let (footer, fields) = parsed.map_err(corrupt)?;
 
         let rows = footer.row_groups().iter().try_fold(0i64, |rows, group| {

@@ -163,7 +163,7 @@ pub(crate) fn encode(fields: &[Field]) -> Result<Schema, ParquetError> {
 pub(crate) fn decode(schema: &Schema) -> Result<Vec<Field>, SchemaError> {
     let file = bytes::Bytes::copy_from_slice(&schema.0);
     let parse = || fields_of(ParquetMetaDataReader::new().parse_and_finish(&file)?.file_metadata());
-    std::panic::catch_unwind(parse).ok().and_then(Result::ok).ok_or(SchemaError::Malformed)
+    crate::guard::guarded(parse).and_then(Result::ok).ok_or(SchemaError::Malformed)
 }
 
 fn root(nodes: Vec<TypePtr>) -> Result<TypePtr, ParquetError> {

@@ -1,0 +1,229 @@
+//! Running the binary, and judging what it did.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use lazyjoin_testbed::{Checker, Cluster, ClusterSpec, Outcome, Query};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::samples;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_lazyjoin");
+pub const JOIN: &str = "join scans parcels --on id --into out";
+/// Only a hang takes this long.
+const HANG_TIME: Duration = Duration::from_secs(180);
+
+pub static CHECKER: LazyLock<Checker> = LazyLock::new(|| Checker::install().unwrap());
+
+/// An operator's shell: a working folder, and perhaps a cluster.
+pub struct Shell {
+    pub env: Vec<(String, String)>,
+    home: TempDir,
+}
+
+impl Shell {
+    pub fn empty() -> Shell {
+        Shell { env: Vec::new(), home: tempfile::tempdir().unwrap() }
+    }
+
+    /// With the folders `scans` and `parcels`.
+    pub fn new() -> Shell {
+        let shell = Shell::empty();
+        samples::write_tables(&shell.path(""));
+        shell
+    }
+
+    pub fn on(mut self, cluster: &Cluster) -> Shell {
+        let addresses = cluster.coordinators().map(|node| cluster.address(node).to_string());
+        self.env = vec![
+            ("LAZYJOIN_COORDINATORS".into(), addresses.collect::<Vec<_>>().join(",")),
+            ("LAZYJOIN_KEYS".into(), cluster.keys_dir().display().to_string()),
+        ];
+        self
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    /// What is in the working folder, hidden things too.
+    pub fn names(&self) -> Vec<String> {
+        let name = |path: PathBuf| path.file_name().unwrap().to_string_lossy().into_owned();
+        entries(self.home.path()).into_iter().map(name).collect()
+    }
+
+    /// `line` is split at spaces.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(line.split(' ')).current_dir(self.home.path()).stdin(Stdio::null());
+        command.env_remove("LAZYJOIN_COORDINATORS").env_remove("LAZYJOIN_KEYS");
+        command.envs(self.env.iter().cloned());
+        command
+    }
+
+    pub fn spawn(&self, line: &str) -> Running {
+        let logs = tempfile::tempdir().unwrap();
+        let log = |name| File::create(logs.path().join(name)).unwrap();
+        let child = self.command(line).stdout(log("out")).stderr(log("err")).spawn().unwrap();
+        Running { line: line.into(), child, logs, began: Instant::now() }
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> Outcome {
+        self.spawn(line).exits(0)
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        self.ok(&format!("{line} --json")).json().expect("the last line is JSON")
+    }
+
+    /// Expects exactly one error, which holds all of `words`, on stderr and as JSON.
+    #[track_caller]
+    pub fn fails(&self, line: &str, code: i32, words: &[&str]) -> Value {
+        let outcome = self.spawn(&format!("{line} --json")).exits(code);
+        let json = outcome.json().expect("the last line is JSON");
+        let error = json["error"].as_str().expect("the JSON has an error");
+        for word in words {
+            assert!(error.contains(word), "`{line}` did not name `{word}`: {error}");
+        }
+        assert!(outcome.stderr.contains(error), "{outcome:#?}");
+        assert_eq!(outcome.stderr.matches("error: ").count(), 1 + error.matches("error: ").count());
+        assert!(!outcome.stderr.contains("panicked"), "{outcome:#?}");
+        json
+    }
+
+    pub fn load_samples(&self) {
+        self.ok("load scans scans");
+        self.ok("load parcels parcels");
+    }
+
+    pub fn tables(&self) -> Vec<String> {
+        let tables = self.json("tables");
+        let name = |table: &Value| table["name"].as_str().unwrap().to_owned();
+        let mut names: Vec<_> = tables["tables"].as_array().unwrap().iter().map(name).collect();
+        names.sort();
+        names
+    }
+
+    /// Checks a folder against the join of `scans` and `parcels`, and returns its row count.
+    #[track_caller]
+    pub fn check_folder(&self, folder: &str, how: &str) -> u64 {
+        let query = Query::new(&self.path("scans"), &self.path("parcels"), &["id"], how);
+        let expected = CHECKER.expect(&query).unwrap();
+        CHECKER.check(&self.path(folder), &expected).unwrap();
+        expected.rows
+    }
+
+    #[track_caller]
+    pub fn check_table(&self, table: &str, how: &str) -> u64 {
+        self.ok(&format!("export {table} exported"));
+        let rows = self.check_folder("exported", how);
+        fs::remove_dir_all(self.path("exported")).unwrap();
+        rows
+    }
+}
+
+/// A command under way. Dropping it kills it.
+pub struct Running {
+    line: String,
+    child: Child,
+    logs: TempDir,
+    began: Instant,
+}
+
+impl Running {
+    pub fn stdout(&self) -> String {
+        fs::read_to_string(self.logs.path().join("out")).unwrap()
+    }
+
+    pub fn stderr(&self) -> String {
+        fs::read_to_string(self.logs.path().join("err")).unwrap()
+    }
+
+    /// Waits for a condition, and fails if the command ends first.
+    #[track_caller]
+    pub fn until(&mut self, mut holds: impl FnMut(&Running) -> bool) {
+        wait_until(|| {
+            let ended = self.child.try_wait().unwrap();
+            let held = holds(self);
+            assert!(held || ended.is_none(), "`{}` ended early: {}", self.line, self.stderr());
+            held
+        });
+    }
+
+    pub fn signal(&self, signal: libc::c_int) {
+        // SAFETY: `kill` takes plain integers, and the child has not been reaped.
+        assert_eq!(unsafe { libc::kill(self.child.id() as libc::pid_t, signal) }, 0);
+    }
+
+    #[track_caller]
+    pub fn exits(mut self, code: i32) -> Outcome {
+        wait_until(|| self.child.try_wait().unwrap().is_some());
+        let outcome = Outcome {
+            command: self.line.clone(),
+            code: self.child.wait().unwrap().code(),
+            stdout: self.stdout(),
+            stderr: self.stderr(),
+            elapsed: self.began.elapsed(),
+        };
+        assert_eq!(outcome.code, Some(code), "{outcome:#?}");
+        outcome
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+#[track_caller]
+pub fn wait_until(mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < HANG_TIME, "it never happened");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn spec(workers: usize) -> ClusterSpec {
+    ClusterSpec { timeout: HANG_TIME, ..ClusterSpec::new(BINARY, workers) }
+}
+
+/// A fresh cluster, and a shell with the sample folders that is pointed at it.
+pub fn cluster(workers: usize) -> (Cluster, Shell) {
+    let cluster = Cluster::start(spec(workers)).unwrap();
+    let shell = Shell::new().on(&cluster);
+    (cluster, shell)
+}
+
+pub fn entries(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|e| e.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+/// The Parquet files at any depth under a folder.
+pub fn parquet_files(folder: &Path) -> Vec<PathBuf> {
+    let search = |path: PathBuf| match path.extension() {
+        _ if path.is_dir() => parquet_files(&path),
+        Some(extension) if extension == "parquet" => vec![path],
+        _ => Vec::new(),
+    };
+    entries(folder).into_iter().flat_map(search).collect()
+}
+
+/// The contents of those files, in an order that their names do not affect.
+pub fn contents(folder: &Path) -> Vec<Vec<u8>> {
+    let mut all: Vec<_> =
+        parquet_files(folder).iter().map(|path| fs::read(path).unwrap()).collect();
+    all.sort();
+    all
+}

@@ -1,0 +1,78 @@
+//! What a client says, and how it exits, when a job does not simply run to its end.
+
+use lazyjoin_testbed::Cluster;
+
+use crate::harness::{JOIN, Running, Shell, cluster, spec};
+
+/// Job `j`, which cannot end while the workers stay paused.
+fn stalled_join(flags: &str) -> (Cluster, Shell, Running) {
+    let (cluster, shell) = cluster(2);
+    shell.load_samples();
+    cluster.workers().for_each(|worker| cluster.pause(worker));
+    let mut join = shell.spawn(&format!("{JOIN} --job-id j --json {flags}"));
+    join.until(|join| join.stderr().contains('%'));
+    (cluster, shell, join)
+}
+
+fn resume_workers(cluster: &Cluster) {
+    cluster.workers().for_each(|worker| cluster.resume(worker));
+}
+
+#[test]
+fn a_cancelled_join_publishes_nothing() {
+    let (cluster, shell, join) = stalled_join("--patience 10m");
+    assert_eq!(shell.json("job j")["state"], "running");
+    assert_eq!(shell.json("status")["jobs"][0]["job"], "j");
+    assert_eq!(shell.json("cancel j")["state"], "cancelled");
+    assert_eq!(join.exits(1).json().unwrap()["state"], "cancelled");
+    resume_workers(&cluster);
+    assert_eq!(shell.json("job j")["state"], "cancelled");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn ctrl_c_detaches_and_the_job_carries_on() {
+    let (cluster, shell, join) = stalled_join("--patience 10m");
+    join.signal(libc::SIGINT);
+    assert!(join.exits(3).stderr.contains("lazyjoin cancel j"));
+    resume_workers(&cluster);
+    shell.ok(&format!("{JOIN} --job-id j --patience 10m"));
+    shell.check_table("out", "inner");
+}
+
+#[test]
+fn a_join_without_workers_fails_once_its_patience_ends() {
+    let (_cluster, shell, join) = stalled_join("--patience 10");
+    assert!(join.exits(1).stderr.contains("--patience"));
+    assert_eq!(shell.json("job j")["state"], "failed");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn without_a_quorum_the_outcome_is_unknown() {
+    let (cluster, _shell, join) = stalled_join("--patience 15s");
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    let outcome = join.exits(3);
+    assert!(outcome.stderr.contains("lazyjoin job j"));
+    assert_eq!(outcome.json().unwrap()["state"], "unknown");
+}
+
+#[test]
+fn a_join_outlasts_a_frozen_leader() {
+    let (cluster, shell, join) = stalled_join("--patience 10m");
+    cluster.pause(cluster.leader().unwrap());
+    resume_workers(&cluster);
+    join.exits(0);
+    shell.check_table("out", "inner");
+}
+
+#[test]
+fn init_waits_for_the_coordinators() {
+    let cluster = Cluster::prepare(spec(2)).unwrap();
+    let shell = Shell::empty().on(&cluster);
+    let init = shell.spawn("init");
+    shell.fails("init --patience 1s", 1, &["--coordinators"]);
+    cluster.coordinators().for_each(|node| cluster.start_node(node).unwrap());
+    init.exits(0);
+    shell.ok("status");
+}

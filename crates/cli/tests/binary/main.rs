@@ -1,0 +1,12 @@
+//! Tests of the real binary, as real processes on loopback. DuckDB judges every result.
+
+mod bad_input;
+mod commands;
+mod harness;
+mod interruptions;
+mod local;
+mod random_joins;
+mod random_tables;
+mod samples;
+mod standalone;
+mod transfers;

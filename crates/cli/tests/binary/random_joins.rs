@@ -1,0 +1,62 @@
+//! Random tables, joined by lazyjoin and by DuckDB.
+//!
+//! `LAZYJOIN_SEED` replays a case, and `LAZYJOIN_CASES` sets how many run.
+
+use std::fs;
+use std::ops::Range;
+
+use lazyjoin_testbed::{Cluster, ClusterSpec, Query};
+
+use crate::harness::{CHECKER, Shell, spec};
+use crate::random_tables;
+
+/// Every pair of a kind of join and a policy comes up once in this many seeds.
+const CASES_DEFAULT: u64 = 18;
+
+#[test]
+fn a_cluster_agrees_with_duckdb() {
+    let cluster = Cluster::start(ClusterSpec { memory_bytes: 16 << 20, ..spec(3) }).unwrap();
+    for seed in seeds() {
+        check(seed, Shell::empty().on(&cluster), |shell, flags| {
+            shell.ok("load left left --replace");
+            shell.ok("load right right --replace");
+            shell.ok(&format!("join left right --into out --replace {flags}"));
+            shell.ok("export out out");
+        });
+        cluster.ensure_none_ended().unwrap();
+    }
+}
+
+#[test]
+fn one_process_agrees_with_duckdb() {
+    for seed in seeds() {
+        let memory = ["16MiB", "1GiB"][(seed / 6 % 2) as usize];
+        check(seed, Shell::empty(), |shell, flags| {
+            shell.ok(&format!("join left right --into out --memory {memory} {flags}"));
+        });
+    }
+}
+
+fn check(seed: u64, shell: Shell, join: impl FnOnce(&Shell, &str)) {
+    let how = ["inner", "left", "right", "full", "semi", "anti"][(seed % 6) as usize];
+    let policy = ["lazy", "weighted", "even"][(seed / 6 % 3) as usize];
+    println!("LAZYJOIN_SEED={seed}: {how} join, {policy} placement");
+    let (left, right) = (shell.path("left"), shell.path("right"));
+    let keys = random_tables::write(seed, [&left, &right]);
+    join(&shell, &format!("--on {} --how {how} --placement {policy}", keys.join(",")));
+
+    let expected = CHECKER.expect(&Query::new(&left, &right, keys, how)).unwrap();
+    let verdict = CHECKER.check(&shell.path("out"), &expected);
+    if let Err(wrong) = verdict {
+        let kept = std::env::temp_dir().join(format!("lazyjoin-seed-{seed}"));
+        fs::rename(shell.path(""), &kept).ok();
+        panic!("LAZYJOIN_SEED={seed}: {wrong}; the files are in {}", kept.display());
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let (seed, cases) = (setting("LAZYJOIN_SEED"), setting("LAZYJOIN_CASES"));
+    let first = seed.unwrap_or_else(|| rand::random::<u32>().into());
+    first..first + cases.unwrap_or(if seed.is_some() { 1 } else { CASES_DEFAULT })
+}

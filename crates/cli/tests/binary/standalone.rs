@@ -1,0 +1,73 @@
+//! Joins in one process, with no cluster configured.
+
+use std::fs;
+
+use crate::harness::{JOIN, Shell, contents};
+use crate::samples::{self, numbers, texts};
+
+const INPUTS: [&str; 2] = ["parcels", "scans"];
+
+#[test]
+fn it_joins_folders_keeps_one_copy_and_leaves_only_the_result() {
+    let shell = Shell::new();
+    let outcome = shell.ok("join scans/ parcels/ --on id --into out/");
+    assert!(outcome.stdout.contains("one copy"), "{outcome:#?}");
+    assert_eq!(outcome.stderr.lines().find(|line| !line.contains('%')), None);
+    shell.check_folder("out", "inner");
+    assert_eq!(shell.names(), ["out", "parcels", "scans"]);
+}
+
+#[test]
+fn it_joins_single_files_whatever_their_names() {
+    let shell = Shell::new();
+    fs::rename(shell.path("parcels/1.parquet"), shell.path("_more.pq")).unwrap();
+    let summary = shell.json("join scans/0.parquet _more.pq --on id --how semi --into few");
+    let all = shell.json("join scans _more.pq --on id --how semi --into all --memory 16MiB");
+    assert!(Some(0) < summary["rows"].as_u64() && summary["rows"].as_u64() < all["rows"].as_u64());
+}
+
+#[test]
+fn an_output_is_replaced_only_when_asked_and_only_by_a_whole_result() {
+    let shell = Shell::new();
+    shell.ok(JOIN);
+    let first = contents(&shell.path("out"));
+    shell.fails(JOIN, 2, &["out", "--replace"]);
+    shell.fails("join scans parcels --on ghost --into out --replace", 2, &["ghost"]);
+    shell.fails("join scans/0.parquet parcels --on id --into scans --replace", 2, &["scans/0"]);
+    assert!(contents(&shell.path("out")) == first);
+
+    shell.ok(&format!("{JOIN} --how anti --replace --threads 1"));
+    shell.check_folder("out", "anti");
+    assert_eq!(shell.names(), ["out", "parcels", "scans"]);
+}
+
+#[test]
+fn errors_name_the_paths_as_they_were_given() {
+    let shell = Shell::new();
+    shell.fails("join scans ghosts --on id --into out", 2, &["`ghosts`", "--coordinators"]);
+    fs::create_dir(shell.path("scans/hollow")).unwrap();
+    shell.fails("join scans/hollow parcels --on id --into out", 2, &["`scans/hollow`"]);
+    samples::spoil_last_page(&shell.path("scans/1.parquet"));
+    shell.fails(JOIN, 2, &["`scans/1.parquet`"]);
+    fs::remove_file(shell.path("scans/1.parquet")).unwrap();
+    samples::write(&shell.path("parcels/1.parquet"), [("id", texts(0..9))]);
+    shell.fails(JOIN, 2, &["`parcels/0.parquet`", "`parcels/1.parquet`"]);
+    samples::truncate(&shell.path("scans/0.parquet"));
+    shell.fails("join ./scans parcels --on id --into deep/out", 2, &["`./scans/0.parquet`"]);
+    assert_eq!(shell.names(), INPUTS);
+}
+
+#[test]
+fn a_signal_leaves_nothing_behind() {
+    let shell = Shell::empty();
+    // Ten billion result rows, so that the join cannot end first.
+    for (table, column) in [("scans", "depot"), ("parcels", "city")] {
+        let columns = [("id", numbers((0..100_000).map(|_| 1))), (column, numbers(0..100_000))];
+        samples::write(&shell.path(&format!("{table}/0.parquet")), columns);
+    }
+    let mut join = shell.spawn(&format!("{JOIN} --threads 1"));
+    join.until(|join| join.stderr().contains('%'));
+    join.signal(libc::SIGTERM);
+    join.exits(1);
+    assert_eq!(shell.names(), INPUTS);
+}
