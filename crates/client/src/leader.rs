@@ -3,7 +3,7 @@
 //! Every request is safe to repeat, so a coordinator that is late is never waited for: the others
 //! are asked beside it, and the first real answer wins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -68,7 +68,7 @@ impl Client {
         let mut attempts = FuturesUnordered::new();
         let mut others_start = Instant::now();
         if let Some((address, connection)) = self.leader.lock().expect("not poisoned").take() {
-            search.reached = true;
+            search.members.insert(address.clone());
             search.admit(&address);
             attempts.push(call.attempt(address, Some(connection), Duration::ZERO));
             others_start += call.hold_time() + OVERDUE;
@@ -186,7 +186,8 @@ struct Search {
     started: Instant,
     /// Every coordinator being asked, with its latest reason for not answering.
     reasons: BTreeMap<Address, String>,
-    reached: bool,
+    /// The coordinators that seem to be in a quorum. One that has only just started may not be.
+    members: BTreeSet<Address>,
     keys_accepted: bool,
     misconfiguration: Option<(Instant, WireError)>,
 }
@@ -197,7 +198,7 @@ impl Search {
             limits,
             started: Instant::now(),
             reasons: BTreeMap::new(),
-            reached: false,
+            members: BTreeSet::new(),
             keys_accepted: false,
             misconfiguration: None,
         }
@@ -214,7 +215,10 @@ impl Search {
 
     fn refused(&mut self, address: &Address, refusal: &Refusal) {
         self.keys_accepted = true;
-        self.reached |= *refusal != Refusal::Unformed;
+        match refusal {
+            Refusal::Unformed => self.members.remove(address),
+            _ => self.members.insert(address.clone()),
+        };
         self.reasons.insert(address.clone(), format!("{address}: {refusal}"));
     }
 
@@ -226,14 +230,14 @@ impl Search {
     }
 
     fn misconfigured_since(&self, in_doubt: bool) -> Option<Instant> {
-        let believed = !(self.reached || self.keys_accepted || in_doubt);
+        let believed = self.members.is_empty() && !self.keys_accepted && !in_doubt;
         self.misconfiguration.as_ref().filter(|_| believed).map(|(since, _)| *since)
     }
 
     fn deadline(&self, in_doubt: bool) -> Instant {
         match self.misconfigured_since(in_doubt) {
             Some(since) => since + SECOND_OPINION_TIME,
-            None if self.reached || in_doubt => self.started + self.limits.in_all,
+            None if in_doubt || !self.members.is_empty() => self.started + self.limits.in_all,
             None => self.started + self.limits.in_silence,
         }
     }
