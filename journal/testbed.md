@@ -52,3 +52,8 @@ Comparing counts and sums of row hashes took DuckDB 4 s for the join of 5.1 GB. 
 
 DuckDB's `hash` gives the same value for an empty list and a null one, for a null struct and a struct of nulls, and for 0.0 and -0.0.
 The checker therefore hashes all but the simplest types as text, and adds the sign of floats.
+
+## Load makes nights look good
+
+Four testbeds at once, among other builds, took the load average past 110. The calm runs came first and took 15 to 17 s
+against a limit of 9.1 s, and the bad nights that followed "took" 0.64 to 1.03 times calm. Every join now prints the load average.

@@ -63,11 +63,12 @@ pub fn paragraph(figures: &Figures) -> String {
             coordinators.peak_memory_bytes >> 20,
         ),
         format!(
-            "cpu     {:.1} s, of which coordinators {:.1} s; {:.2} x DuckDB's {:.1} s",
+            "cpu     {:.1} s, of which coordinators {:.1} s; {:.2} x DuckDB's {:.1} s; machine load {}",
             figures.cpu_seconds,
             coordinators.cpu_seconds,
             figures.cpu_over_duckdb,
             figures.reference.cpu_seconds,
+            optional(figures.load_average, 0),
         ),
         format!(
             "disk    {:.2} written and {:.2} read for each input byte; {} device operations for each input MB",

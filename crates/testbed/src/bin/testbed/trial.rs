@@ -44,6 +44,8 @@ pub struct Observed {
     pub coordinator_link_bytes: u64,
     /// Reads and writes on the whole device, by anyone.
     pub disk_operations: Option<u64>,
+    /// The whole machine's, over the last minute. Times taken far above the number of cores mean little.
+    pub load_average: Option<f64>,
     pub result_bytes: Option<u64>,
     /// The last line that `join --json` printed.
     pub engine: String,
@@ -135,6 +137,7 @@ impl Trial<'_> {
             disk_operations: disk_operations(cluster.dir())
                 .zip(operations)
                 .map(|(after, before)| after - before),
+            load_average: load_average(),
             result_bytes: None,
             engine: outcome.last_line().into(),
         })
@@ -143,6 +146,10 @@ impl Trial<'_> {
 
 fn usage(cluster: &Cluster, nodes: impl Iterator<Item = Node>) -> Usage {
     nodes.map(|node| cluster.usage(node)).fold(Usage::default(), Usage::and)
+}
+
+fn load_average() -> Option<f64> {
+    fs::read_to_string("/proc/loadavg").ok()?.split(' ').next()?.parse().ok()
 }
 
 fn disk_operations(dir: &Path) -> Option<u64> {
