@@ -18,7 +18,7 @@ mod input;
 mod mark;
 mod node;
 mod pool;
-mod pulling;
+pub mod pulling;
 mod questions;
 mod quota;
 mod reading;

@@ -1,0 +1,161 @@
+//! Clients. Each runs its errands in order, and sends a request again until it is answered.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lazyjoin_leader::{Input, Ticket};
+use lazyjoin_model::{JobRequest, Location, Outcome, SegmentId, TableFile, Work, WorkerId};
+use lazyjoin_protocol::client::{JobState, JobStatus, Reply, Request, Response};
+use rand::seq::SliceRandom;
+
+use crate::data::{self, Content};
+use crate::disk::File;
+use crate::host::host_at;
+use crate::stage::{Cue, Moment, note};
+use crate::world::World;
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Client {
+    pub cue: Cue,
+    errands: VecDeque<Errand>,
+    /// The next request of the first errand, if that has begun.
+    request: Option<Request>,
+    /// The ticket of the last sending, and its time.
+    sent: Option<(Ticket, Duration)>,
+    /// The files of a load, once they are uploaded.
+    uploaded: Option<Vec<TableFile>>,
+}
+
+#[derive(Clone)]
+pub enum Errand {
+    /// Follows the job to its end. The client gives up its other errands unless the job commits.
+    Run(JobRequest, Vec<Rc<Content>>),
+    /// Submits the job, uploads its files if it has any, and dies.
+    Abandon(JobRequest, Vec<Rc<Content>>),
+    Cancel(String),
+    Read(String),
+    Drop(String),
+    Status,
+}
+
+impl Client {
+    pub fn new(cue: Cue, errands: impl IntoIterator<Item = Errand>) -> Client {
+        let errands = errands.into_iter().collect();
+        Client { cue, errands, request: None, sent: None, uploaded: None }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.errands.is_empty()
+    }
+}
+
+impl Errand {
+    fn first_request(&self) -> Request {
+        match self {
+            Errand::Run(request, _) | Errand::Abandon(request, _) => {
+                Request::Submit(request.clone())
+            }
+            Errand::Cancel(name) => Request::Cancel(name.clone()),
+            Errand::Read(table) | Errand::Drop(table) => Request::Table(table.clone()),
+            Errand::Status => Request::Status,
+        }
+    }
+}
+
+impl World {
+    pub fn step_clients(&mut self) {
+        let stage = &mut self.stage;
+        for client in &mut self.clients {
+            let is_waiting = client.sent.is_some_and(|(_, at)| stage.now < at + REPLY_TIMEOUT);
+            let Some(errand) = client.errands.front() else { continue };
+            if is_waiting || !stage.is_due(client.cue) {
+                continue;
+            }
+            let Some(term) = self.quorum.find(0, stage) else { continue };
+            let request = client.request.get_or_insert_with(|| errand.first_request()).clone();
+            if matches!(&request, Request::Submit(it) if matches!(it.work, Work::Join(_))) {
+                stage.reach(Moment::JoinSubmitted);
+            }
+            let ticket = stage.facts.note_request(request.clone(), stage.now);
+            if !matches!(request, Request::Job { .. }) {
+                note!(stage, "term {} <- client {ticket:?} {request:?}", term.number);
+            }
+            client.sent = Some((ticket, stage.now));
+            term.post(Input::Request(ticket, request), stage);
+        }
+    }
+
+    pub fn deliver_reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.judge_reply(ticket, &reply);
+        let is_asker = |client: &Client| client.sent.is_some_and(|(sent, _)| sent == ticket);
+        let Some(at) = self.clients.iter().position(is_asker) else { return };
+        let next = match (self.clients[at].errands[0].clone(), reply) {
+            (Errand::Run(_, files), Ok(Response::Job(job))) => self.follow(at, &job, &files),
+            (Errand::Abandon(_, files), Ok(Response::Job(job))) => {
+                self.stage.facts.abandoned.insert(job.id);
+                self.upload(&job, &files);
+                None
+            }
+            (Errand::Drop(table), Ok(Response::Table(found, _))) => {
+                Some(Request::Drop { table, version: found.job })
+            }
+            _ => None,
+        };
+        let client = &mut self.clients[at];
+        if next.is_none() {
+            client.errands.pop_front();
+            client.uploaded = None;
+        }
+        (client.request, client.sent) = (next, None);
+    }
+
+    fn follow(&mut self, at: usize, job: &JobStatus, files: &[Rc<Content>]) -> Option<Request> {
+        let name = job.request.name.clone();
+        match (&job.state, &job.request.work) {
+            (JobState::Ended(outcome), _) => {
+                if !matches!(outcome, Outcome::Committed(_)) {
+                    self.clients[at].errands.clear();
+                }
+                None
+            }
+            (_, Work::Load) if self.clients[at].uploaded.is_none() => {
+                let Some(files) = self.upload(job, files) else {
+                    return Some(Request::Cancel(name));
+                };
+                self.clients[at].uploaded = Some(files.clone());
+                Some(Request::Loaded { name, schema: data::schema(), files })
+            }
+            _ => Some(Request::Job { name, wait: POLL_WAIT }),
+        }
+    }
+
+    /// Puts each file on two machines, if so many will take it.
+    fn upload(&mut self, job: &JobStatus, files: &[Rc<Content>]) -> Option<Vec<TableFile>> {
+        let roster = self.quorum.catalog.roster();
+        let mut able: Vec<(WorkerId, usize)> =
+            roster.iter().map(|(worker, member)| (worker, host_at(&member.address))).collect();
+        able.retain(|&(_, host)| {
+            let (gear, process) = (&self.hosts[host].gear, &self.hosts[host].process);
+            process.as_ref().is_some_and(|process| !process.deleted_jobs.contains(&job.id))
+                && !(gear.ailments.is_off_the_air() || gear.ailments.is_disk_hung)
+                && gear.try_write(&mut self.stage).is_ok()
+        });
+        let mut stored = Vec::new();
+        for (content, serial) in files.iter().zip(0..) {
+            able.shuffle(&mut self.stage.random);
+            let first = *able.first()?;
+            let second = *able.iter().find(|it| roster.spreads(job.redundancy, [first.0, it.0]))?;
+            let segment = SegmentId { job: job.id, serial };
+            self.stage.facts.note_written(segment, content.clone(), self.stage.now);
+            for (_, host) in [first, second] {
+                self.hosts[host].gear.disk.store.insert(segment, File::synced(content.clone()));
+            }
+            let (location, holders) = (Location::Store(segment), vec![first.0, second.0]);
+            stored.push(TableFile { location, facts: content.facts, holders });
+        }
+        Some(stored)
+    }
+}

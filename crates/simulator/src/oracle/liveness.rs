@@ -1,0 +1,102 @@
+//! Whether things get done once the faults have healed, or those that last have been got round.
+
+use std::time::Duration;
+
+use lazyjoin_catalog::Version;
+use lazyjoin_model::TableFile;
+
+use super::{Promise, Violation};
+use crate::host::{Host, address};
+use crate::world::World;
+
+/// Beyond its patience, a job may have bytes in motion that the ledger does not show.
+const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
+/// Well beyond a join that is done over the slowest link, twice, after waiting its turn.
+const RUN_MAX: Duration = Duration::from_secs(1500);
+const SETTLING_MAX: Duration = Duration::from_secs(180);
+/// Longer than any of the leader's delays when nothing is wrong.
+const REST_MIN: Duration = Duration::from_millis(2500);
+
+impl World {
+    /// Returns whether all has come to rest as it should.
+    pub fn judge_liveness(&mut self) -> bool {
+        let (stage, jobs) = (&self.stage, self.quorum.catalog.jobs().all_running());
+        let (facts, now) = (&stage.facts, stage.now);
+        if !self.has_healed() {
+            return false;
+        }
+        let entered_at = facts.entered_at.values().copied().max().unwrap_or_default();
+        let idle = now - facts.disturbed_at.max(entered_at);
+        let is_waiting =
+            self.clients.iter().any(|it| !it.is_done() && stage.time_of(it.cue).is_some());
+        let unrest = if !jobs.is_empty() || is_waiting {
+            let patience = jobs.iter().map(|job| job.request.patience).max().unwrap_or_default();
+            let names = Vec::from_iter(jobs.iter().map(|job| &job.request.name));
+            let why = if now > RUN_MAX { "goes in circles" } else { "hangs" };
+            (now > RUN_MAX || idle > patience + UNLOGGED_PROGRESS_MAX)
+                .then(|| broken(Promise::Ends, format!("a client or a job of {names:?} {why}")))
+        } else {
+            let Some(unrest) = self.unrest() else { return self.quorum.is_steady() };
+            (idle > SETTLING_MAX).then_some(unrest)
+        };
+        if let Some(Violation { promise, detail }) = unrest {
+            self.stage.violate(promise, detail);
+        }
+        false
+    }
+
+    fn unrest(&self) -> Option<Violation> {
+        let tables = self.quorum.catalog.tables();
+        let is_whole = self.hosts.iter().all(|host| !host.gear.is_maimed || host.gear.is_lost);
+        let acted_at = self.stage.facts.leader_acted_at.max(self.stage.facts.disturbed_at);
+        let mut files =
+            tables.versions().flat_map(|it| it.table.files.iter().map(move |f| (it, f)));
+        let is_restless = is_whole && self.stage.now < acted_at + REST_MIN;
+        (files.find_map(|(version, file)| self.shortage(version, file)))
+            .or_else(|| {
+                self.hosts.iter().filter(|it| it.is_healthy()).find_map(|it| self.garbage(it))
+            })
+            .or_else(|| is_restless.then(|| broken(Promise::Tidy, "the leader never rests".into())))
+    }
+
+    /// A copy counts while its machine exists, since its faults may be such that nobody can see.
+    fn shortage(&self, version: &Version, file: &TableFile) -> Option<Violation> {
+        let (redundancy, location) = (version.redundancy?, &file.location);
+        let is_listed = |host: &Host| {
+            let worker = self.quorum.catalog.roster().find(&address(host.gear.spec.number));
+            worker.is_some_and(|worker| file.holders.contains(&worker))
+        };
+        let has = |host: &Host| host.gear.disk.file(location).is_some();
+        let mut healthy = self.hosts.iter().filter(|host| host.is_healthy());
+        if let Some(host) = healthy.clone().find(|host| is_listed(host) != has(host)) {
+            let number = host.gear.spec.number;
+            return Some(broken(
+                Promise::Repaired,
+                format!("h{number} is wrongly listed for {location}"),
+            ));
+        }
+        let holders = self.hosts.iter().filter(|host| !host.gear.is_lost);
+        let holders = holders.filter(|host| has(host) || is_listed(host));
+        let is_short = !redundancy.is_met(holders.map(|host| &host.gear.spec.site));
+        let has_source = healthy.any(|host| host.gear.disk.has_sound(location, file.facts));
+        (is_short && has_source && self.has_room_for(redundancy))
+            .then(|| broken(Promise::Repaired, format!("{location} stays short of copies")))
+    }
+
+    fn garbage(&self, host: &Host) -> Option<Violation> {
+        let (tables, number) = (self.quorum.catalog.tables(), host.gear.spec.number);
+        let is_named = |&id: &lazyjoin_model::SegmentId| {
+            tables.version(id.job).is_some_and(|version| version.stored(id).is_some())
+        };
+        let detail = match host.gear.disk.store.keys().find(|id| !is_named(id)) {
+            Some(id) => format!("h{number} keeps the orphan {id}"),
+            None if host.process.as_ref()?.has_open_jobs() => format!("h{number} keeps a job open"),
+            None => return None,
+        };
+        Some(broken(Promise::Tidy, detail))
+    }
+}
+
+fn broken(promise: Promise, detail: String) -> Violation {
+    Violation { promise, detail }
+}

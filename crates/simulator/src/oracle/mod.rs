@@ -1,0 +1,178 @@
+//! Judges a run by what truly happened: what is on the disks, what the quorum logged, and what the
+//! clients were told. It never asks the leader, and does not use the ledger's arithmetic.
+
+mod endings;
+mod liveness;
+mod replies;
+mod results;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_leader::Ticket;
+use lazyjoin_ledger::Entry;
+use lazyjoin_model::{FileFacts, JobId, Outcome, SegmentId, Sides, Work};
+use lazyjoin_protocol::client::Request;
+
+use crate::data::Content;
+use crate::stage::{Moment, Stage, note, variant};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// A committed join has each cell of its result exactly once.
+    Exact,
+    /// Each file of a committed table was synced on two machines.
+    Durable,
+    /// What a client is told is logged, current and never taken back.
+    Final,
+    /// Nothing that a commit names, or may yet name, is deleted.
+    Kept,
+    /// A job fails only for a reason that is true, and which it names.
+    Justified,
+    /// Every job ends.
+    Ends,
+    /// Lost copies are made again.
+    Repaired,
+    /// Garbage is deleted, and then the leader rests.
+    Tidy,
+    Bounded,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+/// The history that verdicts rest on.
+#[derive(Default)]
+pub struct Facts {
+    pub has_seen_faults: bool,
+    /// When a fault last struck or healed, a term began, or a job began or ended.
+    pub disturbed_at: Duration,
+    pub leader_acted_at: Duration,
+    pub corruptions: BTreeMap<JobId, u32>,
+    /// Jobs whose client died.
+    pub abandoned: BTreeSet<JobId>,
+    /// Every file that was ever stored under each id, and when.
+    written: BTreeMap<SegmentId, Vec<(Rc<Content>, Duration)>>,
+    /// By ticket, with the time of sending.
+    requests: Vec<(Request, Duration)>,
+    /// The files of the tables that each join named, as they were when it was logged.
+    inputs: BTreeMap<JobId, Sides<Vec<FileFacts>>>,
+    /// When each join's ledger last changed.
+    entered_at: BTreeMap<JobId, Duration>,
+    /// By name: when the job's end was logged, and at which index.
+    ended: BTreeMap<String, (Duration, u64)>,
+    /// By name: each version of a table, and since when.
+    versions: BTreeMap<String, Vec<(Option<JobId>, Duration)>>,
+}
+
+impl Facts {
+    pub fn note_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
+        self.written.entry(id).or_default().push((content, now));
+    }
+
+    pub fn note_request(&mut self, request: Request, now: Duration) -> Ticket {
+        self.requests.push((request, now));
+        Ticket(self.requests.len() as u64 - 1)
+    }
+}
+
+impl World {
+    pub fn apply_and_judge(&mut self, command: Command) {
+        note!(self.stage, "LOG {}", brief(&command));
+        let ending = match command {
+            Command::Fail(job, _) => Some(job),
+            _ => command.publishes(),
+        };
+        let ending = ending.and_then(|job| self.quorum.catalog.jobs().running(job)).cloned();
+        if let (Command::Fail(_, failure), Some(job)) = (&command, &ending) {
+            self.judge_failure(job, failure);
+        }
+        if self.quorum.catalog.apply(command.clone()).is_err() {
+            return;
+        }
+        let (catalog, stage) = (&self.quorum.catalog, &mut self.stage);
+        match &command {
+            Command::Submit { job, request, .. } => {
+                stage.facts.disturbed_at = stage.now;
+                if let Work::Join(join) = &request.work {
+                    let files = |name: &String| {
+                        let files = catalog.tables().named(name).map(|it| &it.table.files);
+                        files.into_iter().flatten().map(|file| file.facts).collect()
+                    };
+                    stage.facts.inputs.insert(*job, join.tables.map(files));
+                }
+            }
+            Command::Enter(job, entry) => {
+                stage.facts.entered_at.insert(*job, stage.now);
+                match entry {
+                    Entry::Accept(..) => stage.reach(Moment::SegmentAccepted),
+                    Entry::Totals(..) => {}
+                    entry => stage.count(format!("path: a ledger took {}", variant(entry))),
+                }
+            }
+            Command::Drop { table, .. } => note_version(table, catalog, stage),
+            _ => {}
+        }
+        let Some(job) = ending else { return };
+        note_version(&job.request.into, catalog, stage);
+        stage.facts.disturbed_at = stage.now;
+        stage.facts.ended.insert(job.request.name.clone(), (stage.now, self.quorum.index));
+        let work = variant(&job.request.work);
+        match catalog.jobs().named(&job.request.name).and_then(|(_, outcome)| outcome).cloned() {
+            Some(Outcome::Committed(summary)) => {
+                stage.count(format!("ending: {work} committed"));
+                self.judge_table(&job, &summary);
+            }
+            Some(Outcome::Failed(failure)) => {
+                stage.count(format!("ending: {work} failed: {}", variant(&failure)));
+            }
+            None => stage.violate(Promise::Final, "an ended job has no outcome".into()),
+        }
+    }
+}
+
+/// A worker is about to delete one segment of `job`, or all.
+pub fn judge_deletion(
+    job: JobId,
+    segment: Option<SegmentId>,
+    catalog: &Catalog,
+    stage: &mut Stage,
+) {
+    let is_garbage = match (catalog.tables().version(job), segment) {
+        (Some(version), Some(segment)) => version.stored(segment).is_none(),
+        (Some(_), None) => false,
+        (None, _) => catalog.tables().tombstones().any(|buried| buried == job),
+    };
+    let plans = catalog.jobs().all_running().iter().flat_map(|job| &job.join).map(|it| &it.plan);
+    let is_read = plans.flat_map(|plan| [plan.inputs.left, plan.inputs.right]).any(|it| it == job);
+    if !is_garbage || catalog.jobs().running(job).is_some() || (is_read && segment.is_none()) {
+        stage.violate(Promise::Kept, format!("{segment:?} of job {job} is deleted while needed"));
+    }
+}
+
+fn note_version(table: &str, catalog: &Catalog, stage: &mut Stage) {
+    let version = catalog.tables().named(table).map(|version| version.table.job);
+    stage.facts.versions.entry(table.into()).or_default().push((version, stage.now));
+}
+
+fn brief(command: &Command) -> String {
+    match command {
+        Command::Submit { job, request, plan, redundancy } => {
+            let extent = plan.as_ref().map(|plan| plan.extent());
+            format!("Submit {job:?} {request:?} {redundancy:?} {extent:?}")
+        }
+        Command::Commit { job, confirmations, .. } => format!("Commit {job:?} {confirmations:?}"),
+        Command::Publish { table, .. } => {
+            let files = table.files.iter().map(|file| (&file.location, &file.holders));
+            format!("Publish {:?} {:?}", table.job, Vec::from_iter(files))
+        }
+        command => format!("{command:?}"),
+    }
+}

@@ -1,0 +1,236 @@
+//! Work that takes a worker's processors or its disk: scans, joins, syncs and answers.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, Side, Sides, Span, SplitId, Tally};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Brief, Event, JobEvent, Question, Scan, Scanned, Written};
+use rand::Rng;
+
+use super::{Process, Runs};
+use crate::data::{self, BYTES_PER_ROW, Content, Origin, Piece, Skew};
+use crate::disk::File;
+use crate::host::Gear;
+use crate::stage::{STEP, Stage, note, variant};
+
+const RESULT_BYTES_PER_BYTE: f64 = 0.9;
+/// The rows of a hot key repeat, and so compress well.
+const BYTES_PER_HOT_ROW: u64 = 2;
+
+pub struct Chore {
+    pub task: Task,
+    left: Duration,
+}
+
+pub enum Task {
+    Scan(JobId, Scan),
+    Join(SegmentId),
+    SyncWritten(SegmentId, Written),
+    SyncCopy(SegmentId),
+    Answer(u64, Question),
+}
+
+impl Chore {
+    pub fn computing(task: Task, bytes: u64, gear: &Gear) -> Chore {
+        let seconds = bytes as f64 / gear.spec.compute_bytes_per_second;
+        Chore { task, left: Duration::from_secs_f64(seconds) }
+    }
+
+    pub fn on_disk(task: Task, stage: &mut Stage) -> Chore {
+        Chore { task, left: stage.lag() }
+    }
+
+    pub fn scans(&self, job: JobId) -> Option<SplitId> {
+        match &self.task {
+            Task::Scan(of, scan) if *of == job => Some(scan.split),
+            _ => None,
+        }
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        match self.task {
+            Task::Scan(job, _) => Some(job),
+            Task::Join(id) | Task::SyncWritten(id, _) | Task::SyncCopy(id) => Some(id.job),
+            Task::Answer(..) => None,
+        }
+    }
+}
+
+impl Gear {
+    pub fn try_read(&self, stage: &mut Stage) -> Result<(), Fault> {
+        match self.ailments.is_disk_erring && stage.random.random() {
+            true => Err(Fault::Disk("input/output error".into())),
+            false => Ok(()),
+        }
+    }
+
+    pub fn try_write(&self, stage: &mut Stage) -> Result<(), Fault> {
+        if self.ailments.is_disk_full { Err(Fault::DiskFull) } else { self.try_read(stage) }
+    }
+}
+
+impl Process {
+    pub(super) fn do_chores(&mut self, gear: &mut Gear, stage: &mut Stage) {
+        if gear.ailments.is_disk_hung {
+            let is_waiting = !self.chores.is_empty();
+            self.disk_stuck_since = self.disk_stuck_since.or(is_waiting.then_some(stage.now));
+            return;
+        }
+        self.disk_stuck_since = None;
+        let mut threads = 0..gear.spec.capacity.scans;
+        for chore in &mut self.chores {
+            if !matches!(chore.task, Task::Scan(..) | Task::Join(_)) || threads.next().is_some() {
+                chore.left = chore.left.saturating_sub(STEP);
+            }
+        }
+        while let Some(at) = self.chores.iter().position(|chore| chore.left.is_zero()) {
+            let task = self.chores.remove(at).task;
+            self.finish(task, gear, stage);
+        }
+    }
+
+    fn finish(&mut self, task: Task, gear: &mut Gear, stage: &mut Stage) {
+        let event = match task {
+            Task::Scan(job, scan) => match self.scan(job, &scan, gear, stage) {
+                Ok(scanned) => Event::Job(job, JobEvent::Scanned(scanned)),
+                Err(fault) => {
+                    stage.count(format!("path: a scan failed: {}", variant(&fault)));
+                    Event::Job(job, JobEvent::ScanFailed(scan.split, fault))
+                }
+            },
+            Task::Join(id) => {
+                return match self.join(id, gear, stage) {
+                    Ok(it) => self.chores.push(Chore::on_disk(Task::SyncWritten(id, it), stage)),
+                    Err(fault) => self.fail_claim(id, fault, stage),
+                };
+            }
+            Task::SyncWritten(id, written) => {
+                if let Err(fault) = self.sync(id, gear, stage) {
+                    return self.fail_claim(id, fault, stage);
+                }
+                let open = self.open_claim(id).expect("a claim outlives its chores");
+                (open.written, open.block_bytes) = (Some(written), 0);
+                self.pulling.release(id);
+                self.has_news = true;
+                Event::Job(id.job, JobEvent::Written(id, written))
+            }
+            Task::SyncCopy(id) => Event::Copied(id, self.sync(id, gear, stage)),
+            Task::Answer(number, question) => {
+                Event::Answer(number, self.answer(question, gear, stage))
+            }
+        };
+        self.emit(event, stage);
+    }
+
+    fn sync(&mut self, id: SegmentId, gear: &mut Gear, stage: &mut Stage) -> Result<(), Fault> {
+        gear.try_read(stage)?;
+        let file = gear.disk.store.get_mut(&id);
+        file.ok_or_else(|| Fault::Disk("the file is gone".into()))?.is_synced = true;
+        self.proven.insert(id);
+        Ok(())
+    }
+
+    /// Reads a whole file against its checksum. A stored one that fails is reported as lost.
+    pub(super) fn read(
+        &mut self,
+        location: &Location,
+        facts: FileFacts,
+        gear: &mut Gear,
+        stage: &mut Stage,
+    ) -> Result<Rc<Content>, Fault> {
+        let fault = match gear.disk.file(location) {
+            Some(file) if gear.disk.has_sound(location, facts) => return Ok(file.content.clone()),
+            Some(_) => Fault::Changed,
+            None => Fault::Missing,
+        };
+        if let Some(id) = location.segment().filter(|id| !self.deleted_jobs.contains(&id.job)) {
+            gear.disk.destroy(id, stage.now);
+            self.proven.remove(&id);
+            if self.open_claim(id).is_some_and(|open| open.written.is_some()) {
+                self.release(id);
+            }
+            self.emit(Event::Lost(id), stage);
+        }
+        Err(fault)
+    }
+
+    fn scan(
+        &mut self,
+        id: JobId,
+        scan: &Scan,
+        gear: &mut Gear,
+        stage: &mut Stage,
+    ) -> Result<Scanned, Fault> {
+        gear.try_read(stage)?;
+        let file = self.read(&scan.location, scan.facts, gear, stage)?;
+        let piece = Piece { file, part: scan.part };
+        let held = self.jobs.values().flat_map(|job| job.runs.values());
+        let held_bytes: u64 = held.map(|runs| runs.bytes).sum();
+        let job = self.jobs.get_mut(&id).expect("a job outlives its chores");
+        let bytes = piece.run_bytes_in(job.window, &job.brief);
+        if held_bytes + bytes > gear.spec.capacity.run_bytes_max {
+            return Err(Fault::ScratchFull);
+        } else if held_bytes + bytes > gear.spec.run_memory_bytes {
+            gear.try_write(stage)?;
+            job.traffic.spilled_bytes += bytes;
+        }
+        let mut scanned = piece.scanned(scan.split, job.window, &job.brief);
+        if std::mem::take(&mut self.spoils_scan) {
+            scanned.totals.shipped += spoil(id, stage);
+        }
+        job.runs
+            .insert(scan.split, Runs { piece, scanned: scanned.clone(), bytes, is_damaged: false });
+        Ok(scanned)
+    }
+
+    fn join(
+        &mut self,
+        id: SegmentId,
+        gear: &mut Gear,
+        stage: &mut Stage,
+    ) -> Result<Written, Fault> {
+        let job = self.jobs.get_mut(&id.job).expect("a job outlives its chores");
+        let (brief, open) = (&job.brief, job.claims.get_mut(&id).expect("so does a claim"));
+        let (cover, read) = (open.claim.cover, std::mem::take(&mut open.read));
+        let sum = |side: Side, of: fn(&Piece, Span, &Brief) -> f64| -> f64 {
+            read[side].iter().map(|piece| of(piece, cover.partitions, brief)).sum()
+        };
+        let bytes = sum(Side::Left, Piece::bytes_in) + sum(Side::Right, Piece::bytes_in);
+        let bytes = (bytes * RESULT_BYTES_PER_BYTE) as u64;
+        let hot_rows =
+            sum(Side::Left, Piece::hot_weight_in) * sum(Side::Right, Piece::hot_weight_in);
+        let hot_rows = if brief.spec.how.emits_pairs() { hot_rows as u64 } else { 0 };
+        let rows = bytes / BYTES_PER_ROW + hot_rows;
+        if rows > open.claim.result_rows_max {
+            return Err(Fault::TooLarge { rows });
+        }
+        gear.try_write(stage)?;
+
+        let tally = |piece: &Piece| piece.tally_in(cover.partitions, brief);
+        let mut intake: Sides<Tally> = read.map(|pieces| pieces.iter().map(tally).sum());
+        let is_corrupt = std::mem::take(&mut self.spoils_intake);
+        if is_corrupt {
+            intake[Side::BOTH[stage.random.random_range(0..2)]] += spoil(id.job, stage);
+        }
+        let origin = Origin {
+            job: id.job,
+            partitions: cover.partitions,
+            partitions_total: brief.extent.partitions,
+            read,
+            owns: Sides::from_fn(|side| brief.extent.owns(cover, side)),
+            is_corrupt,
+        };
+        let facts = data::facts(bytes + hot_rows * BYTES_PER_HOT_ROW, stage.random.random());
+        let content = Rc::new(Content { facts, skew: Skew::default(), origin: Some(origin) });
+        stage.facts.note_written(id, content.clone(), stage.now);
+        gear.disk.store.insert(id, File { content, is_synced: false, is_damaged: false });
+        Ok(Written { facts, intake })
+    }
+}
+
+fn spoil(job: JobId, stage: &mut Stage) -> Tally {
+    note!(stage, "FAULT a sum of job {job} comes out wrong");
+    *stage.facts.corruptions.entry(job).or_default() += 1;
+    Tally { rows: stage.random.random_range(0..2), hash_sum: stage.random.random() }
+}
