@@ -48,6 +48,13 @@ def check(db, result, expected):
     return problems
 
 
+def summarize(db, result):
+    """The digest of the files in a folder, which equals that of a query whose keys agree in type if they answer it."""
+    if not files(result) or count_schemas(db, result) > 1:
+        sys.exit("it has no Parquet files, or they differ in schema")
+    return {**digest(db, table(result), {}), "widened": {}}
+
+
 def reference(db, query):
     """What DuckDB spends on the same join, written in key order as zstd Parquet."""
     path = Path("reference.parquet")
@@ -106,7 +113,7 @@ def main():
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     db = duckdb.connect(config={"memory_limit": f"{memory_bytes // 2}B", "temp_directory": "spill"})
     db.execute("SET enable_progress_bar = false")
-    action = {"expect": expect, "check": check, "reference": reference}[request.pop("action")]
+    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference}[request.pop("action")]
     json.dump(action(db, **request), sys.stdout)
 
 

@@ -99,6 +99,11 @@ impl Checker {
         if problems.is_empty() { Ok(()) } else { Err(Error::WrongResult(problems.join("; "))) }
     }
 
+    /// The digest of the Parquet files under `result`, for when it is not known which query they answer.
+    pub fn summarize(&self, result: &Path) -> Result<Expected> {
+        self.ask(json!({ "action": "summarize", "result": absolute(result) }))
+    }
+
     pub fn reference(&self, query: &Query) -> Result<Reference> {
         self.ask(json!({ "action": "reference", "query": query }))
     }

@@ -1,0 +1,125 @@
+//! Histories in words and in counts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use super::{Violation, answers, check};
+use crate::history::{Call, End, Entry, Fault, Request, Wait};
+
+/// Sums over histories.
+#[derive(Default)]
+pub struct Tally {
+    /// Jobs, however often each was submitted.
+    pub joins: usize,
+    pub violations: usize,
+    submissions: BTreeMap<String, usize>,
+    exports_checked: usize,
+    /// How many fired, and how many of those were in force during a join.
+    faults: BTreeMap<String, (usize, usize)>,
+}
+
+impl Tally {
+    /// Lists these kinds of fault even if none fires.
+    pub fn of_kinds(kinds: impl Iterator<Item = String>) -> Self {
+        Self { faults: kinds.map(|kind| (kind, (0, 0))).collect(), ..Self::default() }
+    }
+
+    /// Counts a history, and returns its violations.
+    pub fn add(&mut self, history: &[Entry]) -> Vec<Violation> {
+        let calls = history
+            .iter()
+            .filter_map(|entry| if let Entry::Call(call) = entry { Some(call) } else { None });
+        self.exports_checked += calls.clone().filter(|call| call.folder.is_some()).count();
+        let joins: Vec<&Call> =
+            calls.filter(|call| call.make().is_some_and(|make| make.is_join())).collect();
+        self.joins += joins
+            .iter()
+            .filter_map(|call| call.make())
+            .map(|make| &make.job)
+            .collect::<BTreeSet<_>>()
+            .len();
+        for call in &joins {
+            *self.submissions.entry(format!("{:?}", call.end)).or_default() += 1;
+        }
+        for entry in history {
+            if let Entry::Fault(fault) = entry {
+                let (fired, landed) = self.faults.entry(fault.kind.clone()).or_default();
+                *fired += 1;
+                *landed += usize::from(joins.iter().any(|join| join.span.overlaps(fault.span)));
+            }
+        }
+        let violations = check(history);
+        self.violations += violations.len();
+        violations
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(formatter, "\n{:36} fired  during a join", "fault")?;
+        for (kind, (fired, landed)) in &self.faults {
+            writeln!(formatter, "{kind:36} {fired:5} {landed:14}")?;
+        }
+        writeln!(
+            formatter,
+            "\n{} joins, whose clients ended so: {:?}",
+            self.joins, self.submissions
+        )?;
+        writeln!(formatter, "{} exports compared with DuckDB", self.exports_checked)?;
+        writeln!(formatter, "{} violations", self.violations)
+    }
+}
+
+/// One line for each entry, in order of its start.
+pub fn timeline(history: &[Entry]) -> String {
+    let line = |entry: &Entry| match entry {
+        Entry::Call(call) => (call.span.start_ms, describe(call)),
+        Entry::Fault(Fault { span, kind, detail, .. }) => {
+            (span.start_ms, format!("FAULT {kind} until {}: {detail}", clock(span.end_ms)))
+        }
+        Entry::Wait(Wait { span, goal, unmet }) => (
+            span.start_ms,
+            format!("WAIT for {goal:?}, {} ms {}", span.ms(), unmet.as_deref().unwrap_or_default()),
+        ),
+        Entry::Crash { node, at_ms, log } => (*at_ms, format!("CRASH of {node}: {log}")),
+        Entry::Memory { node, at_ms, peak_bytes, .. } => {
+            (*at_ms, format!("{node} peaked at {} MiB", peak_bytes >> 20))
+        }
+    };
+    let mut lines: Vec<_> = history.iter().map(line).collect();
+    lines.sort();
+    lines.into_iter().map(|(at_ms, text)| format!("{} {text}\n", clock(at_ms))).collect()
+}
+
+pub(super) fn describe(call: &Call) -> String {
+    let answer = match (&call.request, call.end) {
+        (_, End::Hung | End::Crashed) => call.said.lines().last().unwrap_or_default().into(),
+        (Request::Status, End::Exit(0)) => {
+            let (leader, up) = (&call.answer["leader"], answers::workers_up(call).len());
+            format!(
+                "leader {leader}, {up} up{}",
+                if answers::none_short(call) { "" } else { ", tables short" }
+            )
+        }
+        (Request::Make(_) | Request::Job { .. } | Request::Cancel { .. }, End::Exit(0)) => {
+            format!("{:?} {}", answers::job_state(call), answers::error(call))
+        }
+        _ => answers::error(call).into(),
+    };
+    let (line, start) = (call.request.line(), clock(call.span.start_ms));
+    format!("`{line}` from {start} for {} ms: {:?} {answer}", call.span.ms(), call.end)
+        .trim_end()
+        .into()
+}
+
+/// The time of day in UTC, as in the nodes' logs.
+pub(super) fn clock(at_ms: u64) -> String {
+    let seconds = at_ms / 1000;
+    format!(
+        "{:02}:{:02}:{:02}.{:03}",
+        seconds / 3600 % 24,
+        seconds / 60 % 60,
+        seconds % 60,
+        at_ms % 1000
+    )
+}

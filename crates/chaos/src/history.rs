@@ -1,0 +1,237 @@
+//! The record of one cluster's life: what clients sent and got back, the faults, and what an operator could measure.
+//!
+//! One JSON object a line, written when the thing ends. Times are Unix milliseconds from one monotonic clock.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    Call(Call),
+    Fault(Fault),
+    Wait(Wait),
+    /// A node ended or panicked without being told to.
+    Crash {
+        node: String,
+        at_ms: u64,
+        log: String,
+    },
+    Memory {
+        node: String,
+        at_ms: u64,
+        peak_bytes: u64,
+        flag_bytes: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub start_ms: u64,
+    pub end_ms: u64,
+}
+
+/// One run of a client command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub span: Span,
+    pub request: Request,
+    pub end: End,
+    /// The last line of stdout, or null if that is not JSON.
+    pub answer: Value,
+    /// The end of stderr.
+    pub said: String,
+    /// What was at an export's DIR afterwards, if anything.
+    pub folder: Option<Folder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Make(Make),
+    Export {
+        table: String,
+        patience_s: u64,
+    },
+    Drop {
+        table: String,
+    },
+    Cancel {
+        job: String,
+    },
+    Job {
+        job: String,
+    },
+    Tables,
+    Status,
+    /// A command with another cluster's credentials, or none.
+    Intrude {
+        args: Vec<String>,
+    },
+}
+
+/// A job that publishes a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Make {
+    pub job: String,
+    pub table: String,
+    pub replace: bool,
+    pub patience_s: u64,
+    pub source: Source,
+    /// DuckDB's answer. There are two where an input is replaced during the job.
+    pub expected: Vec<Digest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    Join { left: String, right: String, how: String, placement: String },
+    Load { dir: PathBuf },
+    Attach { subdir: String },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum End {
+    Exit(i32),
+    /// By the run, as a fault.
+    Killed,
+    /// By a signal that the run did not send.
+    Crashed,
+    /// The run stopped waiting for it.
+    Hung,
+}
+
+/// Stands for a multiset of rows and its columns' names and types.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub rows: u64,
+    pub hash: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Folder {
+    /// What DuckDB read, or why it could not.
+    pub digest: Result<Digest, String>,
+    /// The fewest workers' disks on which any one of the files was found, where the run looked.
+    pub copies_min: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// From before it began until after it was healed.
+    pub span: Span,
+    pub kind: String,
+    pub detail: String,
+    /// The nodes that cannot be counted on during the span. All others are sound and reach each other.
+    pub workers: Vec<usize>,
+    pub coordinators: Vec<usize>,
+    pub damage: Damage,
+    /// When too little certainly survived for a join to start and finish.
+    pub fatal: Option<Span>,
+}
+
+/// What a fault does to its workers' copies, beyond its span.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Damage {
+    None,
+    /// Stored copies are gone until the cluster has rebuilt them.
+    Stored,
+    /// Stored copies are bad, and the cluster may not know before it reads them.
+    Silent,
+    /// As `Stored`, and the attached copies are gone for good.
+    Machine,
+}
+
+/// An operator's wait, with every fault healed, for something that is promised to come by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    pub span: Span,
+    pub goal: Goal,
+    /// What was still wrong when the operator gave up.
+    pub unmet: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Goal {
+    /// `status` has a leader, and shows as up exactly the workers that run.
+    Up,
+    /// As `Up`, and no table is short of copies.
+    Repaired,
+    JobsEnded,
+    /// With every table dropped, the workers' disks hold no rows.
+    Collected,
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
+    let text = fs::read_to_string(path).with_context(|| format!("read {}", path.display()))?;
+    Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+}
+
+impl Span {
+    pub fn ms(self) -> u64 {
+        self.end_ms - self.start_ms
+    }
+
+    pub fn contains(self, at_ms: u64) -> bool {
+        (self.start_ms..=self.end_ms).contains(&at_ms)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start_ms <= other.end_ms && other.start_ms <= self.end_ms
+    }
+}
+
+impl Call {
+    pub fn make(&self) -> Option<&Make> {
+        if let Request::Make(make) = &self.request { Some(make) } else { None }
+    }
+
+    pub fn succeeded(&self) -> bool {
+        self.end == End::Exit(0)
+    }
+}
+
+impl Make {
+    pub fn inputs(&self) -> Vec<&str> {
+        if let Source::Join { left, right, .. } = &self.source { vec![left, right] } else { vec![] }
+    }
+
+    pub fn is_join(&self) -> bool {
+        matches!(self.source, Source::Join { .. })
+    }
+}
+
+impl Request {
+    /// The command line, but for the folder of a load or an export.
+    pub fn line(&self) -> String {
+        match self {
+            Self::Make(Make { job, table, replace, patience_s, source, .. }) => {
+                let command = match source {
+                    Source::Join { left, right, how, placement } => format!(
+                        "join {left} {right} --on parcel_id --into {table} --how {how} --placement {placement}"
+                    ),
+                    Source::Load { .. } => format!("load {table}"),
+                    Source::Attach { subdir } => format!("attach {table} {subdir}"),
+                };
+                let replace = if *replace { " --replace" } else { "" };
+                format!("{command} --job-id {job} --patience {patience_s}s{replace}")
+            }
+            Self::Export { table, patience_s } => {
+                format!("export {table} --patience {patience_s}s")
+            }
+            Self::Drop { table } => format!("drop {table}"),
+            Self::Cancel { job } => format!("cancel {job}"),
+            Self::Job { job } => format!("job {job}"),
+            Self::Tables => "tables".into(),
+            Self::Status => "status".into(),
+            Self::Intrude { args } => args.join(" "),
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! The chaos run: concurrent clients and seeded faults on real clusters, and a checker of what the clients saw.
+//!
+//! [`run`] only acts and writes a [`history`]. [`check`] only reads one. Both know the engine by its documents and
+//! its binary alone. `docs/audit.md` numbers the promises.
+
+pub mod check;
+pub mod history;
+pub mod run;

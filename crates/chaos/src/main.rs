@@ -1,0 +1,66 @@
+//! The commands of the chaos run. Each exits with 1 if a promise was broken.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use lazyjoin_chaos::check::{self, Tally};
+use lazyjoin_chaos::run::stranger::{Mischief, pester};
+use lazyjoin_chaos::{history, run};
+
+/// Checks lazyjoin's promises on real clusters, under concurrent clients and seeded faults
+#[derive(Parser)]
+enum Chaos {
+    /// Run clusters, record their histories, and check them
+    Run(run::Options),
+    /// Check recorded histories again
+    Check { histories: Vec<PathBuf> },
+    /// Print a history in order of time
+    Show { history: PathBuf },
+    #[command(hide = true)]
+    Stranger { mischief: Mischief, time_ms: u64, seed: u64, targets: Vec<SocketAddr> },
+}
+
+fn main() -> Result<ExitCode> {
+    let tally = match Chaos::parse() {
+        Chaos::Run(mut options) => {
+            options.binary = Some(options.binary.map_or_else(build_engine, Ok)?.canonicalize()?);
+            run::run(&options)?
+        }
+        Chaos::Check { histories } => {
+            let mut tally = Tally::default();
+            for path in histories {
+                for violation in tally.add(&history::read(&path)?) {
+                    println!("{}: {violation}", path.display());
+                }
+            }
+            tally
+        }
+        Chaos::Show { history } => {
+            print!("{}", check::timeline(&history::read(&history)?));
+            return Ok(ExitCode::SUCCESS);
+        }
+        Chaos::Stranger { mischief, time_ms, seed, targets } => {
+            println!(
+                "{} connections",
+                pester(mischief, &targets, Duration::from_millis(time_ms), seed)
+            );
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
+    print!("{tally}");
+    Ok(if tally.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Builds `lazyjoin` with this program's profile, which puts it beside this program.
+fn build_engine() -> Result<PathBuf> {
+    let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--workspace", "--bin", "lazyjoin", "--profile", profile]);
+    let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status().context("start cargo")?;
+    ensure!(status.success(), "cannot build lazyjoin");
+    Ok(std::env::current_exe()?.with_file_name("lazyjoin"))
+}

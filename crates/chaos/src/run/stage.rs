@@ -1,0 +1,240 @@
+//! One cluster with its history. Every client command goes through here, so none is left out of the record.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use lazyjoin_testbed::network::{Links, Network, Rate};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+
+use super::Options;
+use super::disk::{Disk, files_under};
+use super::stock::Stock;
+use crate::history::{Call, End, Entry, Folder, Request, Source, Span};
+
+pub const LINK_RATE: Rate = Rate::mbit(16.0);
+/// Each attached file is on two of these many workers.
+pub const INPUT_HOLDERS: usize = 4;
+pub const WORKERS: usize = 5;
+const SPARE_WORKERS: usize = 2;
+/// A worker's host on which no worker of this cluster ever runs.
+pub const STRANGER: Node = Node::Worker(WORKERS + SPARE_WORKERS);
+/// Longer than the checker allows any call.
+const CALL_TIME_MAX: Duration = Duration::from_secs(150);
+const SAID_LINES: usize = 6;
+
+pub struct Stage<'a> {
+    pub cluster: Cluster,
+    pub stock: &'a Stock,
+    roster: Mutex<Roster>,
+    history: Mutex<(File, Vec<Entry>)>,
+    began: (Instant, u64),
+    names_given: AtomicUsize,
+}
+
+#[derive(Clone)]
+pub struct Roster {
+    /// The first `INPUT_HOLDERS` have the attached files.
+    pub workers: Vec<usize>,
+    pub spares: VecDeque<usize>,
+    /// As of the last `status` between rounds.
+    pub leader: usize,
+}
+
+/// What the run does to a call, besides making it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Twist {
+    None,
+    KillAfter(Duration),
+    CountCopies,
+}
+
+impl<'a> Stage<'a> {
+    pub fn start(
+        options: &Options,
+        stock: &'a Stock,
+        memory_bytes: u64,
+        out: &Path,
+    ) -> Result<Self> {
+        let cluster = Cluster::prepare(ClusterSpec {
+            spare_workers: SPARE_WORKERS + 1,
+            memory_bytes,
+            env: vec![("LD_PRELOAD".into(), stock.shim.display().to_string())],
+            links: Some(Links::new(LINK_RATE, 1500)),
+            work_dir: options.work_dir.canonicalize()?,
+            log_dir: Some(out.join("logs")),
+            timeout: CALL_TIME_MAX,
+            ..ClusterSpec::new(options.binary.as_ref().expect("built by now"), WORKERS)
+        })?;
+        let roster = Roster {
+            workers: (0..WORKERS).collect(),
+            spares: (WORKERS..WORKERS + SPARE_WORKERS).collect(),
+            leader: 0,
+        };
+        let stage = Self {
+            cluster,
+            stock,
+            roster: Mutex::new(roster),
+            history: Mutex::new((File::create(out.join("history.jsonl"))?, Vec::new())),
+            began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64),
+            names_given: 0.into(),
+        };
+        let cluster = &stage.cluster;
+        cluster
+            .workers()
+            .chain(cluster.coordinators())
+            .try_for_each(|node| stage.disk(node).install())?;
+        stage.scatter_input()?;
+        stage.nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
+        cluster.run(&["keygen", &stage.other_keys()])?.succeeded()?;
+        cluster.run(&["init"])?.succeeded()?;
+        Ok(stage)
+    }
+
+    /// The first file of every table is on the first two holders.
+    fn scatter_input(&self) -> Result<()> {
+        const HOLDERS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
+        for pair in self.stock.pairs.iter().filter(|pair| pair.attached) {
+            for (table, name) in pair.data.tables().into_iter().zip(&pair.names) {
+                for (file, holders) in table.files.iter().zip(HOLDERS.iter().cycle()) {
+                    for dir in holders.map(|holder| self.cluster.input_dir(holder).join(name)) {
+                        fs::create_dir_all(&dir)?;
+                        fs::hard_link(table.dir.join(&file.name), dir.join(&file.name))?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().expect("no panic")
+    }
+
+    /// The nodes that run when there is no fault.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.roster()
+            .workers
+            .iter()
+            .copied()
+            .map(Node::Worker)
+            .chain(self.cluster.coordinators())
+            .collect()
+    }
+
+    pub fn network(&self) -> &Network {
+        self.cluster.network().expect("the links are shaped")
+    }
+
+    pub fn disk(&self, node: Node) -> Disk {
+        Disk::around(&self.cluster.data_dir(node))
+    }
+
+    pub fn other_keys(&self) -> String {
+        self.cluster.dir().join("other-keys").display().to_string()
+    }
+
+    pub fn new_name(&self, prefix: &str) -> String {
+        format!("{prefix}{}", self.names_given.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.began.1 + self.began.0.elapsed().as_millis() as u64
+    }
+
+    pub fn since(&self, start_ms: u64) -> Span {
+        Span { start_ms, end_ms: self.now_ms() }
+    }
+
+    pub fn record(&self, entry: Entry) {
+        let (file, entries) = &mut *self.history.lock().expect("no panic");
+        let line = serde_json::to_string(&entry).expect("plain data") + "\n";
+        file.write_all(line.as_bytes()).expect("room for the history");
+        entries.push(entry);
+    }
+
+    pub fn history(&self) -> Vec<Entry> {
+        self.history.lock().expect("no panic").1.clone()
+    }
+
+    /// Records it if the node has ended by itself. A kill would destroy the evidence, so this comes before each.
+    pub fn notice_crash(&self, node: Node) {
+        if self.cluster.process_id(node).is_some() && !self.cluster.is_running(node) {
+            let log = tail(&self.cluster.log(node));
+            self.record(Entry::Crash { node: node.to_string(), at_ms: self.now_ms(), log });
+            self.cluster.kill(node);
+        }
+    }
+
+    pub fn kill(&self, node: Node) {
+        self.notice_crash(node);
+        self.cluster.kill(node);
+    }
+
+    pub fn call(&self, request: Request) -> Result<Call> {
+        self.call_with(request, Twist::None)
+    }
+
+    pub fn call_with(&self, request: Request, twist: Twist) -> Result<Call> {
+        let export = self.cluster.dir().join(self.new_name("export-"));
+        let folder = match &request {
+            Request::Export { .. } => export.to_str(),
+            Request::Make(make) if let Source::Load { dir } = &make.source => dir.to_str(),
+            _ => None,
+        };
+        let line = request.line();
+        let args: Vec<&str> = line.split(' ').chain(folder).chain(["--json"]).collect();
+        let (time_max, end_at_time_max) = match twist {
+            Twist::KillAfter(time) => (time, End::Killed),
+            _ => (CALL_TIME_MAX, End::Hung),
+        };
+
+        let (start_ms, began) = (self.now_ms(), Instant::now());
+        let mut client = self.cluster.spawn(&args)?;
+        while !client.has_ended() && began.elapsed() < time_max {
+            thread::sleep(Duration::from_millis(5));
+        }
+        let said = tail(&client.stderr());
+        let (end, answer) = if client.has_ended() {
+            let outcome = client.wait()?;
+            (outcome.code.map_or(End::Crashed, End::Exit), outcome.json().unwrap_or_default())
+        } else {
+            drop(client);
+            (end_at_time_max, serde_json::Value::Null)
+        };
+        let span = self.since(start_ms);
+
+        let folder = export.exists().then(|| Folder {
+            copies_min: (twist == Twist::CountCopies).then(|| self.copies_min(&export)).flatten(),
+            digest: self.stock.of_folder(&export).map_err(|error| error.to_string()),
+        });
+        let _ = fs::remove_dir_all(&export);
+        let call = Call { span, request, end, answer, said, folder };
+        self.record(Entry::Call(call.clone()));
+        Ok(call)
+    }
+
+    /// A file that is on no disk was made by the client, as for a table with no rows.
+    fn copies_min(&self, export: &Path) -> Option<usize> {
+        let workers = self.roster().workers.clone();
+        let copies = |content: Vec<u8>| {
+            workers
+                .iter()
+                .filter(|&&worker| self.disk(Node::Worker(worker)).holds(&content))
+                .count()
+        };
+        let contents = files_under(export).into_iter().filter_map(|(path, _)| fs::read(path).ok());
+        contents.map(copies).filter(|&copies| copies > 0).min()
+    }
+}
+
+fn tail(text: &str) -> String {
+    let lines: Vec<&str> = text.lines().collect();
+    lines[lines.len().saturating_sub(SAID_LINES)..].join("\n")
+}

@@ -1,0 +1,96 @@
+//! What all clusters of a run share: the input data, and DuckDB's answers about it.
+
+use std::collections::HashMap;
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use anyhow::Result;
+use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
+use lazyjoin_testbed::{Checker, Expected, Query, Workdir};
+
+use super::disk::{build_shim, files_under};
+use crate::history::Digest;
+
+pub struct Stock {
+    pub pairs: Vec<Pair>,
+    pub shim: PathBuf,
+    checker: Checker,
+    /// By the hash of the question, since many exports are the same bytes.
+    known: Mutex<HashMap<u64, Digest>>,
+    _dir: Workdir,
+}
+
+/// Two tables that join, and the names that they have in every cluster.
+pub struct Pair {
+    pub data: Dataset,
+    pub names: [String; 2],
+    pub attached: bool,
+}
+
+/// Name, keys, bytes, and whether it is attached and not loaded.
+const RECIPES: [(&str, Keys, u64, bool); 5] = [
+    ("zipf", Keys::Zipf, 4_000_000, true),
+    ("hot", Keys::Hot, 4_000_000, true),
+    ("uniform", Keys::Uniform, 10_000_000, true),
+    ("nulls", Keys::Nulls, 3_000_000, false),
+    ("hotboth", Keys::HotBoth, 1_500_000, false),
+];
+
+impl Stock {
+    pub fn new(work_dir: &Path, seed: u64) -> Result<Self> {
+        let dir = Workdir::new_in(work_dir)?;
+        let generate = |(name, keys, bytes, attached): (&str, _, _, _)| {
+            let data = Nightly { bytes, files: 16, keys, seed }.generate(&dir.path().join(name))?;
+            Ok(Pair {
+                names: data.tables().map(|table| format!("{name}_{}", table.name)),
+                data,
+                attached,
+            })
+        };
+        Ok(Self {
+            pairs: RECIPES.into_iter().map(generate).collect::<Result<_>>()?,
+            shim: build_shim(dir.path())?,
+            checker: Checker::install()?.working_in(work_dir),
+            known: Mutex::default(),
+            _dir: dir,
+        })
+    }
+
+    pub fn of_join(&self, left: &Path, right: &Path, how: &str) -> Result<Digest> {
+        let query = Query::new(left, right, &["parcel_id"], how);
+        self.ask_once((left, right, how), || self.checker.expect(&query))
+    }
+
+    pub fn of_folder(&self, dir: &Path) -> Result<Digest> {
+        let read =
+            |(path, _): (PathBuf, _)| Ok((path.strip_prefix(dir)?.to_owned(), fs::read(&path)?));
+        let mut files = files_under(dir).into_iter().map(read).collect::<Result<Vec<_>>>()?;
+        files.sort();
+        self.ask_once(files, || self.checker.summarize(dir))
+    }
+
+    fn ask_once(
+        &self,
+        question: impl Hash,
+        ask: impl FnOnce() -> lazyjoin_testbed::Result<Expected>,
+    ) -> Result<Digest> {
+        let (question, known) = (hash(question), || self.known.lock().expect("no panic"));
+        if let Some(digest) = known().get(&question) {
+            return Ok(digest.clone());
+        }
+        let answer = ask()?;
+        let mut fields = serde_json::to_value(&answer)?;
+        fields.sort_all_objects();
+        let digest = Digest { rows: answer.rows, hash: hash(fields.to_string()) };
+        known().insert(question, digest.clone());
+        Ok(digest)
+    }
+}
+
+pub fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
