@@ -17,9 +17,9 @@ pub const MEMORY_BYTES_MIN: u64 = 16 * MIB;
 
 /// Of the 64 MiB that a process may use beyond `--memory`. The rest is for code, stacks,
 /// connections, the dispatcher's tables and the allocator's waste.
-const SLACK_BYTES: u64 = 24 * MIB;
+const SLACK_BYTES: u64 = 20 * MIB;
 /// Below this, one more thread gains less than the smaller runs and row groups lose.
-const WORKSPACE_BYTES_MIN: u64 = 10 * MIB;
+const WORKSPACE_BYTES_MIN: u64 = 9 * MIB;
 /// Larger runs are no faster to merge.
 const SCAN_BYTES_MAX: u64 = 256 * MIB;
 

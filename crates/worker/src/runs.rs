@@ -102,6 +102,8 @@ pub struct Batch {
     pub blocks: Vec<StoredBlock<Vec<u8>>>,
     /// What encodes the rest, unless this batch is the last.
     pub rest: Option<Encoder>,
+    /// Whether it was kept small because buffers are short.
+    pub is_lean: bool,
     _room: Reservation,
 }
 
@@ -152,8 +154,14 @@ impl Encoder {
                 blocks.push(StoredBlock { side, content, partition, rows, handle });
             }
         }
+        let is_lean = (room.bytes() as u64) < self.node.budget.merge_target_bytes;
         room.resize(blocks.iter().map(|block| block.handle.capacity() as u64).sum());
-        Ok(Batch { blocks, rest: (!self.sections.is_empty()).then_some(self), _room: room })
+        Ok(Batch {
+            blocks,
+            rest: (!self.sections.is_empty()).then_some(self),
+            is_lean,
+            _room: room,
+        })
     }
 
     fn blame(&self, section: &Section, error: MergeError) -> Fault {

@@ -86,15 +86,17 @@ impl Conversation {
                 Ok(batch) => batch,
                 Err(fault) => return Ok(Err(fault)),
             };
-            next = batch.rest.take().map(Encoder::encode);
+            // Buffers are short when many receivers are slow, and working ahead would not help them.
+            next = batch.rest.take_if(|_| !batch.is_lean).map(Encoder::encode);
             for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
                 let (keys_only, bytes) = (content == Content::Keys, handle.len() as u32);
                 self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
                 self.queue_bytes(handle.into()).await?;
             }
-            if next.is_some() {
+            if next.is_some() || batch.rest.is_some() {
                 self.flush().await?;
             }
+            next = next.or_else(|| batch.rest.map(Encoder::encode));
         }
         Ok(Ok(()))
     }
