@@ -1,9 +1,8 @@
-//! Joins two folders on one thread, and prints the time and the bytes of each stage.
+//! Joins two folders on one thread, and prints the CPU time and the bytes of each stage.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -75,6 +74,13 @@ fn main() -> Result<()> {
     Ok(())
 }
 
+fn cpu_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writing.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
 fn describe_all(folder: &Path) -> Result<Vec<(PathBuf, Description)>> {
     let mut paths =
         folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
@@ -87,9 +93,11 @@ impl Bench<'_> {
         let facts = || self.files.left.iter().chain(&self.files.right).map(|(_, file)| file.facts);
         let input_bytes: u64 = facts().map(|it| it.bytes).sum();
         let rows: u64 = facts().map(|it| it.rows).sum();
-        let mut start = Instant::now();
-        let mut lap =
-            || std::mem::replace(&mut start, Instant::now()).elapsed().as_nanos() as u64 / rows;
+        let mut start_ns = cpu_ns();
+        let mut lap = || {
+            let before = std::mem::replace(&mut start_ns, cpu_ns());
+            (start_ns - before) / rows
+        };
 
         let scanned = Sides::try_from_fn(|side| self.scan(side))?;
         let scan_ns = lap();

@@ -78,7 +78,11 @@ struct Table {
 }
 
 /// One row group with one page for each column, as DuckDB writes.
-fn file(Table { rows, keys, text_bytes, list_len }: Table, side: Side, codec: Compression) -> Vec<u8> {
+fn file(
+    Table { rows, keys, text_bytes, list_len }: Table,
+    side: Side,
+    codec: Compression,
+) -> Vec<u8> {
     let mut rng = StdRng::seed_from_u64(side as u64);
     let key = |_| format!("1Z{:016}", rng.random_range(0..keys));
     let key: ArrayRef = Arc::new(StringArray::from_iter_values((0..rows).map(key)));
@@ -87,10 +91,14 @@ fn file(Table { rows, keys, text_bytes, list_len }: Table, side: Side, codec: Co
         Arc::new(StringArray::from_iter_values(text)),
         Arc::new(Int64Array::from_iter_values((0..rows).map(|_| rng.random_range(0..1 << 40)))),
         Arc::new(Float64Array::from_iter_values((0..rows).map(|_| rng.random()))),
-        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>((0..rows).map(|_| Some((0..list_len).map(Some))))),
+        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(
+            (0..rows).map(|_| Some((0..list_len).map(Some))),
+        )),
     ];
-    let payloads = payloads.into_iter().enumerate().map(|(at, column)| (format!("{side}{at}"), column));
-    let batch = RecordBatch::try_from_iter([("key".to_owned(), key)].into_iter().chain(payloads)).unwrap();
+    let payloads =
+        payloads.into_iter().enumerate().map(|(at, column)| (format!("{side}{at}"), column));
+    let batch =
+        RecordBatch::try_from_iter([("key".to_owned(), key)].into_iter().chain(payloads)).unwrap();
     let properties = WriterProperties::builder()
         .set_compression(codec)
         .set_dictionary_enabled(false)
@@ -107,7 +115,9 @@ fn every_stage_stays_within_its_allowance() {
     let nested = Table { rows: 5000, keys: 5000, text_bytes: 0, list_len: 300 };
     let zstd = Compression::ZSTD(parquet::basic::ZstdLevel::try_new(3).unwrap());
     let mut excesses = Vec::new();
-    for (table, codec) in [(narrow, zstd), (wide, zstd), (wide, Compression::SNAPPY), (hot, zstd), (nested, zstd)] {
+    for (table, codec) in
+        [(narrow, zstd), (wide, zstd), (wide, Compression::SNAPPY), (hot, zstd), (nested, zstd)]
+    {
         let [left, right] = Side::BOTH.map(|side| [file(table, side, codec)]);
         let mut job = Job::new(&left, &right, &["key"], How::Full).unwrap();
         job.partitioning.partitions = 2;
@@ -121,13 +131,31 @@ fn every_stage_stays_within_its_allowance() {
 
         for memory_bytes in [MEMORY_BYTES_MIN, 16 << 20] {
             let (split, allowance) = (job.split(Side::Left, 0), allowance(memory_bytes));
-            let scan = || scan(&job.shape, job.partitioning, split, whole.partitions, allowance, |_, _| Ok(()));
+            let scan = || {
+                scan(
+                    &job.shape,
+                    job.partitioning,
+                    split,
+                    whole.partitions,
+                    allowance,
+                    |_, _| Ok(()),
+                )
+            };
             check("scan", memory_bytes, peak_bytes(|| drop(scan().unwrap())));
-            let join = || join(&job.shape, intake.clone(), |it| Ok(it.to_vec().into()), allowance, std::io::sink());
+            let join = || {
+                join(
+                    &job.shape,
+                    intake.clone(),
+                    |it| Ok(it.to_vec().into()),
+                    allowance,
+                    std::io::sink(),
+                )
+            };
             check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
         }
         for target in [128 << 10, 1 << 20] {
-            let mut merge = Merge::new(&job.shape, Side::Left, runs.clone(), whole.partitions, Content::Rows);
+            let mut merge =
+                Merge::new(&job.shape, Side::Left, runs.clone(), whole.partitions, Content::Rows);
             let peak = peak_bytes(|| while !merge.next(target).unwrap().is_empty() {});
             check("merge", Merge::memory_bytes(target), peak);
         }
