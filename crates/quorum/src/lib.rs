@@ -21,8 +21,10 @@
 //! 3. It calls [`Quorum::confirm`], which succeeds.
 //!
 //! Workers keep the newest mark, refuse a leader of an earlier term, and tell every coordinator
-//! that they try, which passes it to [`Quorum::witness`]. The argument, and the exact conditions,
-//! are in `journal/returning-coordinators.md`.
+//! that they try, which passes it to [`Quorum::witness`]. A leader also calls `confirm` between a
+//! worker's hello and its welcome, so that an ended era cannot overwrite a later one's marks even
+//! if a clock has jumped back. The argument, and the exact conditions, are in
+//! `journal/returning-coordinators.md`.
 
 mod barrier;
 mod error;

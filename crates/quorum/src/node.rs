@@ -192,7 +192,11 @@ impl<M: Machine> Node<M> {
             let served = self.stop.run_until_cancelled(member.serve(self)).await;
             self.withdraw();
             member.raft.shutdown().await.ok();
-            self.memory.lock().has_caught_up |= member.has_caught_up();
+            let mut memory = self.memory.lock();
+            if memory.has_caught_up || member.has_caught_up() {
+                // It may have helped to confirm a commit since the workers last spoke.
+                *memory = Memory { has_caught_up: true, ..Memory::blank() };
+            }
             served.unwrap_or(Ok(()))
         };
         let served = served.await;

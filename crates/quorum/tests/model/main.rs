@@ -32,6 +32,7 @@ enum Flaw {
     OneWitnessFewer,
     OneVoucherFewer,
     NoConfirmAfterMarks,
+    NoConfirmBeforeSession,
     NoRollCall,
     WelcomeWithoutBarrier,
     FounderWritesAtOnce,
@@ -98,6 +99,11 @@ fn nothing_confirmed_is_lost_over_four_eras() {
 }
 
 #[test]
+fn nothing_confirmed_is_lost_when_clocks_jump_back() {
+    assert_safe(Bounds { clocks_jump: true, ..FOUR_ERAS });
+}
+
+#[test]
 fn nothing_confirmed_is_lost_among_five() {
     assert_safe(Bounds { seats: 5, workers: 1, commands: 0, restarts: 3, ..SMALL });
 }
@@ -105,6 +111,7 @@ fn nothing_confirmed_is_lost_among_five() {
 #[test]
 #[ignore = "it takes minutes"]
 fn nothing_confirmed_is_lost_in_larger_searches() {
+    assert_safe(Bounds { restarts: 2, clocks_jump: true, ..FOUR_ERAS });
     assert_safe(Bounds { restarts: 3, ..SMALL });
     assert_safe(Bounds { workers: 1, eras: 3, ..SMALL });
     assert_safe(Bounds { restarts: 2, ..FOUR_ERAS });
@@ -132,6 +139,7 @@ fn every_flaw_loses_a_confirmed_commit() {
         (Flaw::NoTraceLeft, one_worker),
         (Flaw::WelcomeWithoutBarrier, Bounds { eras: 3, ..FOUR_ERAS }),
         (Flaw::FounderWritesAtOnce, FOUR_ERAS),
+        (Flaw::NoConfirmBeforeSession, Bounds { clocks_jump: true, ..FOUR_ERAS }),
     ] {
         let found = search(Bounds { flaw: Some(flaw), ..bounds }, World::violation);
         assert_eq!(found, Some("a confirmed commit is lost"), "{flaw:?}");

@@ -3,8 +3,8 @@
 //! Raft is trusted within an era, whose log is one growing sequence with a single term. All that
 //! crosses eras is spelled out, and the founding of one is decided by the real rules.
 
+use lazyjoin_model::witnesses_needed;
 use lazyjoin_quorum::rules::{Era, majority};
-use lazyjoin_quorum::witnesses_needed;
 
 use crate::judge::Judge;
 use crate::{Bounds, Flaw};
@@ -33,7 +33,7 @@ pub struct Seat {
     pub disk: Option<Point>,
     pub inside: Option<u8>,
     pub remembers: bool,
-    /// The workers' marks when this process started: the stalest that it can have been told.
+    /// The workers' marks when it began to listen: the stalest that it can have been told.
     pub marks_at_start: Marks,
     votes: bool,
     welcome_as_voter: [bool; ERAS_MAX],
@@ -184,7 +184,8 @@ impl World {
         let (seat, index) = (self.seats[at], usize::from(era));
         let group = self.eras[index];
         let has = |length| seat.disk.is_some_and(|disk| disk.0 == era && disk.1 >= length);
-        step("retire", &|next| next.seats[at] = seat.retired());
+        let marks_at_start = if seat.remembers { self.marks } else { seat.marks_at_start };
+        step("retire", &|next| next.seats[at] = Seat { marks_at_start, ..seat.retired() });
         for length in (0..=group.length).filter(|&length| group.length > 0 && !has(length)) {
             step("replicate", &|next| next.seats[at].disk = Some((era, length)));
         }
@@ -229,7 +230,12 @@ impl World {
             });
         }
         let mark = (era, committed);
-        for worker in (0..bounds.workers).filter(|&worker| !self.has_twin_before(worker)) {
+        // Confirming before a session opens keeps an ended era from overwriting a later one's mark.
+        // It is left out while clocks run forward, to show that it is then not needed.
+        let may_show = self.is_running(era)
+            || !bounds.clocks_jump
+            || bounds.flaw == Some(Flaw::NoConfirmBeforeSession);
+        for worker in (0..bounds.workers).filter(|&it| may_show && !self.has_twin_before(it)) {
             if self.marks[worker].is_none_or(|held| self.order(held) < self.order(mark)) {
                 step("sync a mark on a worker", &|next| next.marks[worker] = Some(mark));
             }
@@ -269,9 +275,9 @@ impl World {
         }
         // Blank marks vouch for any log, so this only gives the protocol more ways to fail.
         let is_last_era = self.eras.len() == bounds.eras;
-        for seat in
-            self.seats.iter_mut().filter(|it| is_last_era || it.remembers && !bounds.clocks_jump)
-        {
+        for seat in self.seats.iter_mut().filter(|it| {
+            is_last_era || it.remembers && (it.inside.is_some() || !bounds.clocks_jump)
+        }) {
             seat.marks_at_start = Marks::default();
         }
         self.seats.sort();
