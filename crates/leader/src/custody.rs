@@ -76,7 +76,11 @@ impl Custody {
         answer: Answer,
         cluster: &mut Cluster,
     ) -> Vec<SegmentId> {
-        let Answer::Inventory(stored) = answer else { return Vec::new() };
+        let Answer::Inventory(stored) = answer else {
+            // So that it is asked again.
+            self.shown.remove(&worker);
+            return Vec::new();
+        };
         let mut by_job: BTreeMap<JobId, Vec<_>> = BTreeMap::new();
         for &(segment, bytes, checksum) in &stored {
             by_job.entry(segment.job).or_default().push((segment, bytes, checksum));
