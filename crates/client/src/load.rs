@@ -110,7 +110,12 @@ impl Client {
                 Ok(stored) => {
                     let schema = files.schema.clone();
                     let loaded = Request::Loaded { name: name.clone(), schema, files: stored };
-                    self.ask_about_job(loaded, limits).await
+                    loop {
+                        match self.ask_about_job(loaded.clone(), limits).await {
+                            Ok(JobStatus { state: JobState::Running(_), .. }) => {}
+                            answer => break answer,
+                        }
+                    }
                 }
                 Err(error) => Err(error),
             },

@@ -13,6 +13,7 @@ use crate::{Action, GATHERING_MAX, Leader, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
+const LOADED_WAIT: Duration = Duration::from_secs(1);
 
 /// Requests that are not answered yet, each with the time by which it must be.
 #[derive(Default)]
@@ -62,7 +63,8 @@ impl Leader {
                 if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
                     load.uploaded(schema, files, cluster);
                 }
-                self.job_reply(&name)
+                self.waiting.polls.push((now + LOADED_WAIT, ticket, name));
+                return self.review_waiting();
             }
         };
         self.reply(ticket, reply);

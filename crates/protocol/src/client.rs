@@ -32,7 +32,8 @@ pub enum Request {
     },
     /// Answered with the ended job, which is committed if the cancel came too late.
     Cancel(String),
-    /// Names the files of a load, all uploaded. Answered with the job as it stands.
+    /// Names the files of a load, all uploaded. Answered when the job ends, or after a moment.
+    /// Send it until the job has ended, since a new leader knows nothing of the files.
     Loaded {
         name: String,
         schema: Schema,

@@ -121,8 +121,9 @@ impl World {
                 }
                 None
             }
-            (_, Work::Load) if self.clients[at].uploaded.is_none() => {
-                let Some(files) = self.upload(job, files) else {
+            (_, Work::Load) => {
+                let uploaded = self.clients[at].uploaded.take();
+                let Some(files) = uploaded.or_else(|| self.upload(job, files)) else {
                     return Some(Request::Cancel(name));
                 };
                 self.clients[at].uploaded = Some(files.clone());
