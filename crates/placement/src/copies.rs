@@ -105,6 +105,19 @@ impl Copies {
         }
     }
 
+    /// The workers that could take over the copy that is under way, and have not been tried.
+    pub(crate) fn other_targets(
+        &self,
+        id: SegmentId,
+        fleet: &Fleet,
+        roster: &Roster,
+    ) -> impl Iterator<Item = WorkerId> {
+        let wanted = self.wants.get(&id).and_then(|want| Some((want, want.attempt?)));
+        wanted.into_iter().flat_map(move |(want, Attempt { from, to, .. })| {
+            want.targets(from, fleet, roster).filter(move |w| *w != to && !want.failed.contains(w))
+        })
+    }
+
     /// The worker's orders may have been lost with its session.
     pub fn forget(&mut self, worker: WorkerId) {
         let ids: Vec<_> =
@@ -158,12 +171,7 @@ impl Copies {
             return;
         };
         let (bytes, home) = (want.facts.bytes as f64, &roster[from].site);
-        let is_apart = |&to: &WorkerId| {
-            !want.holders.contains(&to)
-                && !want.avoided.contains(&to)
-                && want.redundancy.is_met([home, &roster[to].site])
-        };
-        let mut candidates: Vec<_> = fleet.willing().filter(is_apart).collect();
+        let mut candidates: Vec<_> = want.targets(from, fleet, roster).collect();
         let turn = self.turn % candidates.len().max(1);
         candidates.rotate_left(turn);
 
@@ -236,6 +244,19 @@ impl Copies {
 }
 
 impl Want {
+    fn targets(
+        &self,
+        from: WorkerId,
+        fleet: &Fleet,
+        roster: &Roster,
+    ) -> impl Iterator<Item = WorkerId> {
+        fleet.willing().filter(move |&to| {
+            !self.holders.contains(&to)
+                && !self.avoided.contains(&to)
+                && self.redundancy.is_met([&roster[from].site, &roster[to].site])
+        })
+    }
+
     fn note_failure(&mut self, target: WorkerId) {
         if self.failed.len() > 2 * FAILURES_MAX {
             self.failed.remove(0);

@@ -42,12 +42,16 @@ impl Patience {
 impl Schedule {
     pub(crate) fn unstick(&mut self, view: View, out: &mut Vec<Step>) {
         let are_sources_ready = self.senders.are_ready();
+        let can_hand_over = view.fleet.willing().any(|worker| {
+            !self.receivers[worker].cut_off
+                && self.shares.speed_both_ways(view.fleet, worker) >= SLOW
+        });
         for (worker, _) in view.roster.iter() {
             let is_live = view.fleet.is_live(worker);
             self.receivers[worker].cut_off = is_live && self.senders.is_cut_off(worker, view);
             self.review_standing(worker, are_sources_ready, view, out);
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
-            if is_live && is_slow && !self.shares.are_fixed() {
+            if is_live && is_slow && can_hand_over && !self.shares.are_fixed() {
                 self.shed_excess(worker, view, out);
             }
         }
@@ -132,7 +136,11 @@ impl Schedule {
             // Even with time to spare, a copy that crawls holds back the claims of its writer.
             let spare_seconds = if speed < CRAWLING { 0.0 } else { self.outlook.seconds_left };
             let is_late = speed < SLOW && seconds > afresh + spare_seconds;
-            if is_late && view.fleet.now() > attempt.started_at + 5 * view.fleet.pace() {
+            let is_faster = |to| self.shares.speed(view.fleet, to, Direction::Inbound) >= SLOW;
+            if is_late
+                && view.fleet.now() > attempt.started_at + 5 * view.fleet.pace()
+                && self.copies.other_targets(id, view.fleet, view.roster).any(is_faster)
+            {
                 self.copies.redirect(id, out);
                 self.moves += 1;
             }
@@ -168,6 +176,7 @@ impl Schedule {
             .filter(|(id, _)| self.claims.get(*id).is_none())
             .filter(|(_, attempt)| is_overdue(attempt.started_at, self.copies.backlog(attempt.to)))
             .map(|(id, _)| id)
+            .filter(|&id| self.copies.other_targets(id, view.fleet, view.roster).next().is_some())
             .collect();
 
         self.patience.doubts += i32::from(!claims.is_empty() || !repairs.is_empty());
