@@ -147,7 +147,7 @@ impl Copies {
                 if fleet.now() - self.targets[to].advanced_at > STUCK_AFTER {
                     out.push(Step::Strike(to, "its copies do not advance".into()));
                     self.redirect(id, out);
-                } else if !fleet.is_live(from) || !fleet.is_live(to) || fleet.is_disk_stalled(to) {
+                } else if !fleet.delivers(from) || !fleet.is_live(to) || fleet.is_disk_stalled(to) {
                     self.take_attempt(id);
                     out.push(Step::Order(to, Order::AbandonCopy(id)));
                 }
@@ -165,7 +165,7 @@ impl Copies {
         out: &mut Vec<Step>,
     ) {
         let Some(want) = self.wants.get(&id).filter(|want| want.attempt.is_none()) else { return };
-        let sources = want.holders.iter().copied().filter(|&holder| fleet.is_live(holder));
+        let sources = want.holders.iter().copied().filter(|&holder| fleet.delivers(holder));
         let Some(from) = cheapest(sources, |&w| -shares.speed(fleet, w, Direction::Outbound))
         else {
             return;

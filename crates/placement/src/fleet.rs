@@ -19,6 +19,11 @@ const HEARTBEATS_MISSED: u32 = 8;
 const BENCH_MIN: Duration = Duration::from_millis(500);
 const BENCH_MAX: Duration = Duration::from_secs(8);
 const STRIKES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+/// A worker is mute once its peers have waited this long between them, and for at least the second
+/// span, without a byte from it. Nobody then asks it for much, so the verdict lapses by itself.
+const MUTE_AFTER_WAITED: Duration = Duration::from_secs(8);
+const MUTE_AFTER_MIN: Duration = Duration::from_secs(3);
+const MUTE_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
@@ -38,9 +43,18 @@ struct Worker {
     disk_stalled: bool,
     received_at: Duration,
     unreachable: Vec<WorkerId>,
+    vain_wait: Option<VainWait>,
     bench: Duration,
     benched_until: Duration,
     last_fault: Option<String>,
+}
+
+/// How a worker's peers have waited for it since any of them last got a byte.
+#[derive(Clone, Copy, Debug)]
+struct VainWait {
+    first_at: Duration,
+    last_at: Duration,
+    total: Duration,
 }
 
 impl Fleet {
@@ -67,6 +81,7 @@ impl Fleet {
         for worker in self.workers.values_mut() {
             worker.heard_at = (worker.heard_at + held_up).min(now);
             worker.silent = now - worker.heard_at > SILENT_AFTER + pace * HEARTBEATS_MISSED;
+            worker.vain_wait.take_if(|wait| worker.silent || now - wait.last_at > MUTE_FOR);
         }
         let round = (pace * 2).max(Duration::from_millis(400));
         self.links.advance(now, round, self.live().count());
@@ -88,6 +103,14 @@ impl Fleet {
         let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
         let unreachable = heartbeat.unreachable.iter().copied().filter(|&p| known(p)).collect();
         self.links.observe(id, heartbeat.interval, &flows);
+        for flow in &flows {
+            let (now, sender) = (self.now, &mut self.workers[flow.from]);
+            let (first_at, total) =
+                sender.vain_wait.map_or((now, Duration::ZERO), |wait| (wait.first_at, wait.total));
+            let total = total + Duration::from_micros(flow.waited_micros.into());
+            sender.vain_wait =
+                (flow.bytes == 0).then_some(VainWait { first_at, last_at: now, total });
+        }
 
         let worker = &mut self.workers[id];
         worker.heard_at = self.now;
@@ -127,7 +150,20 @@ impl Fleet {
     }
 
     pub fn takes_work(&self, id: WorkerId) -> bool {
-        self.state(id) == WorkerState::Up && self.now >= self.workers[id].benched_until
+        self.state(id) == WorkerState::Up
+            && self.now >= self.workers[id].benched_until
+            && !self.is_mute(id)
+    }
+
+    /// Whether it heartbeats, but delivers no data to anyone. What it joined would be of no use.
+    pub(crate) fn is_mute(&self, worker: WorkerId) -> bool {
+        self.workers[worker].vain_wait.is_some_and(|wait| {
+            wait.total > MUTE_AFTER_WAITED && wait.last_at - wait.first_at > MUTE_AFTER_MIN
+        })
+    }
+
+    pub(crate) fn delivers(&self, worker: WorkerId) -> bool {
+        self.is_live(worker) && !self.is_mute(worker)
     }
 
     pub fn willing(&self) -> impl Iterator<Item = WorkerId> {

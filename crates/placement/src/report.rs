@@ -101,7 +101,8 @@ impl Schedule {
         list("no live worker has a sound copy of", some_of(missing));
         list("workers not heard from", some_of(all().filter(|&w| !fleet.is_live(w)).map(name)));
         let unreachable = fleet.live().flat_map(|worker| fleet.unreachable_from(worker));
-        let unreachable = unreachable.copied().filter(|&worker| fleet.is_live(worker));
+        let mute = fleet.live().filter(|&worker| fleet.is_mute(worker));
+        let unreachable = unreachable.copied().filter(|&worker| fleet.is_live(worker)).chain(mute);
         list("workers that deliver no data to some peers", some_of(unreachable.map(name)));
         list(
             "stalled disks",
@@ -116,7 +117,9 @@ impl Schedule {
             obstacles.push(format!("too few machines are left to keep two copies: {left}"));
         }
         if obstacles.is_empty() {
-            let busy = some_of(self.claims.counted().map(|open| name(open.worker)));
+            let copying = self.copies.attempts().map(|(_, attempt)| attempt.to);
+            let busy = self.claims.counted().map(|open| open.worker).chain(copying);
+            let busy = some_of(busy.map(name));
             let holders = || some_of(self.upkeep.doubted().map(name));
             obstacles.push(format!(
                 "waiting for {}",

@@ -90,7 +90,7 @@ impl Schedule {
                     Stage::Copying(_) => false,
                 };
             let is_hopeless = is_idle || self.copies.is_hopeless(id);
-            let is_blocked = !fleet.is_live(worker)
+            let is_blocked = !fleet.delivers(worker)
                 || fleet.is_disk_stalled(worker)
                 || (receiver.cut_off && open.is_fetching());
             if !self.claims.is_spare(id) && (is_hopeless || is_blocked) {
