@@ -68,7 +68,7 @@ impl World {
         };
         let has = |host: &Host| host.gear.disk.file(location).is_some();
         let mut healthy = self.hosts.iter().filter(|host| host.is_healthy());
-        if let Some(host) = healthy.clone().find(|host| is_listed(host) != has(host)) {
+        if let Some(host) = healthy.clone().find(|host| is_listed(host) && !has(host)) {
             let number = host.gear.spec.number;
             return Some(broken(
                 Promise::Repaired,
@@ -76,7 +76,7 @@ impl World {
             ));
         }
         let holders = self.hosts.iter().filter(|host| !host.gear.is_lost);
-        let holders = holders.filter(|host| has(host) || is_listed(host));
+        let holders = holders.filter(|host| is_listed(host));
         let is_short = !redundancy.is_met(holders.map(|host| &host.gear.spec.site));
         let has_source = healthy.any(|host| host.gear.disk.has_sound(location, file.facts));
         (is_short && has_source && self.has_room_for(redundancy))
