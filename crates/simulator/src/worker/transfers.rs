@@ -177,6 +177,10 @@ impl Process {
 
     pub(super) fn drive_pulls(&mut self, gear: &mut Gear, stage: &mut Stage) {
         self.skip_needless_copies(gear, stage);
+        // First, since orders may have abandoned a pull that has just ended.
+        if self.has_news {
+            self.poll_pulls(gear, stage);
+        }
         while let Some(at) = self.transfers.iter().position(|transfer| transfer.end.is_some()) {
             let transfer = self.transfers.remove(at);
             self.end_transfer(transfer, gear, stage);
@@ -184,9 +188,13 @@ impl Process {
         }
         let is_due =
             stage.now.as_millis().is_multiple_of(POLL_GAP_MILLIS) && self.pulling.is_busy();
-        if !std::mem::take(&mut self.has_news) && !is_due {
-            return;
+        if self.has_news || is_due {
+            self.poll_pulls(gear, stage);
         }
+    }
+
+    fn poll_pulls(&mut self, gear: &Gear, stage: &mut Stage) {
+        self.has_news = false;
         let me = self.session.as_ref().map(|session| session.worker);
         for transfer in self.transfers.iter().filter(|transfer| Some(transfer.peer) != me) {
             if let Request::Pull(id, _) = transfer.request {
