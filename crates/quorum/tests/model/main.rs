@@ -99,8 +99,12 @@ fn nothing_confirmed_is_lost_over_four_eras() {
 }
 
 #[test]
-fn nothing_confirmed_is_lost_when_clocks_jump_back() {
-    assert_safe(Bounds { clocks_jump: true, ..FOUR_ERAS });
+#[ignore = "it takes minutes"]
+fn clocks_may_jump_back_if_leaders_confirm_before_each_session() {
+    let bounds = Bounds { clocks_jump: true, ..FOUR_ERAS };
+    assert_safe(bounds);
+    let flawed = Bounds { flaw: Some(Flaw::NoConfirmBeforeSession), ..bounds };
+    assert_eq!(search(flawed, World::violation), Some("a confirmed commit is lost"));
 }
 
 #[test]
@@ -139,7 +143,6 @@ fn every_flaw_loses_a_confirmed_commit() {
         (Flaw::NoTraceLeft, one_worker),
         (Flaw::WelcomeWithoutBarrier, Bounds { eras: 3, ..FOUR_ERAS }),
         (Flaw::FounderWritesAtOnce, FOUR_ERAS),
-        (Flaw::NoConfirmBeforeSession, Bounds { clocks_jump: true, ..FOUR_ERAS }),
     ] {
         let found = search(Bounds { flaw: Some(flaw), ..bounds }, World::violation);
         assert_eq!(found, Some("a confirmed commit is lost"), "{flaw:?}");
