@@ -154,7 +154,8 @@ impl Schedule {
                 self.written(id, written, view, out);
             }
             JobEvent::ClaimFailed(id, fault) if is_ours(&self.claims, id) => {
-                self.claim_failed(id, fault, view, out);
+                // Its strike has yet to take effect, so an offer would give it the same cells again.
+                return self.claim_failed(id, fault, view, out);
             }
             // The work was taken back while this was on its way.
             _ => {}
