@@ -195,6 +195,11 @@ impl Schedule {
     fn is_worth_racing(&self, open: &Open, view: View) -> bool {
         let Stage::Copying(written) = open.stage else { return true };
         let Some(attempt) = self.copies.attempt(open.claim.id) else { return false };
+        // If a second copy is as late as the first, a third would only share the same slow link.
+        let is_copying = |rival| self.copies.attempt(rival).is_some();
+        if self.claims.rivals(open.claim.id).into_iter().any(is_copying) {
+            return false;
+        }
         let seconds = (view.fleet.now() - attempt.started_at).as_secs_f64();
         let done_bytes = (written.facts.bytes as f64 - attempt.bytes_left).max(1.0);
         let afresh = self.seconds_afresh(open.cost, view) + self.patience.join_mean.as_secs_f64();
