@@ -15,7 +15,7 @@ use lazyjoin_protocol::session::{Answer, Described, Question};
 
 use crate::Cluster;
 use crate::outbox::{Subject, Topic};
-use crate::runs::Watch;
+use crate::watch::Watch;
 
 /// A worker reads all of its files before it answers, and cannot say how far it is.
 const PATIENCES_MAX: f64 = 30.0;

@@ -13,8 +13,8 @@ use rand::Rng;
 
 use crate::Cluster;
 use crate::commit::Committer;
-use crate::runs::Watch;
 use crate::summary::Record;
+use crate::watch::{Headway, Watch};
 
 /// Every serial of a job that is being redone is at least this, and every earlier one is less.
 const REDO_SERIAL_MIN: u64 = 1 << 63;
@@ -32,8 +32,8 @@ pub(crate) struct Join {
     pub committer: Committer,
     pub record: Record,
     pub watch: Watch,
-    /// The furthest that the job has got since its ledger last gained, and how often it has gained.
-    fraction_max: f64,
+    headway: Headway,
+    /// How often the ledger has gained.
     gains: usize,
 }
 
@@ -59,7 +59,7 @@ impl Join {
             committer: Committer::default(),
             record: Record::new(watch.started_at),
             watch,
-            fraction_max: 0.0,
+            headway: Headway::default(),
             gains: 0,
         };
         join.open_everywhere(cluster);
@@ -88,12 +88,8 @@ impl Join {
         self.try_commit(cluster);
 
         let Some(view) = cluster.view(self.job) else { return };
-        // Bytes that are thrown away and sent again never raise the high-water mark.
-        let fraction = self.schedule.fraction(view);
-        if fraction > self.fraction_max + 1e-9 {
-            self.fraction_max = fraction;
-            self.watch.advance(cluster);
-        } else if self.watch.has_expired(cluster) {
+        self.headway.note(self.schedule.fraction(view), view.fleet.now(), &mut self.watch);
+        if self.watch.has_expired(cluster) {
             self.watch.give_up(self.schedule.obstacles(view), cluster);
         }
     }
@@ -171,7 +167,7 @@ impl Join {
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
         if is_gain && self.gains <= ENTRIES_PER_SEGMENT_MAX * (segments + 10) {
             self.watch.advance(cluster);
-            self.fraction_max = 0.0;
+            self.headway = Headway::default();
         }
         Ok(is_gain)
     }
@@ -186,7 +182,7 @@ impl Join {
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule = new_schedule(self.job, self.policy, cluster);
         self.committer = Committer::default();
-        (self.fraction_max, self.gains) = (0.0, 0);
+        (self.headway, self.gains) = (Headway::default(), 0);
         self.open_everywhere(cluster);
     }
 }

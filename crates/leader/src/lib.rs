@@ -17,6 +17,7 @@ mod requests;
 mod runs;
 mod status;
 mod summary;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

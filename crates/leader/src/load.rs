@@ -8,7 +8,7 @@ use lazyjoin_protocol::session::{Answer, Question};
 
 use crate::Cluster;
 use crate::outbox::{Subject, Topic};
-use crate::runs::Watch;
+use crate::watch::Watch;
 
 pub(crate) struct Load {
     job: JobId,

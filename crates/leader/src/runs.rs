@@ -1,7 +1,5 @@
 //! Starts and stops the work for each job that the catalog says is running.
 
-use std::time::Duration;
-
 use lazyjoin_catalog::Command;
 use lazyjoin_model::{Failure, JobId, Work, WorkerId};
 use lazyjoin_protocol::session::{Answer, Holdings, Order};
@@ -10,6 +8,7 @@ use crate::attach::Attach;
 use crate::join::Join;
 use crate::load::Load;
 use crate::outbox::Subject;
+use crate::watch::Watch;
 use crate::{Cluster, Leader};
 
 /// More joins at once would only divide the same links and memory further. The rest wait.
@@ -140,39 +139,6 @@ impl Leader {
         for holdings in held {
             self.cluster.outbox.order(worker, Order::Close(holdings.job));
         }
-    }
-}
-
-/// Fails a job that has gone too long without lasting progress.
-#[derive(Clone, Copy)]
-pub(crate) struct Watch {
-    job: JobId,
-    patience: Duration,
-    pub started_at: Duration,
-    advanced_at: Duration,
-}
-
-impl Watch {
-    fn new(job: JobId, patience: Duration, now: Duration) -> Watch {
-        Watch { job, patience, started_at: now, advanced_at: now }
-    }
-
-    pub fn advance(&mut self, cluster: &Cluster) {
-        self.advanced_at = cluster.fleet.now();
-    }
-
-    /// How many times over the patience the job has now run.
-    pub fn patiences_spent(&self, cluster: &Cluster) -> f64 {
-        (cluster.fleet.now() - self.started_at).div_duration_f64(self.patience)
-    }
-
-    pub fn has_expired(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > self.patience
-    }
-
-    pub fn give_up(&self, obstacles: Vec<String>, cluster: &mut Cluster) {
-        let patience_seconds = self.patience.as_secs();
-        cluster.fail(self.job, Failure::Stuck { patience_seconds, obstacles });
     }
 }
 

@@ -25,8 +25,7 @@ impl World {
         if !self.has_healed() {
             return false;
         }
-        let entered_at = facts.entered_at.values().copied().max().unwrap_or_default();
-        let idle = now - facts.disturbed_at.max(entered_at);
+        let idle = now - facts.disturbed_at.max(facts.progressed_at);
         let is_waiting =
             self.clients.iter().any(|it| !it.is_done() && stage.time_of(it.cue).is_some());
         let unrest = if !jobs.is_empty() || is_waiting {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, Command};
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{FileFacts, JobId, Outcome, SegmentId, Sides, Work};
+use lazyjoin_model::{FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work};
 use lazyjoin_protocol::client::Request;
 
 use crate::data::Content;
@@ -64,8 +64,10 @@ pub struct Facts {
     requests: Vec<(Request, Duration)>,
     /// The files of the tables that each join named, as they were when it was logged.
     inputs: BTreeMap<JobId, Sides<Vec<FileFacts>>>,
-    /// When each join's ledger last changed.
-    entered_at: BTreeMap<JobId, Duration>,
+    /// For each split, the partitions that some receiver has been sent.
+    delivered: BTreeMap<(JobId, SplitId), Vec<bool>>,
+    /// When a ledger last changed, or a cell was delivered for the first time.
+    progressed_at: Duration,
     /// By name: when the job's end was logged, and at which index.
     ended: BTreeMap<String, (Duration, u64)>,
     /// By name: each version of a table, and since when.
@@ -75,6 +77,16 @@ pub struct Facts {
 impl Facts {
     pub fn note_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
         self.written.entry(id).or_default().push((content, now));
+    }
+
+    pub fn note_delivered(&mut self, job: JobId, split: SplitId, partitions: Span, now: Duration) {
+        let delivered = self.delivered.entry((job, split)).or_default();
+        delivered.resize(delivered.len().max(partitions.end as usize), false);
+        let cells = &mut delivered[partitions.start as usize..partitions.end as usize];
+        if cells.contains(&false) {
+            self.progressed_at = now;
+            cells.fill(true);
+        }
     }
 
     pub fn note_request(&mut self, request: Request, now: Duration) -> Ticket {
@@ -109,8 +121,8 @@ impl World {
                     stage.facts.inputs.insert(*job, join.tables.map(files));
                 }
             }
-            Command::Enter(job, entry) => {
-                stage.facts.entered_at.insert(*job, stage.now);
+            Command::Enter(_, entry) => {
+                stage.facts.progressed_at = stage.now;
                 match entry {
                     Entry::Accept(..) => stage.reach(Moment::SegmentAccepted),
                     Entry::Totals(..) => {}

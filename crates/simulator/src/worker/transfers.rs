@@ -288,7 +288,12 @@ impl Process {
             Err(Setback::Refused(_)) => Outcome::Refused,
             Err(Setback::Broken) => Outcome::Broken,
         };
-        if let Request::Pull(id, _) = request {
+        if let Request::Pull(id, pull) = request {
+            for side in Side::BOTH.into_iter().filter(|_| cargo.is_ok()) {
+                for split in pull.rows[side].iter().map(|&index| SplitId { side, index }) {
+                    stage.facts.note_delivered(pull.job, split, pull.partitions, stage.now);
+                }
+            }
             return match cargo.map_or(Ok(()), |cargo| self.keep_blocks(segment, cargo, gear)) {
                 Ok(()) => self.pulling.finish(id, outcome, stage.instant()),
                 Err(fault) => self.fail_claim(segment, fault, stage),

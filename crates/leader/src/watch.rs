@@ -1,0 +1,67 @@
+//! Tells a job that is slow from one that is stuck.
+
+use std::time::Duration;
+
+use lazyjoin_model::{Failure, JobId};
+
+use crate::Cluster;
+
+const SPELLS_PER_PATIENCE: u32 = 5;
+
+/// Fails a job that has gone too long without lasting progress.
+#[derive(Clone, Copy)]
+pub(crate) struct Watch {
+    job: JobId,
+    patience: Duration,
+    pub started_at: Duration,
+    advanced_at: Duration,
+}
+
+impl Watch {
+    pub fn new(job: JobId, patience: Duration, now: Duration) -> Watch {
+        Watch { job, patience, started_at: now, advanced_at: now }
+    }
+
+    pub fn advance(&mut self, cluster: &Cluster) {
+        self.advanced_at = cluster.fleet.now();
+    }
+
+    /// How many times over the patience the job has now run.
+    pub fn patiences_spent(&self, cluster: &Cluster) -> f64 {
+        (cluster.fleet.now() - self.started_at).div_duration_f64(self.patience)
+    }
+
+    pub fn has_expired(&self, cluster: &Cluster) -> bool {
+        cluster.fleet.now() - self.advanced_at > self.patience
+    }
+
+    pub fn give_up(&self, obstacles: Vec<String>, cluster: &mut Cluster) {
+        let patience_seconds = self.patience.as_secs();
+        cluster.fail(self.job, Failure::Stuck { patience_seconds, obstacles });
+    }
+}
+
+/// Progress that the ledger does not show yet.
+///
+/// Work that fails and is tried again makes the job's fraction rise and fall, and now and then
+/// sets a record by chance. So only the lowest fraction in each spell of time counts.
+#[derive(Default)]
+pub(crate) struct Headway {
+    /// When the present spell began, and its lowest fraction so far.
+    spell: Option<(Duration, f64)>,
+    lasting_fraction: f64,
+}
+
+impl Headway {
+    pub fn note(&mut self, fraction: f64, now: Duration, watch: &mut Watch) {
+        let (began_at, lowest) = self.spell.get_or_insert((now, fraction));
+        *lowest = lowest.min(fraction);
+        if now - *began_at >= watch.patience / SPELLS_PER_PATIENCE {
+            if *lowest > self.lasting_fraction + 1e-9 {
+                self.lasting_fraction = *lowest;
+                watch.advanced_at = watch.advanced_at.max(*began_at);
+            }
+            self.spell = None;
+        }
+    }
+}
