@@ -43,22 +43,22 @@ impl Watch {
 
 /// Progress that the ledger does not show yet.
 ///
-/// Work that fails and is tried again makes the job's fraction rise and fall, and now and then
-/// sets a record by chance. So only the lowest fraction in each spell of time counts.
+/// Work that fails and is tried again makes the count of steps rise and fall, and now and then
+/// sets a record by chance. So only the lowest count in each spell of time counts.
 #[derive(Default)]
 pub(crate) struct Headway {
-    /// When the present spell began, and its lowest fraction so far.
+    /// When the present spell began, and its lowest count so far.
     spell: Option<(Duration, f64)>,
-    lasting_fraction: f64,
+    lasting_steps: f64,
 }
 
 impl Headway {
-    pub fn note(&mut self, fraction: f64, now: Duration, watch: &mut Watch) {
-        let (began_at, lowest) = self.spell.get_or_insert((now, fraction));
-        *lowest = lowest.min(fraction);
+    pub fn note(&mut self, steps: f64, now: Duration, watch: &mut Watch) {
+        let (began_at, lowest) = self.spell.get_or_insert((now, steps));
+        *lowest = lowest.min(steps);
         if now - *began_at >= watch.patience / SPELLS_PER_PATIENCE {
-            if *lowest > self.lasting_fraction + 1e-9 {
-                self.lasting_fraction = *lowest;
+            if *lowest > self.lasting_steps + 1e-9 {
+                self.lasting_steps = *lowest;
                 watch.advanced_at = watch.advanced_at.max(*began_at);
             }
             self.spell = None;

@@ -229,6 +229,12 @@ impl Copies {
         self.wants.iter().filter_map(|(&id, want)| Some((id, want.attempt?)))
     }
 
+    pub(crate) fn fractions_arrived(&self) -> f64 {
+        let arrived =
+            |want: &Want| Some(1.0 - want.attempt?.bytes_left / want.facts.bytes.max(1) as f64);
+        self.wants.values().filter_map(arrived).sum()
+    }
+
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = SegmentId> {
         self.wants.keys().copied()
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
 
+use crate::claims::{Open, Stage};
 use crate::shares::{CRAWLING, SLOW};
 use crate::{Schedule, View};
 
@@ -32,6 +33,17 @@ impl Schedule {
         let whole = self.sizes.bytes(view.ledger.extent().whole()) * (1.0 + outlook.result_ratio());
         let moved = 1.0 - (outlook.unfetched_bytes + outlook.uncopied_bytes) / whole.max(1.0);
         0.05 * self.senders.scanned_fraction() + 0.95 * moved.clamp(0.0, 1.0)
+    }
+
+    /// How many steps the open claims and copies have behind them. Unlike [`Schedule::fraction`],
+    /// it rests on no estimate of sizes, and falls only when work is accepted or thrown away.
+    pub fn steps_done(&self) -> f64 {
+        let steps = |open: &Open| match open.stage {
+            Stage::Fetching { fraction } => f64::from(fraction),
+            Stage::Joining => 1.0,
+            Stage::Copying(_) => 2.0,
+        };
+        self.claims.all().map(steps).sum::<f64>() + self.copies.fractions_arrived()
     }
 
     pub fn progress(&self, view: View) -> Progress {
