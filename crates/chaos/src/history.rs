@@ -15,6 +15,11 @@ pub enum Entry {
     Call(Call),
     Fault(Fault),
     Wait(Wait),
+    /// For whoever reads a history in which a fault has not ended yet.
+    Note {
+        at_ms: u64,
+        text: String,
+    },
     /// A node ended or panicked without being told to.
     Crash {
         node: String,

@@ -60,6 +60,7 @@ pub fn check(history: &[Entry]) -> Vec<Violation> {
             Entry::Call(call) => record.calls.push(call),
             Entry::Fault(fault) => record.faults.push(fault),
             Entry::Wait(wait) => record.waits.push(wait),
+            Entry::Note { .. } => {}
             Entry::Crash { node, at_ms, log } => {
                 found.push(Promise::NoCrash.broken(*at_ms, format!("{node} crashed: {log}")));
             }

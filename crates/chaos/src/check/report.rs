@@ -81,6 +81,7 @@ pub fn timeline(history: &[Entry]) -> String {
             span.start_ms,
             format!("WAIT for {goal:?}, {} ms {}", span.ms(), unmet.as_deref().unwrap_or_default()),
         ),
+        Entry::Note { at_ms, text } => (*at_ms, text.clone()),
         Entry::Crash { node, at_ms, log } => (*at_ms, format!("CRASH of {node}: {log}")),
         Entry::Memory { node, at_ms, peak_bytes, .. } => {
             (*at_ms, format!("{node} peaked at {} MiB", peak_bytes >> 20))

@@ -54,7 +54,7 @@ impl Clients<'_> {
         Ok(match scenario {
             0 => Box::new(move || {
                 self.submit(&first)?;
-                self.export(&table, Twist::None)
+                self.export(&table, Twist::CountCopies)
             }),
             1 => Box::new(move || {
                 race(
@@ -66,7 +66,7 @@ impl Clients<'_> {
             }),
             2 => Box::new(move || {
                 race(|| self.submit(&first), soon, || self.submit(&second))?;
-                self.export(&table, Twist::None)
+                self.export(&table, Twist::CountCopies)
             }),
             3 => Box::new(move || {
                 self.submit(&first)?;

@@ -1,5 +1,6 @@
 //! A node's disk and wall clock, as the run controls them: through `shim.c`, and by changing files behind its back.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -8,6 +9,8 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+
+use super::stock::hash;
 
 /// The folder that holds a node's `data` and `input`.
 pub struct Disk(PathBuf);
@@ -48,6 +51,11 @@ pub fn files_under(dir: &Path) -> Vec<(PathBuf, fs::Metadata)> {
     files
 }
 
+/// The hashes of the contents of the files under `dir`.
+pub fn contents_under(dir: &Path) -> HashSet<u64> {
+    files_under(dir).into_iter().filter_map(|(path, _)| fs::read(path).ok()).map(hash).collect()
+}
+
 impl Disk {
     pub fn around(data: &Path) -> Self {
         Self(data.parent().expect("--data is inside a folder").into())
@@ -79,7 +87,7 @@ impl Disk {
 
     /// Undoes the unsynced writes of a node that is not running. Returns how many files that changed.
     pub fn lose_power(&self) -> Result<usize> {
-        let mut changed = 0;
+        let mut changed = self.lose_names(&self.0.join("data"))?;
         for (path, about) in self.files() {
             let Ok(log) = fs::read(self.0.join(format!("unsynced/{}", about.ino()))) else {
                 continue;
@@ -101,6 +109,20 @@ impl Disk {
         }
         self.forget_unsynced()?;
         Ok(changed)
+    }
+
+    fn lose_names(&self, dir: &Path) -> Result<usize> {
+        let Some(about) = fs::metadata(dir).ok().filter(fs::Metadata::is_dir) else { return Ok(0) };
+        let log = fs::read_to_string(self.0.join(format!("unsynced/{}", about.ino())))
+            .unwrap_or_default();
+        let names = log.split_inclusive('\0').filter_map(|name| name.strip_suffix('\0'));
+        let mut lost = names
+            .filter(|name| fs::remove_file(name).or_else(|_| fs::remove_dir_all(name)).is_ok())
+            .count();
+        for entry in fs::read_dir(dir)? {
+            lost += self.lose_names(&entry?.path())?;
+        }
+        Ok(lost)
     }
 
     /// Copies the data of a node that is not writing.
@@ -138,13 +160,6 @@ impl Disk {
         file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset).ok()?;
         file.set_modified(about.modified().ok()?).ok()?;
         Some(format!("{}@{offset}", path.strip_prefix(&self.0).ok()?.display()))
-    }
-
-    pub fn holds(&self, content: &[u8]) -> bool {
-        self.files().iter().any(|(path, about)| {
-            about.len() == content.len() as u64
-                && fs::read(path).is_ok_and(|found| found == content)
-        })
     }
 
     fn set(&self, at: u64, value: i64) -> Result<()> {
@@ -187,6 +202,16 @@ mod tests {
         assert_eq!(content(), "XXnced more");
         assert_eq!(disk.lose_power().unwrap(), 1);
         assert_eq!(content(), "synced");
+    }
+
+    #[test]
+    fn power_loss_keeps_only_the_names_that_were_synced() {
+        let (home, disk) = installed();
+        let script = "$d = $ARGV[1]; sub make { open F, qq(>$d/$_[0]); F->sync } make 'kept'; open D, $d; D->sync; make 'draft'; rename qq($d/draft), qq($d/lost)";
+        assert!(act(home.path(), script));
+        assert_eq!(disk.lose_power().unwrap(), 1);
+        let names: Vec<_> = disk.files().into_iter().map(|(path, _)| path).collect();
+        assert_eq!(names, [home.path().join("data/kept")]);
     }
 
     #[test]

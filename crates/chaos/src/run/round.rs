@@ -45,6 +45,9 @@ impl Stage<'_> {
 
     pub fn round(&self, first: Kind, kept: &mut Option<String>, random: &mut StdRng) -> Result<()> {
         let storm = storm::plan(first, &self.roster().clone(), &mut StdRng::from_rng(random));
+        let plan: Vec<_> =
+            storm.iter().map(|strike| (strike.act, &strike.victims, strike.hold)).collect();
+        self.record(Entry::Note { at_ms: self.now_ms(), text: format!("STORM {plan:?}") });
         let outlook = match first.1 {
             Target::TwoWorkers => Outlook::Wrecking,
             target if target.is_fatal() => Outlook::Fatal,

@@ -2,7 +2,7 @@
 //
 // A node started with `--data HOME/data` obeys the file HOME/faults. Its disk is HOME/data and HOME/input.
 // Before each write, what it overwrites goes to HOME/unsynced/INODE, and a sync deletes that file.
-// Playing those files backwards is a power loss. Names in directories count as durable at once.
+// For a directory, that file lists its new names. Undoing all that these files hold is a power loss.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -26,6 +26,9 @@ enum health { SOUND, FULL, FAILING, HUNG };
 enum access { READS, GROWS, CHANGES };
 struct faults { int64_t health, clock_offset_s, hits; };
 struct undo { int64_t file_bytes, offset, old_bytes; };
+
+// With an instant sync, no power loss would ever fall between a write and its sync.
+enum { SYNC_MICROSECONDS = 4000 };
 
 static volatile struct faults *faults;
 static char home[PATH_MAX / 2];
@@ -96,6 +99,18 @@ static void remember(int file, off_t offset, size_t bytes) {
     free(old);
 }
 
+// Called before `name` is made. One that exists stays, since it would survive with either its old file or its new.
+static void remember_name(const char *name) {
+    struct stat about;
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%.*s", (int)(strrchr(name, '/') - name), name);
+    if (!access(name, F_OK) || stat(path, &about)) return;
+    undo_path(path, &about);
+    int log = syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    syscall(SYS_write, log, name, strlen(name) + 1);
+    close(log);
+}
+
 static int made_durable(int file) {
     struct stat about;
     char path[PATH_MAX];
@@ -136,7 +151,11 @@ ssize_t pread64(int file, void *to, size_t bytes, off_t offset) {
     return file_on_disk(file) && refused(READS) ? -1 : REAL(pread64)(file, to, bytes, offset);
 }
 
-int fsync(int file) { return !file_on_disk(file) ? REAL(fsync)(file) : refused(CHANGES) ? -1 : made_durable(file); }
+int fsync(int file) {
+    if (!file_on_disk(file)) return REAL(fsync)(file);
+    usleep(SYNC_MICROSECONDS);
+    return refused(CHANGES) ? -1 : made_durable(file);
+}
 
 int fdatasync(int file) { return fsync(file); }
 
@@ -152,16 +171,25 @@ int open64(const char *path, int flags, ...) {
     va_end(rest);
     if (!path_on_disk(path)) return REAL(open64)(path, flags, mode);
     if (refused((flags & O_CREAT) && access(path, F_OK) ? GROWS : READS)) return -1;
+    if (flags & O_CREAT) remember_name(path);
     int file = REAL(open64)(path, flags, mode);
     if (file >= 0 && (flags & O_TRUNC)) made_durable(file);
     return file;
 }
 
-int mkdir(const char *path, mode_t mode) {
-    return path_on_disk(path) && access(path, F_OK) && refused(GROWS) ? -1 : REAL(mkdir)(path, mode);
-}
+#define NAME(call, path, kind) \
+    if (!path_on_disk(path)) return call; \
+    if (refused(access(path, F_OK) ? kind : READS)) return -1; \
+    remember_name(path); \
+    return call
 
-int rename(const char *from, const char *to) { return path_on_disk(to) && refused(CHANGES) ? -1 : REAL(rename)(from, to); }
+int mkdir(const char *path, mode_t mode) { NAME(REAL(mkdir)(path, mode), path, GROWS); }
+
+int rename(const char *from, const char *to) { NAME(REAL(rename)(from, to), to, CHANGES); }
+
+int linkat(int from_dir, const char *from, int to_dir, const char *to, int flags) {
+    NAME(REAL(linkat)(from_dir, from, to_dir, to, flags), to, GROWS);
+}
 
 int unlink(const char *path) { return path_on_disk(path) && refused(CHANGES) ? -1 : REAL(unlink)(path); }
 

@@ -1,6 +1,6 @@
 //! One cluster with its history. Every client command goes through here, so none is left out of the record.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -14,7 +14,7 @@ use lazyjoin_testbed::network::{Links, Network, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use super::Options;
-use super::disk::{Disk, files_under};
+use super::disk::{Disk, contents_under};
 use super::stock::Stock;
 use crate::history::{Call, End, Entry, Folder, Request, Source, Span};
 
@@ -195,6 +195,11 @@ impl<'a> Stage<'a> {
             _ => (CALL_TIME_MAX, End::Hung),
         };
 
+        // Reading may make the cluster notice a missing copy and mend it, so the disks are searched first.
+        let searched = self.cluster.workers().filter(|_| twist == Twist::CountCopies);
+        let disks: Vec<_> =
+            searched.map(|worker| contents_under(&self.cluster.data_dir(worker))).collect();
+
         let (start_ms, began) = (self.now_ms(), Instant::now());
         let mut client = self.cluster.spawn(&args)?;
         while !client.has_ended() && began.elapsed() < time_max {
@@ -211,7 +216,7 @@ impl<'a> Stage<'a> {
         let span = self.since(start_ms);
 
         let folder = export.exists().then(|| Folder {
-            copies_min: (twist == Twist::CountCopies).then(|| self.copies_min(&export)).flatten(),
+            copies_min: copies_min(&export, &disks),
             digest: self.stock.of_folder(&export).map_err(|error| error.to_string()),
         });
         let _ = fs::remove_dir_all(&export);
@@ -219,19 +224,12 @@ impl<'a> Stage<'a> {
         self.record(Entry::Call(call.clone()));
         Ok(call)
     }
+}
 
-    /// A file that is on no disk was made by the client, as for a table with no rows.
-    fn copies_min(&self, export: &Path) -> Option<usize> {
-        let workers = self.roster().workers.clone();
-        let copies = |content: Vec<u8>| {
-            workers
-                .iter()
-                .filter(|&&worker| self.disk(Node::Worker(worker)).holds(&content))
-                .count()
-        };
-        let contents = files_under(export).into_iter().filter_map(|(path, _)| fs::read(path).ok());
-        contents.map(copies).filter(|&copies| copies > 0).min()
-    }
+/// A file that is on no disk was made by the client, or came from a job that committed meanwhile.
+fn copies_min(export: &Path, disks: &[HashSet<u64>]) -> Option<usize> {
+    let copies = |content| disks.iter().filter(|disk| disk.contains(&content)).count();
+    contents_under(export).into_iter().map(copies).filter(|&copies| copies > 0).min()
 }
 
 fn tail(text: &str) -> String {
