@@ -58,6 +58,28 @@ pub fn reserve<T>(vec: &mut Vec<T>, more: usize) {
     }
 }
 
+/// Remembers what some function gave for recent words. Rows that came from one dictionary entry share
+/// a place, so this spares most of the hashing and copying of such strings.
+pub struct Memo([(u64, u64); Memo::SLOTS]);
+
+impl Memo {
+    const SLOTS: usize = 256;
+
+    pub fn new() -> Memo {
+        // No place is all ones.
+        Memo([(u64::MAX, 0); Memo::SLOTS])
+    }
+
+    #[inline]
+    pub fn get(&mut self, place: u64, compute: impl FnOnce() -> u64) -> u64 {
+        let slot = &mut self.0[(place.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize];
+        if slot.0 != place {
+            *slot = (place, compute());
+        }
+        slot.1
+    }
+}
+
 impl Values {
     pub fn new(kind: Kind) -> Values {
         Values { kind, words: Vec::new(), data: Vec::new() }
@@ -93,6 +115,14 @@ impl Values {
         match self.kind {
             Kind::Bytes => self.bytes(word) == other.bytes(other_word),
             _ => word == other_word,
+        }
+    }
+
+    /// The length of all the strings, were each a copy.
+    pub fn string_bytes(&self) -> usize {
+        match self.kind {
+            Kind::Bytes => self.words.iter().map(|&word| length_of(word)).sum(),
+            _ => 0,
         }
     }
 
@@ -178,9 +208,12 @@ impl Batch {
         self.columns.iter_mut().for_each(|column| column.advance(rows, keep_bytes));
     }
 
-    /// The size of the values themselves.
+    /// The size of the values, were each a copy.
     pub fn bytes(&self) -> usize {
-        self.columns.iter().map(|column| SLOT_BYTES * column.len() + column.values.data.len()).sum()
+        self.columns
+            .iter()
+            .map(|column| SLOT_BYTES * column.len() + column.values.string_bytes())
+            .sum()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::column::{Kind, Values};
+use crate::column::{Kind, Memo, Values};
 use crate::hash::mix;
 
 /// A hash table of numbers, whose owner keeps the values that they stand for.
@@ -43,6 +43,16 @@ impl Numbering {
         }
     }
 
+    /// The number of `word` among `distinct`, to which it is added if it is new.
+    #[inline]
+    pub fn number_word(&mut self, word: u64, distinct: &mut Vec<u64>) -> u32 {
+        let (number, new) = self.number(mix(word), |number| distinct[number] == word);
+        if new {
+            distinct.push(word);
+        }
+        number
+    }
+
     pub fn memory_bytes(&self) -> usize {
         8 * self.slots.len()
     }
@@ -64,7 +74,8 @@ impl Numbering {
 
     #[cold]
     fn grow(&mut self) {
-        let larger = vec![0; 2 * self.slots.len()];
+        let factor = if self.slots.len() < 2048 { 4 } else { 2 };
+        let larger = vec![0; factor * self.slots.len()];
         for slot in std::mem::replace(&mut self.slots, larger) {
             if slot != 0
                 && let Err(vacant) = self.probe(slot, |_| false)
@@ -92,39 +103,33 @@ impl Distinct {
     }
 
     #[inline]
-    pub fn find(&self, source: &Values, word: u64) -> Option<u32> {
-        let ours = &self.values;
-        self.numbering.find(hash(source, word), |n| ours.equal(ours.words[n], source, word))
+    pub fn find(&self, string: &[u8]) -> Option<u32> {
+        self.numbering
+            .find(xxh3_64(string), |it| self.values.bytes(self.values.words[it]) == string)
     }
 
     /// The number of each of `words`, which are values in `source`.
     pub fn number_all(&mut self, source: &Values, words: &[u64]) -> Vec<u32> {
-        let mut previous = None;
-        let number = |&word: &u64| match previous {
-            Some((previous_word, number)) if previous_word == word => number,
-            _ => {
-                let ours = &self.values;
-                let equal = |number: usize| ours.equal(ours.words[number], source, word);
-                let (number, new) = self.numbering.number(hash(source, word), equal);
-                if new {
-                    self.values.push_from(source, word);
-                }
-                previous = Some((word, number));
-                number
+        let Distinct { values: ours, numbering } = self;
+        if source.kind != Kind::Bytes {
+            return words
+                .iter()
+                .map(|&word| numbering.number_word(word, &mut ours.words))
+                .collect();
+        }
+        let mut number = |string: &[u8]| {
+            let (number, new) =
+                numbering.number(xxh3_64(string), |it| ours.bytes(ours.words[it]) == string);
+            if new {
+                ours.push_bytes(string);
             }
+            u64::from(number)
         };
-        words.iter().map(number).collect()
+        let mut memo = Memo::new();
+        words.iter().map(|&word| memo.get(word, || number(source.bytes(word))) as u32).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.values.memory_bytes() + self.numbering.memory_bytes()
-    }
-}
-
-#[inline]
-fn hash(source: &Values, word: u64) -> u64 {
-    match source.kind {
-        Kind::Bytes => xxh3_64(source.bytes(word)),
-        _ => mix(word),
     }
 }

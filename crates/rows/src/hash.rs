@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::column::{Column, Kind};
+use crate::column::{Column, Kind, Memo};
 
 /// Scrambles a word, one to one.
 #[inline]
@@ -37,7 +37,12 @@ pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
             *hash = mix(*hash ^ word).wrapping_add(if null { NULL } else { START });
         };
         match values.kind {
-            Kind::Bytes => rows.for_each(|((h, &w), &null)| add(h, xxh3_64(values.bytes(w)), null)),
+            Kind::Bytes => {
+                let mut memo = Memo::new();
+                for ((hash, &word), &null) in rows {
+                    add(hash, memo.get(word, || xxh3_64(values.bytes(word))), null);
+                }
+            }
             _ => rows.for_each(|((h, &w), &null)| add(h, w, null)),
         }
     }

@@ -56,13 +56,15 @@ fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
         (_, 128..) => 1,
         _ => 0,
     };
-    // Two sets of counters, so that equal neighbours do not wait for each other.
-    let mut halves = [[0u32; SYMBOLS]; 2];
-    for (index, &number) in numbers.iter().enumerate() {
-        halves[index % 2][split(number, leading).0 % SYMBOLS] += 1;
-    }
+    let mut counts = [0u32; SYMBOLS];
+    let count = |&number: &u64| {
+        let symbol = split(number, leading).0 as u8;
+        counts[usize::from(symbol)] += 1;
+        symbol
+    };
+    let symbols: Vec<u8> = numbers.iter().map(count).collect();
     let end = split(mask(widest), leading).0 + 1;
-    let counts: Vec<u32> = (0..end).map(|symbol| halves[0][symbol] + halves[1][symbol]).collect();
+    let counts = &counts[..end];
     let first = counts.iter().take_while(|&&count| count == 0).count();
     let counts = &counts[first..end - counts.iter().rev().take_while(|&&count| count == 0).count()];
 
@@ -75,21 +77,33 @@ fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
 
     out.extend([HUFFMAN + leading as u8, first as u8, (counts.len() - 1) as u8]);
     pack(lengths.iter().map(|&length| length.into()), 4, lengths.len(), out);
-    let mut table = [(0u16, 0u8); SYMBOLS];
+    /// A symbol's code and its width, and the same for its low bits.
+    #[derive(Clone, Copy, Default)]
+    struct Entry {
+        low_mask: u64,
+        code: u32,
+        code_bits: u8,
+        all_bits: u8,
+    }
+    let mut table = [Entry::default(); SYMBOLS];
     for (at, code) in assign_codes(&lengths).expect("Huffman's lengths make a code") {
-        table[first + at] = (code, lengths[at]);
+        let (code_bits, low) = (lengths[at], low_bits(first + at, leading));
+        table[first + at] = Entry {
+            low_mask: mask(low),
+            code: code.into(),
+            code_bits,
+            all_bits: code_bits + low as u8,
+        };
     }
     put_varint(bits.div_ceil(8) as u64, out);
     write_bits(bits, out, |writer| {
-        for &number in numbers {
-            let (symbol, low) = split(number, leading);
-            let (code, length) = table[symbol % SYMBOLS];
-            let (code, length, rest) = (u64::from(code), u32::from(length), number & !(!0 << low));
-            if length + low <= STEP_BITS {
-                writer.put(rest << length | code, length + low);
+        for (&number, &symbol) in numbers.iter().zip(&symbols) {
+            let Entry { low_mask, code, code_bits, all_bits } = table[usize::from(symbol)];
+            if u32::from(all_bits) <= STEP_BITS {
+                writer.put((number & low_mask) << code_bits | u64::from(code), all_bits.into());
             } else {
-                writer.put(code, length);
-                writer.put(rest, low);
+                writer.put(code.into(), code_bits.into());
+                writer.put(number & low_mask, (all_bits - code_bits).into());
             }
         }
     });

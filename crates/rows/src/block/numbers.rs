@@ -3,7 +3,7 @@
 use super::codes;
 use crate::bits::{Cursor, mask, put_varint, unzigzag, width, zigzag};
 use crate::distinct::Numbering;
-use crate::hash::mix;
+
 use crate::scale::Divisor;
 
 const CONSTANT: u8 = 0;
@@ -32,14 +32,14 @@ pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
 
 /// Zero for a value that is new, and otherwise one more than its number in order of appearance.
 /// Frequent values tend to appear early, so they get small codes without any sorting.
-pub fn references(numbers: impl Iterator<Item = u32>) -> Vec<u64> {
+pub fn references(numbers: &[u32]) -> Vec<u64> {
     let mut seen = 0;
-    let refer = |number: u32| {
+    let refer = |&number: &u32| {
         let new = number == seen;
         seen += u32::from(new);
         if new { 0 } else { u64::from(number) + 1 }
     };
-    numbers.map(refer).collect()
+    numbers.iter().map(refer).collect()
 }
 
 /// Replaces references with the values that `read_distinct`, told how many there are, returns.
@@ -77,21 +77,30 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
     if depth < DEPTH_MAX && runs as f32 * (bits + 4.0) + 48.0 < count * bits {
         return write_runs(numbers, runs, depth, out);
     }
-    if depth < DEPTH_MAX && bits > 5.0 && write_repeats(numbers, bits, range_bits, out) {
+    if depth < DEPTH_MAX
+        && bits > 5.0
+        && range_bits > 7
+        && write_repeats(numbers, bits, range_bits, out)
+    {
         return;
     }
     out.push(form);
     put_varint(zigzag(least), out);
     put_varint(divisor.value, out);
-    let steps = numbers.windows(2).map(|pair| offset(pair[1]).wrapping_sub(offset(pair[0])));
-    let coded: Vec<u64> = match form {
-        OFFSETS => numbers.iter().map(|&number| offset(number)).collect(),
-        STEPS => steps.map(zigzag).collect(),
-        _ => steps.map(|step| step & mask(range_bits)).collect(),
+    let mut coded: Vec<u64> = match divisor.value {
+        1 => numbers.iter().map(|number| number.wrapping_sub(least)).collect(),
+        _ => numbers.iter().map(|&number| offset(number)).collect(),
     };
     if form != OFFSETS {
         out.push(range_bits as u8);
-        put_varint(offset(numbers[0]), out);
+        put_varint(coded[0], out);
+        let (steps, range) =
+            (coded.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])), mask(range_bits));
+        coded = if form == STEPS {
+            steps.map(zigzag).collect()
+        } else {
+            steps.map(|step| step & range).collect()
+        };
     }
     codes::write(&coded, out);
 }
@@ -139,17 +148,13 @@ fn write_repeats(numbers: &[u64], bits: f32, range_bits: u32, out: &mut Vec<u8>)
     let mut numbering = Numbering::with_capacity(numbers.len().min(2 * TRIAL));
     let (mut distinct, mut numbered) = (Vec::new(), Vec::with_capacity(numbers.len()));
     for &value in numbers {
-        let (number, new) = numbering.number(mix(value), |number| distinct[number] == value);
-        if new {
-            distinct.push(value);
-        }
-        numbered.push(number);
+        numbered.push(numbering.number_word(value, &mut distinct));
         let dense = width(distinct.len() as u64) + 1 >= range_bits;
         if dense || (numbered.len() == TRIAL && distinct.len() > TRIAL - TRIAL / 32) {
             return false;
         }
     }
-    let references = references(numbered.into_iter());
+    let references = references(&numbered);
     let reference_bits: u32 = references.iter().map(|&reference| width(reference) + 1).sum();
     if (distinct.len() as f32 * bits + reference_bits as f32 + 96.0) > numbers.len() as f32 * bits {
         return false;

@@ -5,6 +5,7 @@
 //!             a pattern for each of those, the other strings end to end under zstd
 //! ```
 
+use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::numbers::{self, references, resolve};
@@ -21,6 +22,9 @@ const ZSTD_BYTES_MIN: usize = 48;
 /// No zstd frame expands by more than this.
 const ZSTD_RATIO_MAX: usize = 1 << 15;
 
+/// If so many strings hardly repeat, the rest are not searched for repeats.
+const TRIAL: usize = 512;
+
 const PATTERN_COUNT_MIN: usize = 8;
 
 /// Strings of more lengths than this are free text.
@@ -34,23 +38,25 @@ pub fn compressor() -> Compressor<'static> {
 
 /// Writes the strings of `values` at `places`, of which there is at least one.
 pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
-    let mut numbering = Numbering::with_capacity(places.len());
-    let mut distinct: Vec<&[u8]> = Vec::new();
-    let references = references(places.iter().map(|&place| {
-        let string = values.bytes(place);
-        let hash = xxhash_rust::xxh3::xxh3_64(string);
-        let (number, new) = numbering.number(hash, |number| distinct[number] == string);
+    let mut numbering = Numbering::with_capacity(places.len().min(TRIAL));
+    let (mut distinct, mut numbers) = (Vec::new(), Vec::with_capacity(places.len()));
+    for string in places.iter().map(|&place| values.bytes(place)) {
+        let (number, new) = numbering.number(xxh3_64(string), |number| distinct[number] == string);
         if new {
             distinct.push(string);
         }
-        number
-    }));
-    if distinct.len() > places.len() - places.len() / 64 - 1 {
-        out.push(false.into());
-        distinct = places.iter().map(|&place| values.bytes(place)).collect();
+        numbers.push(number);
+        if numbers.len() == TRIAL && distinct.len() >= TRIAL - TRIAL / 256 {
+            break;
+        }
+    }
+    let repeats =
+        numbers.len() == places.len() && places.len() - distinct.len() > places.len() / 64;
+    out.push(repeats.into());
+    if repeats {
+        numbers::write(&references(&numbers), out);
     } else {
-        out.push(true.into());
-        numbers::write(&references, out);
+        distinct = places.iter().map(|&place| values.bytes(place)).collect();
     }
     write_each(&distinct, zstd, out);
 }

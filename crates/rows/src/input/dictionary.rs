@@ -7,10 +7,11 @@
 use super::source::{Decompressor, Source, Stored};
 use super::values::read_plain;
 use super::{Result, corrupt};
-use crate::column::Values;
+use crate::column::{Values, length_of, place};
 use crate::schema::Physical;
 
 const HELD_BYTES_MIN: usize = 2 << 20;
+const SHORT_BYTES_MAX: usize = 32;
 const BLOB_BYTES_MIN: usize = 1 << 10;
 
 /// A dictionary is held after all once it has cost this many bytes for each that it gave.
@@ -23,6 +24,8 @@ pub struct Dictionary {
     /// The values from `first` on that are in memory: all of them, or one.
     held: Values,
     first: usize,
+    /// Whether all values are held and short, so that rows can share one copy of them all.
+    is_small: bool,
     rest: Source,
     read_bytes: usize,
     given_bytes: usize,
@@ -44,6 +47,7 @@ impl Dictionary {
             len,
             held: Values::new(physical.kind()),
             first: len,
+            is_small: false,
             rest: Source::default(),
             read_bytes: 0,
             given_bytes: stored.raw_bytes,
@@ -70,6 +74,12 @@ impl Dictionary {
             out.words.extend(indexes.iter().map(|&index| self.held.words[index as usize]));
             return Ok(indexes.len());
         }
+        if self.is_small && self.held.data.len() <= 4 * indexes.len() {
+            let shift = place(out.data.len(), 0);
+            out.data.extend_from_slice(&self.held.data);
+            out.words.extend(indexes.iter().map(|&index| self.held.words[index as usize] + shift));
+            return Ok(indexes.len());
+        }
         for (done, &index) in indexes.iter().enumerate() {
             if self.held.len() < self.len {
                 self.seek(index as usize)?;
@@ -93,7 +103,9 @@ impl Dictionary {
         if self.physical == Physical::Bytes {
             self.held.data.reserve_exact(source.remaining().saturating_sub(4 * self.len));
         }
-        read_plain(self.physical, &mut source, self.len, usize::MAX, &mut self.held).map(drop)
+        read_plain(self.physical, &mut source, self.len, usize::MAX, &mut self.held)?;
+        self.is_small = self.held.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
+        Ok(())
     }
 
     #[cold]

@@ -90,7 +90,7 @@ pub fn describe(path: &Path) -> Result<Description> {
     let mut reader = input.read(&columns, Part { index: 0, count: 1 }, 1 << 20, 256 << 10)?;
     let row_bytes = reader.next()?.map_or(0.0, |(batch, _)| {
         let per_row = |bytes: usize, rows: usize| SLOT_BYTES as f64 + bytes as f64 / rows as f64;
-        batch.columns.iter().map(|it| per_row(it.values.data.len(), it.len())).sum()
+        batch.columns.iter().map(|it| per_row(it.values.string_bytes(), it.len())).sum()
     });
     let decoded_bytes = stored_bytes.max(row_bytes * rows as f64) as u64;
     let facts = FileFacts {
@@ -243,7 +243,8 @@ impl Reader {
         for (leaf, column) in self.leaves.iter_mut().zip(&mut self.batch.columns) {
             leaf.fill(column, wanted, self.column_bytes, &mut self.decompressor)?;
         }
-        if self.batch.bytes() > ROW_BYTES_MAX {
+        let data_bytes = self.batch.columns.iter().map(|column| column.values.data.len());
+        if data_bytes.sum::<usize>() > ROW_BYTES_MAX {
             return Err(corrupt(format!("a row is larger than {} MiB", ROW_BYTES_MAX >> 20)));
         }
         let rows = self.batch.rows();

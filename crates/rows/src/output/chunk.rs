@@ -14,12 +14,15 @@ use super::pages::{Body, Compressor, Pages};
 use super::{Sink, encode, unwritable};
 use crate::JoinError;
 use crate::bits::Cursor;
-use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, reserve};
+use crate::column::{Column, Kind, Memo, SLOT_BYTES, Values, length_of, place, reserve};
 use crate::distinct::Distinct;
 use crate::schema::{Field, Leaf, Physical};
 
 /// How many pages are written in an encoding before it is chosen anew.
 const PAGES_PER_CHOICE: usize = 16;
+
+/// If so many leading values of a chunk hardly repeat, it gets no dictionary.
+const UNIQUE_TRIAL: usize = 1024;
 
 pub struct ChunkWriter {
     leaf: Leaf,
@@ -27,7 +30,7 @@ pub struct ChunkWriter {
     candidates: &'static [Encoding],
     repetitions: Vec<u8>,
     definitions: Vec<u8>,
-    /// Without the nulls. A value that follows itself is not copied again.
+    /// Without the nulls. Repeated strings mostly share one copy.
     staged: Values,
     /// The length of the staged strings, were each a copy.
     string_bytes: usize,
@@ -131,20 +134,19 @@ impl ChunkWriter {
             (self.leaf.definition_shift() == 0).then_some(())?;
         }
         if values.kind == Kind::Bytes {
-            let (data, mut previous) = (&mut self.staged.data, (u64::MAX, 0));
+            let (data, mut memo) = (&mut self.staged.data, Memo::new());
             for word in &mut words[start..] {
-                if *word != previous.0 {
+                *word = memo.get(*word, || {
                     let string = values.bytes(*word);
-                    if matches!(self.leaf.physical, Physical::Fixed(length) if length != string.len())
-                    {
-                        return None;
-                    }
-                    previous = (*word, crate::column::place(data.len(), string.len()));
                     reserve(data, string.len());
                     data.extend_from_slice(string);
-                }
-                self.string_bytes += length_of(*word);
-                *word = previous.1;
+                    place(data.len() - string.len(), string.len())
+                });
+            }
+            let mut lengths = words[start..].iter().map(|&word| length_of(word));
+            self.string_bytes += lengths.clone().sum::<usize>();
+            if let Physical::Fixed(fixed) = self.leaf.physical {
+                lengths.all(|length| length == fixed).then_some(())?;
             }
         }
         Some(())
@@ -215,7 +217,13 @@ impl ChunkWriter {
             self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 1 };
             return Ok(false);
         }
-        let indexes = distinct.number_all(staged, &staged.words);
+        let (head, rest) = staged.words.split_at(staged.len().min(UNIQUE_TRIAL));
+        let mut indexes = distinct.number_all(staged, head);
+        if self.pages.data.is_empty() && distinct.len() > UNIQUE_TRIAL - UNIQUE_TRIAL / 256 {
+            self.end_dictionary(Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 }, zstd)?;
+            return Ok(false);
+        }
+        indexes.extend(distinct.number_all(staged, rest));
         if distinct.len() > 2 * *len_when_chosen {
             let added = &distinct.values.words[known..];
             let (best_layout, index_bytes) = choice::best_layout(&indexes, distinct.len(), zstd);

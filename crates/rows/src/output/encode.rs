@@ -79,7 +79,12 @@ pub fn levels(levels: &[u8], level_max: u8, body: &mut Body) {
     if level_max > 0 {
         let start = body.bytes.len();
         body.bytes.extend([0; 4]);
-        hybrid(levels, width(level_max.into()), 64, &mut body.bytes);
+        if levels.iter().fold(0, |differences, level| differences | level ^ level_max) == 0 {
+            put_varint((levels.len() as u64) << 1, &mut body.bytes);
+            body.bytes.push(level_max);
+        } else {
+            hybrid(levels, width(level_max.into()), 64, &mut body.bytes);
+        }
         let length = (body.bytes.len() - start - 4) as u32;
         body.bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
         body.seam();

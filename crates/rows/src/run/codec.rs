@@ -11,14 +11,24 @@
 
 use std::cmp::Reverse;
 
-use crate::bits::{load, mask, unzigzag, width, zigzag};
-use crate::column::{Batch, Column, Kind, Values, length_of, reserve};
+use crate::bits::{load, unzigzag, zigzag};
+use crate::column::{Batch, Column, Kind, Memo, Values, length_of, reserve};
 use crate::distinct::Distinct;
 use crate::scale::{Decimals, Divisor};
 
 const NULL: u64 = 0;
 const VERBATIM: u64 = 1;
 const CODE_BITS_MAX: u32 = 56;
+
+/// The bytes of a code, by the position of its highest bit.
+const CODE_BYTES: [u8; 64] = {
+    let (mut bytes, mut bit) = ([0; 64], 0);
+    while bit < 64 {
+        bytes[bit] = bit as u8 / 7 + 1;
+        bit += 1;
+    }
+    bytes
+};
 
 /// What a dictionary entry takes, besides its bytes.
 const ENTRY_BYTES: usize = 4;
@@ -78,39 +88,46 @@ impl Encoder {
         let columns: Vec<_> = columns
             .map(|((column, codec), dictionary)| {
                 let (values, known) = (&column.values, dictionary.len() as u64);
-                let (codes, tailed) = match codec {
-                    ColumnCodec::Numbers(frame) => {
-                        (codes(column, rows, |word| frame.code(word)), VERBATIM..VERBATIM + 1)
+                let codes = match codec {
+                    ColumnCodec::Numbers(frame) => frame.codes(column, rows),
+                    ColumnCodec::Strings { .. } if known == 0 => {
+                        codes(column, rows, |word| 1 + length_of(word) as u64)
                     }
                     ColumnCodec::Strings { .. } => {
-                        let code = |word| match (known > 0).then(|| dictionary.find(values, word)) {
-                            Some(Some(entry)) => 1 + u64::from(entry),
-                            _ => 1 + known + length_of(word) as u64,
+                        let code = |word| match dictionary.find(values.bytes(word)) {
+                            Some(entry) => 1 + u64::from(entry),
+                            None => 1 + known + length_of(word) as u64,
                         };
-                        (codes(column, rows, code), 2 + known..u64::MAX)
+                        let mut memo = Memo::new();
+                        codes(column, rows, |word| memo.get(word, || code(word)))
                     }
+                };
+                let tailed = if values.kind == Kind::Bytes {
+                    2 + known..u64::MAX
+                } else {
+                    VERBATIM..VERBATIM + 1
                 };
                 (values, codes, tailed)
             })
             .collect();
 
-        let mut at = out.len();
-        reserve(out, batch.bytes() + 8);
-        out.resize(at + batch.bytes() + 8, 0);
+        let (mut at, bytes_max) = (out.len(), batch.bytes() + 8);
+        reserve(out, bytes_max);
+        out.resize(at + bytes_max, 0);
+        let bytes = out.as_mut_slice();
         for row in 0..rows {
             let start = at;
             for (values, codes, tailed) in &columns {
                 let code = codes[row];
-                let length = width(code | 1).div_ceil(7) as usize;
-                let stored = (code << 1 | 1) << (length - 1);
-                out[at..at + 8].copy_from_slice(&stored.to_le_bytes());
+                let length = usize::from(CODE_BYTES[(code | 1).ilog2() as usize]);
+                bytes[at..at + 8].copy_from_slice(&((code << 1 | 1) << (length - 1)).to_le_bytes());
                 at += length;
-                if tailed.contains(&code) {
+                if code.wrapping_sub(tailed.start) < tailed.end - tailed.start {
                     let word = values.words[row];
                     let verbatim = word.to_le_bytes();
                     let tail =
                         if values.kind == Kind::Bytes { values.bytes(word) } else { &verbatim };
-                    out[at..at + tail.len()].copy_from_slice(tail);
+                    bytes[at..at + tail.len()].copy_from_slice(tail);
                     at += tail.len();
                 }
             }
@@ -132,7 +149,7 @@ impl Codec {
         for codec in &self.columns {
             let stored = load(bytes, at);
             let length = stored.trailing_zeros() + 1;
-            let code = (stored & mask(8 * length)) >> length;
+            let code = stored << (64 - 8 * length) >> (64 - 7 * length);
             at += length as usize;
             let column = out.next();
             match codec {
@@ -199,6 +216,16 @@ impl Frame {
         Frame { decimals, base, divisor: Divisor::of(distances) }
     }
 
+    fn codes(&self, column: &Column, rows: usize) -> Vec<u64> {
+        if self.decimals.is_some() || self.divisor.value > 1 {
+            return codes(column, rows, |word| self.code(word));
+        }
+        codes(column, rows, |word| match zigzag(word.wrapping_sub(self.base)) {
+            distance if distance < (1 << CODE_BITS_MAX) - 2 => distance + 2,
+            _ => VERBATIM,
+        })
+    }
+
     #[inline]
     fn code(&self, word: u64) -> u64 {
         let number = self.decimals.map_or(word, |decimals| decimals.digits(word));
@@ -216,7 +243,7 @@ impl Frame {
 }
 
 #[inline]
-fn codes(column: &Column, rows: usize, code: impl Fn(u64) -> u64) -> Vec<u64> {
+fn codes(column: &Column, rows: usize, mut code: impl FnMut(u64) -> u64) -> Vec<u64> {
     let rows = column.values.words[..rows].iter().zip(&column.nulls);
     rows.map(|(&word, &null)| if null { NULL } else { code(word) }).collect()
 }
