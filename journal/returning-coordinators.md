@@ -104,7 +104,14 @@ all of it live when a commit is confirmed, and its workers keep their disks.
 | 3 | 4 | 2 | 0 | 2 | no | 19,633 |
 | 3 | 1 | 4 | 0 | 1 | no | 1,101,563 |
 | 5 | 1 | 2 | 0 | 3 | no | 570,618 |
+| 3 | 3 | 2 | 1 | 3 | no | 1,971,066 |
+| 3 | 1 | 3 | 1 | 2 | no | 4,300,480 |
+| 3 | 1 | 4 | 0 | 2 | no | 4,963,589 |
+| 3 | 2 | 3 | 0 | 2 | yes | 1,402,266 |
 | 3 | 1 | 4 | 0 | 1 | yes | 6,717,173 |
+| 3 | 1 | 4 | 0 | 2 | yes | 26,787,192 |
+
+All of these hold. The first four run with the other tests; the rest need `--ignored`.
 
 Another search, of 164,587 states, shows that with intact disks any majority and any half of the
 workers can always go on.
