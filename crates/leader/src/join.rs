@@ -88,7 +88,7 @@ impl Join {
         self.try_commit(cluster);
 
         let Some(view) = cluster.view(self.job) else { return };
-        self.headway.note(self.schedule.steps_done(), view.fleet.now(), &mut self.watch);
+        self.headway.note(self.schedule.steps_done(view), view.fleet.now(), &mut self.watch);
         if self.watch.has_expired(cluster) {
             self.watch.give_up(self.schedule.obstacles(view), cluster);
         }

@@ -57,7 +57,7 @@ impl Headway {
         let (began_at, lowest) = self.spell.get_or_insert((now, steps));
         *lowest = lowest.min(steps);
         if now - *began_at >= watch.patience / SPELLS_PER_PATIENCE {
-            if *lowest > self.lasting_steps + 1e-9 {
+            if *lowest > self.lasting_steps * (1.0 + 1e-9) {
                 self.lasting_steps = *lowest;
                 watch.advanced_at = watch.advanced_at.max(*began_at);
             }

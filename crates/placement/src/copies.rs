@@ -229,10 +229,9 @@ impl Copies {
         self.wants.iter().filter_map(|(&id, want)| Some((id, want.attempt?)))
     }
 
-    pub(crate) fn fractions_arrived(&self) -> f64 {
-        let arrived =
-            |want: &Want| Some(1.0 - want.attempt?.bytes_left / want.facts.bytes.max(1) as f64);
-        self.wants.values().filter_map(arrived).sum()
+    pub(crate) fn fraction_arrived(&self, id: SegmentId) -> f64 {
+        let left = |want: &Want| Some(want.attempt?.bytes_left / want.facts.bytes as f64);
+        1.0 - self.wants.get(&id).and_then(left).unwrap_or(1.0)
     }
 
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = SegmentId> {

@@ -35,15 +35,24 @@ impl Schedule {
         0.05 * self.senders.scanned_fraction() + 0.95 * moved.clamp(0.0, 1.0)
     }
 
-    /// How many steps the open claims and copies have behind them. Unlike [`Schedule::fraction`],
-    /// it rests on no estimate of sizes, and falls only when work is accepted or thrown away.
-    pub fn steps_done(&self) -> f64 {
-        let steps = |open: &Open| match open.stage {
-            Stage::Fetching { fraction } => f64::from(fraction),
-            Stage::Joining => 1.0,
-            Stage::Copying(_) => 2.0,
+    /// The steps that open work has behind it, times its cells. Unlike [`Schedule::fraction`], it
+    /// rests on no estimate of sizes. Spares may repeat each other, so only the best one counts.
+    pub fn steps_done(&self, view: View) -> f64 {
+        let steps = |open: &Open| {
+            let steps = match open.stage {
+                Stage::Fetching { fraction } => f64::from(fraction),
+                Stage::Joining => 1.0,
+                Stage::Copying(_) => 2.0 + self.copies.fraction_arrived(open.claim.id),
+            };
+            steps * open.claim.cover.cells() as f64
         };
-        self.claims.all().map(steps).sum::<f64>() + self.copies.fractions_arrived()
+        let spares = self.claims.all().filter(|open| self.claims.is_spare(open.claim.id));
+        let repairs = self.copies.wanted().filter_map(|id| {
+            let cells = view.ledger.segment(id)?.segment.cover.cells();
+            Some(self.copies.fraction_arrived(id) * cells as f64)
+        });
+        let best_spare = spares.map(steps).fold(0.0, f64::max);
+        self.claims.counted().map(steps).chain(repairs).sum::<f64>() + best_spare
     }
 
     pub fn progress(&self, view: View) -> Progress {
