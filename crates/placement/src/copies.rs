@@ -147,7 +147,10 @@ impl Copies {
                 if fleet.now() - self.targets[to].advanced_at > STUCK_AFTER {
                     out.push(Step::Strike(to, "its copies do not advance".into()));
                     self.redirect(id, out);
-                } else if !fleet.delivers(from) || !fleet.is_live(to) || fleet.is_disk_stalled(to) {
+                } else if fleet.is_mute(from) {
+                    self.failed(id, to, &Fault::Transfer("its holder is mute".into()), out);
+                    out.push(Step::Order(to, Order::AbandonCopy(id)));
+                } else if !fleet.is_live(from) || !fleet.is_live(to) || fleet.is_disk_stalled(to) {
                     self.take_attempt(id);
                     out.push(Step::Order(to, Order::AbandonCopy(id)));
                 }
