@@ -142,9 +142,10 @@ impl Schedule {
             let busy = self.claims.counted().map(|open| open.worker).chain(copying);
             let busy = some_of(busy.map(name));
             let holders = || some_of(self.upkeep.doubted().map(name));
+            let everyone = || some_of(fleet.live().map(name));
             obstacles.push(format!(
                 "waiting for {}",
-                busy.or_else(holders).as_deref().unwrap_or("the workers")
+                busy.or_else(holders).or_else(everyone).as_deref().unwrap_or("the workers")
             ));
         }
         obstacles
