@@ -102,7 +102,7 @@ impl World {
                 self.active.push((incident, incident.lasts.map(|lasts| now + lasts)));
             }
         }
-        self.stage.facts.disturbed_at = now;
+        self.stage.facts.note_disturbance(now);
         self.sum_ailments();
     }
 

@@ -108,7 +108,7 @@ impl World {
         let (quorum, now) = (&mut self.quorum, self.stage.now);
         quorum.newest += 1;
         note!(self.stage, "term {} begins", quorum.newest);
-        self.stage.facts.disturbed_at = now;
+        self.stage.facts.note_disturbance(now);
         let (address, seed) = (Address("coordinator:7000".into()), self.stage.random.random());
         let settings = Settings { address, cluster: CLUSTER, one_copy: false, seed };
         quorum.terms.push(Term {

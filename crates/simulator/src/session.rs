@@ -13,6 +13,8 @@ use crate::stage::Stage;
 
 /// Far more than a leader should ever have on its way to one worker of a small cluster.
 const QUEUED_MAX: usize = 5000;
+/// Behind so many messages that should have arrived, a heartbeat is put off.
+const BACKLOG_MAX: usize = 100;
 
 pub struct Session {
     pub host: usize,
@@ -62,6 +64,10 @@ impl<T> Pipe<T> {
     pub fn close(&self, stage: &mut Stage) {
         self.sever(stage);
         self.0.borrow_mut().push_back((stage.now + stage.lag(), None));
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.0.borrow().get(BACKLOG_MAX).is_some_and(|(at, _)| *at < now)
     }
 
     pub fn receive(&self, now: Duration) -> Option<Option<T>> {

@@ -53,7 +53,7 @@ pub struct Violation {
 pub struct Facts {
     pub has_seen_faults: bool,
     /// When a fault last struck or healed, a term began, or a job began or ended.
-    pub disturbed_at: Duration,
+    disturbed_at: Duration,
     pub leader_acted_at: Duration,
     pub corruptions: BTreeMap<JobId, u32>,
     /// Jobs whose client died.
@@ -77,6 +77,12 @@ pub struct Facts {
 impl Facts {
     pub fn note_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
         self.written.entry(id).or_default().push((content, now));
+    }
+
+    /// Work may have been lost, and to do it again is progress.
+    pub fn note_disturbance(&mut self, now: Duration) {
+        self.disturbed_at = now;
+        self.delivered.clear();
     }
 
     pub fn note_delivered(&mut self, job: JobId, split: SplitId, partitions: Span, now: Duration) {
@@ -112,7 +118,7 @@ impl World {
         let (catalog, stage) = (&self.quorum.catalog, &mut self.stage);
         match &command {
             Command::Submit { job, request, .. } => {
-                stage.facts.disturbed_at = stage.now;
+                stage.facts.note_disturbance(stage.now);
                 if let Work::Join(join) = &request.work {
                     let files = |name: &String| {
                         let files = catalog.tables().named(name).map(|it| &it.table.files);
@@ -134,7 +140,7 @@ impl World {
         }
         let Some(job) = ending else { return };
         note_version(&job.request.into, catalog, stage);
-        stage.facts.disturbed_at = stage.now;
+        stage.facts.note_disturbance(stage.now);
         stage.facts.ended.insert(job.request.name.clone(), (stage.now, self.quorum.index));
         let work = variant(&job.request.work);
         match catalog.jobs().named(&job.request.name).and_then(|(_, outcome)| outcome).cloned() {

@@ -131,7 +131,8 @@ impl Process {
         self.seek_leader(gear, quorum, stage);
         self.do_chores(gear, stage);
         self.drive_pulls(gear, stage);
-        if stage.now >= self.beat_at + self.pace {
+        let is_held_up = |session: &Rc<Session>| session.reports.is_overdue(stage.now);
+        if stage.now >= self.beat_at + self.pace && !self.session.as_ref().is_some_and(is_held_up) {
             self.beat(stage);
         }
     }
