@@ -3,7 +3,7 @@
 //! Copies are about half of all traffic, and they can go to anyone. So they are what evens out
 //! the inbound links: each goes to the worker that will be done soonest with all that it has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
@@ -39,6 +39,8 @@ struct Want {
     attempt: Option<Attempt>,
     /// The targets that failed, the latest last.
     failed: Vec<WorkerId>,
+    /// The targets whose own disk failed, which says nothing against the holders.
+    unable: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +70,8 @@ impl Copies {
         redundancy: Redundancy,
         holders: Vec<WorkerId>,
     ) {
-        let (avoided, failed) = (Vec::new(), Vec::new());
-        let fresh = Want { facts, redundancy, holders: vec![], avoided, attempt: None, failed };
+        let (avoided, attempt, failed, unable) = Default::default();
+        let fresh = Want { facts, redundancy, holders: vec![], avoided, attempt, failed, unable };
         self.wants.entry(id).or_insert(fresh).holders = holders;
     }
 
@@ -88,9 +90,11 @@ impl Copies {
     pub fn failed(&mut self, id: SegmentId, target: WorkerId, fault: &Fault, out: &mut Vec<Step>) {
         if self.attempt(id).is_some_and(|attempt| attempt.to == target) {
             self.take_attempt(id);
+            let want = self.wants.get_mut(&id).expect("it had an attempt");
             if matches!(fault, Fault::DiskFull | Fault::Disk(_)) {
+                want.unable.insert(target);
                 out.push(Step::Strike(target, fault.to_string()));
-            } else if let Some(want) = self.wants.get_mut(&id) {
+            } else {
                 want.note_failure(target);
             }
         }
@@ -114,7 +118,7 @@ impl Copies {
     ) -> impl Iterator<Item = WorkerId> {
         let wanted = self.wants.get(&id).and_then(|want| Some((want, want.attempt?)));
         wanted.into_iter().flat_map(move |(want, Attempt { from, to, .. })| {
-            want.targets(from, fleet, roster).filter(move |w| *w != to && !want.failed.contains(w))
+            want.targets(from, fleet, roster).filter(move |w| *w != to && !want.has_tried(*w))
         })
     }
 
@@ -185,7 +189,7 @@ impl Copies {
                 false => target.copy_bytes + target.other_bytes,
             };
             let shares_rack = home.rack.is_some() && home.rack == roster[to].site.rack;
-            let is_last_resort = want.failed.contains(&to)
+            let is_last_resort = want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
                 || (speed < CRAWLING && !shares.are_fixed());
             (backlog + bytes) / speed
@@ -263,6 +267,10 @@ impl Want {
                 && !self.avoided.contains(&to)
                 && self.redundancy.is_met([&roster[from].site, &roster[to].site])
         })
+    }
+
+    fn has_tried(&self, target: WorkerId) -> bool {
+        self.failed.contains(&target) || self.unable.contains(&target)
     }
 
     fn note_failure(&mut self, target: WorkerId) {
