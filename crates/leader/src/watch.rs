@@ -43,25 +43,32 @@ impl Watch {
 
 /// Progress that the ledger does not show yet.
 ///
-/// Work that fails and is tried again makes the count of steps rise and fall, and now and then
-/// sets a record by chance. So only the lowest count in each spell of time counts.
+/// Work that fails and is tried again makes the count of steps rise and fall, and now and then sets
+/// a record by chance. So a record counts only once it has stood for a whole spell of time.
 #[derive(Default)]
 pub(crate) struct Headway {
-    /// When the present spell began, and its lowest count so far.
-    spell: Option<(Duration, f64)>,
-    lasting_steps: f64,
+    spell: Option<Spell>,
+    /// The highest count in the last spell, and in all those before it.
+    last_high: f64,
+    record: f64,
+}
+
+struct Spell {
+    began_at: Duration,
+    low: f64,
+    high: f64,
 }
 
 impl Headway {
     pub fn note(&mut self, steps: f64, now: Duration, watch: &mut Watch) {
-        let (began_at, lowest) = self.spell.get_or_insert((now, steps));
-        *lowest = lowest.min(steps);
-        if now - *began_at >= watch.patience / SPELLS_PER_PATIENCE {
-            if *lowest > self.lasting_steps * (1.0 + 1e-9) {
-                self.lasting_steps = *lowest;
-                watch.advanced_at = watch.advanced_at.max(*began_at);
+        let spell = self.spell.get_or_insert(Spell { began_at: now, low: steps, high: steps });
+        (spell.low, spell.high) = (spell.low.min(steps), spell.high.max(steps));
+        let is_over = |it: &mut Spell| now - it.began_at >= watch.patience / SPELLS_PER_PATIENCE;
+        if let Some(Spell { began_at, low, high }) = self.spell.take_if(is_over) {
+            if low > self.record {
+                watch.advanced_at = watch.advanced_at.max(began_at);
             }
-            self.spell = None;
+            self.record = self.record.max(std::mem::replace(&mut self.last_high, high));
         }
     }
 }
