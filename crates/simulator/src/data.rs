@@ -47,6 +47,17 @@ pub struct Origin {
     pub is_corrupt: bool,
 }
 
+/// The same for any two files that were made from the same rows.
+pub type Gist = (JobId, Span, Sides<u64>);
+
+impl Origin {
+    pub fn gist(&self) -> Gist {
+        let name = |piece: &Piece| mix(piece.file.facts.checksum.0 ^ u64::from(piece.part.index));
+        let read = self.read.map(|pieces| pieces.iter().map(name).fold(0, u64::wrapping_add));
+        (self.job, self.partitions, read)
+    }
+}
+
 /// The rows that a scan read.
 #[derive(Clone, Debug)]
 pub struct Piece {

@@ -16,7 +16,7 @@ use lazyjoin_ledger::Entry;
 use lazyjoin_model::{FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work};
 use lazyjoin_protocol::client::Request;
 
-use crate::data::Content;
+use crate::data::{Content, Gist};
 use crate::stage::{Moment, Stage, note, variant};
 use crate::world::World;
 
@@ -65,9 +65,11 @@ pub struct Facts {
     /// The files of the tables that each join named, as they were when it was logged.
     inputs: BTreeMap<JobId, Sides<Vec<FileFacts>>>,
     /// For each split, the partitions that some receiver has been sent.
-    delivered: BTreeMap<(JobId, SplitId), Vec<bool>>,
-    /// When a ledger last changed, or a cell was delivered for the first time.
-    progressed_at: Duration,
+    sent: BTreeMap<(JobId, SplitId), Vec<bool>>,
+    joined: BTreeSet<Gist>,
+    copied: BTreeSet<Gist>,
+    /// When a ledger last changed, or something was sent, joined or copied for the first time.
+    pub progressed_at: Duration,
     /// By name: when the job's end was logged, and at which index.
     ended: BTreeMap<String, (Duration, u64)>,
     /// By name: each version of a table, and since when.
@@ -76,23 +78,31 @@ pub struct Facts {
 
 impl Facts {
     pub fn note_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
+        if content.origin.as_ref().is_some_and(|origin| self.joined.insert(origin.gist())) {
+            self.progressed_at = now;
+        }
         self.written.entry(id).or_default().push((content, now));
     }
 
     /// Work may have been lost, and to do it again is progress.
     pub fn note_disturbance(&mut self, now: Duration) {
         self.disturbed_at = now;
-        self.delivered.clear();
+        (self.sent, self.joined, self.copied) = Default::default();
     }
 
-    pub fn note_delivered(&mut self, job: JobId, split: SplitId, partitions: Span, now: Duration) {
-        let delivered = self.delivered.entry((job, split)).or_default();
-        delivered.resize(delivered.len().max(partitions.end as usize), false);
-        let cells = &mut delivered[partitions.start as usize..partitions.end as usize];
-        if cells.contains(&false) {
-            self.progressed_at = now;
-            cells.fill(true);
-        }
+    /// Returns whether any of these cells is being sent for the first time.
+    pub fn note_sent(&mut self, job: JobId, split: SplitId, partitions: Span) -> bool {
+        let sent = self.sent.entry((job, split)).or_default();
+        sent.resize(sent.len().max(partitions.end as usize), false);
+        let cells = &mut sent[partitions.start as usize..partitions.end as usize];
+        let is_new = cells.contains(&false);
+        cells.fill(true);
+        is_new
+    }
+
+    /// Returns whether no file with the same rows was copied before.
+    pub fn note_copying(&mut self, content: &Content) -> bool {
+        content.origin.as_ref().is_some_and(|origin| self.copied.insert(origin.gist()))
     }
 
     pub fn note_request(&mut self, request: Request, now: Duration) -> Ticket {

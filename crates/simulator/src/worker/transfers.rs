@@ -48,6 +48,8 @@ struct Cargo {
     bytes: f64,
     pieces: Sides<Vec<Piece>>,
     file: Option<Rc<Content>>,
+    /// Whether some of it has never been sent before.
+    is_new: bool,
 }
 
 enum Setback {
@@ -84,6 +86,9 @@ impl Transfer {
                 self.cargo.insert(served.map_err(Setback::Refused)?)
             }
         };
+        if cargo.is_new {
+            stage.facts.progressed_at = stage.now;
+        }
         Ok(Some(cargo.bytes - self.received_bytes))
     }
 }
@@ -246,13 +251,19 @@ impl Process {
         stage: &mut Stage,
     ) -> Result<Cargo, Fault> {
         gear.try_read(stage)?;
-        let mut cargo =
-            Cargo { sender: self.incarnation, bytes: 1.0, pieces: Sides::default(), file: None };
+        let mut cargo = Cargo {
+            sender: self.incarnation,
+            bytes: 1.0,
+            pieces: Sides::default(),
+            file: None,
+            is_new: false,
+        };
         let pull = match request {
             Request::Pull(_, pull) => pull,
             Request::Copy(facts) => {
                 let file = self.read(&Location::Store(segment), *facts, gear, stage)?;
-                return Ok(Cargo { bytes: facts.bytes as f64, file: Some(file), ..cargo });
+                let is_new = stage.facts.note_copying(&file);
+                return Ok(Cargo { bytes: facts.bytes as f64, file: Some(file), is_new, ..cargo });
             }
         };
         let job = self.jobs.get_mut(&pull.job).filter(|job| job.window.encloses(pull.partitions));
@@ -274,6 +285,7 @@ impl Process {
                 }
                 let bytes = runs.piece.bytes_in(pull.partitions, &job.brief);
                 cargo.bytes += if is_whole { bytes } else { bytes * KEY_BYTES_PER_BYTE };
+                cargo.is_new |= stage.facts.note_sent(pull.job, split, pull.partitions);
                 cargo.pieces[side].extend(is_whole.then(|| runs.piece.clone()));
             }
         }
@@ -288,12 +300,7 @@ impl Process {
             Err(Setback::Refused(_)) => Outcome::Refused,
             Err(Setback::Broken) => Outcome::Broken,
         };
-        if let Request::Pull(id, pull) = request {
-            for side in Side::BOTH.into_iter().filter(|_| cargo.is_ok()) {
-                for split in pull.rows[side].iter().map(|&index| SplitId { side, index }) {
-                    stage.facts.note_delivered(pull.job, split, pull.partitions, stage.now);
-                }
-            }
+        if let Request::Pull(id, _) = request {
             return match cargo.map_or(Ok(()), |cargo| self.keep_blocks(segment, cargo, gear)) {
                 Ok(()) => self.pulling.finish(id, outcome, stage.instant()),
                 Err(fault) => self.fail_claim(segment, fault, stage),
