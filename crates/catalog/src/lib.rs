@@ -145,6 +145,14 @@ impl Catalog {
         }
     }
 
+    /// Whether a manifest or a ledger counts on this worker's copy.
+    pub fn credits(&self, worker: WorkerId, segment: SegmentId) -> bool {
+        let published = self.tables.version(segment.job).and_then(|it| it.stored(segment));
+        let accepted = self.jobs.join(segment.job).and_then(|it| it.ledger.segment(segment));
+        published.is_some_and(|file| file.holders.contains(&worker))
+            || accepted.is_some_and(|accepted| accepted.is_held_by(worker))
+    }
+
     pub fn sequence(&self) -> u64 {
         self.sequence
     }

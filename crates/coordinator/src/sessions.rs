@@ -21,9 +21,13 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
         let hello = hello?;
         node.quorum.witness(hello.address.clone(), hello.mark);
         let term = node.term.borrow().clone();
-        let Some(term) = term else {
-            connection.send(&Greeting::Elsewhere { leader: node.leader_hint() }).await?;
-            continue;
+        // A worker must not take up with a leader that was deposed before the worker read its mark.
+        let term = match term {
+            Some(term) if node.quorum.confirm(term.number).await.is_ok() => term,
+            _ => {
+                connection.send(&Greeting::Elsewhere { leader: node.leader_hint() }).await?;
+                continue;
+            }
         };
         match hello.mark {
             Some(mark) if mark.cluster != term.cluster => {

@@ -183,6 +183,10 @@ impl Leader {
         self.cluster.fleet.pace()
     }
 
+    pub fn live_workers(&self) -> usize {
+        self.cluster.fleet.live().count()
+    }
+
     fn tick(&mut self) {
         self.cluster.fleet.tick();
         for worker in self.cluster.outbox.sessions() {
@@ -284,7 +288,10 @@ impl Leader {
     }
 
     fn lost(&mut self, worker: WorkerId, segment: lazyjoin_model::SegmentId) {
-        tracing::warn!(%worker, %segment, "a copy is missing or damaged");
+        // A request that was held up in the network can ask for an orphan that is rightly gone.
+        if self.cluster.catalog().credits(worker, segment) {
+            tracing::warn!(%worker, %segment, "a copy is missing or damaged");
+        }
         match self.runs.get_mut(&segment.job).and_then(Run::as_join) {
             Some(run) => run.lost(worker, segment, &mut self.cluster),
             None => self.custody.lost(worker, segment, &mut self.cluster),

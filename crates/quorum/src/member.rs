@@ -189,8 +189,9 @@ impl<M: Machine> Member<M> {
         self.writer.synced().filter(|_| self.has_caught_up())
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self, seekers: usize) -> Status {
         let inside = Inside {
+            seekers,
             charter: self.charter.clone(),
             guidance: self.guidance(&self.metrics()),
             welcomes: self.welcomes.lock().values().copied().collect(),

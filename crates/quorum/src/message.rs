@@ -74,6 +74,8 @@ pub(crate) struct Inside {
     pub welcomes: Vec<Identity>,
     /// The end of the log on its disk, once it has caught up.
     pub holds: Option<Position>,
+    /// How many workers are asking it where the leader is.
+    pub seekers: usize,
 }
 
 impl Status {

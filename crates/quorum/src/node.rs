@@ -31,6 +31,8 @@ use crate::{Machine, Standing};
 /// How often statuses are exchanged and decisions looked at again.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
 const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A worker that has no leader calls every coordinator more often than this.
+const SEEKING_FOR: Duration = Duration::from_secs(2);
 const WITNESSES_MAX: usize = 16_384;
 
 pub(crate) struct Node<M: Machine> {
@@ -56,12 +58,15 @@ enum Phase<M: Machine> {
 struct Memory {
     has_caught_up: bool,
     marks: BTreeMap<Address, Option<Mark>>,
+    /// When each of those workers last called.
+    called_at: BTreeMap<Address, Instant>,
     since: Instant,
 }
 
 impl Memory {
     fn blank() -> Self {
-        Self { has_caught_up: false, marks: BTreeMap::new(), since: Instant::now() }
+        let (marks, called_at) = Default::default();
+        Self { has_caught_up: false, marks, called_at, since: Instant::now() }
     }
 }
 
@@ -90,7 +95,7 @@ impl<M: Machine> Node<M> {
     pub fn status(&self) -> Option<Status> {
         match &*self.phase.lock() {
             Phase::Loading => None,
-            Phase::Inside(member) => Some(member.status()),
+            Phase::Inside(member) => Some(member.status(self.seekers())),
             Phase::Outside(outsider) => {
                 let memory = self.memory.lock();
                 let offer =
@@ -110,10 +115,17 @@ impl<M: Machine> Node<M> {
     }
 
     pub fn witness(&self, worker: Address, mark: Option<Mark>) {
-        let marks = &mut self.memory.lock().marks;
-        if marks.len() < WITNESSES_MAX || marks.contains_key(&worker) {
-            marks.insert(worker, mark);
+        let memory = &mut *self.memory.lock();
+        if memory.marks.len() < WITNESSES_MAX || memory.marks.contains_key(&worker) {
+            memory.called_at.insert(worker.clone(), Instant::now());
+            memory.marks.insert(worker, mark);
         }
+    }
+
+    fn seekers(&self) -> usize {
+        let (memory, now) = (&mut *self.memory.lock(), Instant::now());
+        memory.called_at.retain(|_, at| now - *at < SEEKING_FOR);
+        memory.called_at.len()
     }
 
     pub fn stand(&self, standing: Standing) {

@@ -22,7 +22,7 @@ use crate::message::{COMMAND_BYTES_MAX, Place, Status};
 use crate::node::{Node, TICK};
 use crate::raft::{Proposal, position};
 use crate::rules::{Obstacle, Prospect, founder};
-use crate::seats::Seats;
+use crate::seats::{Identity, Seats};
 use crate::store::{decode, encode};
 use crate::{ConfirmError, InitError, ProposeError, StartError};
 
@@ -218,6 +218,26 @@ impl<M: Machine> Quorum<M> {
     /// the mark.
     pub fn witness(&self, worker: Address, mark: Option<Mark>) {
         self.node.witness(worker, mark);
+    }
+
+    /// The most workers that are asking any one follower where the leader is.
+    pub fn seekers_elsewhere(&self) -> usize {
+        self.most_sought().map_or(0, |(seekers, _)| seekers)
+    }
+
+    /// Asks the follower with the most seekers to take over from `term`.
+    pub async fn hand_over(&self, term: u64) {
+        if let Some((member, (_, heir))) = self.leader_of(term).zip(self.most_sought()) {
+            member.raft.trigger().transfer_leader(heir).await.ok();
+        }
+    }
+
+    fn most_sought(&self) -> Option<(usize, Identity)> {
+        let (member, statuses) = (self.node.member()?, self.node.statuses());
+        let voters: Vec<_> = member.metrics().membership_config.voter_ids().collect();
+        let heirs = statuses.iter().filter(|it| it.identity != member.identity);
+        let heirs = heirs.filter(|it| voters.contains(&it.identity));
+        heirs.filter_map(|it| Some((it.inside_of(&member.charter)?.seekers, it.identity))).max()
     }
 
     /// Stops, and returns once the data folder is free for another start.

@@ -182,7 +182,7 @@ impl Dispatcher {
     fn report_damage(&mut self, damage: Damage) {
         match damage {
             Damage::Segment(segment) => {
-                tracing::warn!(%segment, "a stored segment is missing or damaged");
+                tracing::debug!(%segment, "a segment is missing or damaged");
                 self.forget_written(segment);
                 self.emit(Event::Lost(segment));
             }

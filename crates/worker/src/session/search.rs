@@ -110,8 +110,9 @@ impl Search {
     }
 
     async fn greet(&self, probe: &mut Probe) -> Result<(Greeting, Connection), WireError> {
-        let hello = Hello { mark: self.node.witness.newest(), ..self.hello.clone() };
         let greet = async |mut connection: Connection| {
+            // Read only now, so that the mark is no older than the coordinator's process.
+            let hello = Hello { mark: self.node.witness.newest(), ..self.hello.clone() };
             connection.send(&hello).await?;
             Ok((connection.recv().await?, connection))
         };

@@ -109,6 +109,7 @@ impl Store {
         if path.metadata().is_ok_and(|metadata| metadata.ino() != inode) {
             return;
         }
+        tracing::warn!(%segment, "a stored segment is damaged");
         fs::rename(path, names::set_aside(path)).ok();
         self.report_lost(segment);
     }
