@@ -260,8 +260,10 @@ impl Schedule {
             }
             Fault::Missing | Fault::Changed | Fault::Escapes => {
                 self.warn(format!("`{file}` on {address} was not used: {fault}"));
-                if !self.senders.bar(worker, split, view) && matches!(location, Location::Input(_))
-                {
+                if matches!(location, Location::Store(_)) {
+                    // The worker reports the loss too, and may be given a sound copy later.
+                    out.push(Step::Strike(worker, fault.to_string()));
+                } else if !self.senders.bar(worker, split, view) {
                     out.push(Step::Fail(Failure::FileChanged { file, worker: address }));
                 }
             }
