@@ -75,9 +75,17 @@ impl Join {
     pub fn adopt(
         &mut self,
         worker: WorkerId,
-        holdings: Option<JobHoldings>,
+        mut holdings: Option<JobHoldings>,
         cluster: &mut Cluster,
     ) {
+        // A worker that missed the redo may still have the very runs that caused it.
+        let was_redone = cluster.view(self.job).is_some_and(|view| view.ledger.was_redone());
+        let is_stale = |held: &mut JobHoldings| {
+            was_redone && held.claims.iter().all(|(claim, _)| claim.id.serial < REDO_SERIAL_MIN)
+        };
+        if holdings.take_if(is_stale).is_some() {
+            cluster.outbox.order(worker, Order::Close(self.job));
+        }
         cluster.outbox.order(worker, Order::Open(self.brief.clone()));
         self.committer.forget(worker);
         self.drive(cluster, |schedule, view, out| schedule.adopt(worker, holdings, view, out));
