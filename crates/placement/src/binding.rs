@@ -45,6 +45,8 @@ impl Schedule {
             return;
         }
         let Some(cover) = self.next_cover(self.size_for(worker, view)) else { return };
+        let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
+        let cover = self.sizes.fit(cover, room as f64 * BLOCK_ROOM_USED);
         let cost = self.sizes.cost(cover);
         let is_due = match self.shares.are_fixed() {
             true => self.is_within_quota(worker, cost, view),

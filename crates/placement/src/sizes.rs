@@ -174,6 +174,16 @@ impl Sizes {
         Some(cover)
     }
 
+    /// Cuts a partition, hot or not, whose blocks would be more than `room_bytes`.
+    pub fn fit(&self, mut cover: Cover, room_bytes: f64) -> Cover {
+        while self.bytes(cover) > room_bytes
+            && let Some(half) = self.halve(cover)
+        {
+            cover = half;
+        }
+        cover
+    }
+
     fn shrink(&self, mut cover: Cover, bytes: f64) -> Cover {
         // Cutting repeats the other side, which is only worth it well above an even partition.
         let even = (self.sides.left.total() + self.sides.right.total())
