@@ -28,7 +28,8 @@ pub(crate) struct Custody {
     repairs: Copies,
     repairs_reviewed_at: Duration,
     newest_tombstone: Option<JobId>,
-    sweeps: VecDeque<(Duration, JobId)>,
+    /// Each is for one worker, or for all.
+    sweeps: VecDeque<(Duration, JobId, Option<WorkerId>)>,
 }
 
 impl Custody {
@@ -133,18 +134,18 @@ impl Custody {
         }
     }
 
-    /// Has the orphans of a job that has just ended looked for.
-    pub fn sweep_soon(&mut self, job: JobId, cluster: &Cluster) {
+    /// Has the orphans of a job looked for, on the worker that has just closed it or on all.
+    pub fn sweep_soon(&mut self, job: JobId, only: Option<WorkerId>, cluster: &Cluster) {
         if cluster.catalog().tables().version(job).is_some_and(|it| it.redundancy.is_some()) {
-            self.sweeps.push_back((cluster.fleet.now() + SWEEP_DELAY, job));
+            self.sweeps.push_back((cluster.fleet.now() + SWEEP_DELAY, job, only));
         }
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
         let now = cluster.fleet.now();
         let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
-        while let Some((_, job)) = self.sweeps.pop_front_if(|(at, _)| *at <= now) {
-            for &worker in &self.shown {
+        while let Some((_, job, only)) = self.sweeps.pop_front_if(|(at, ..)| *at <= now) {
+            for worker in only.map_or_else(|| cluster.outbox.sessions(), |worker| vec![worker]) {
                 let question = Question::Inventory(Some(job));
                 cluster.outbox.ask(worker, question, Topic::Inventory(Vec::new()));
             }

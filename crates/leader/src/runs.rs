@@ -74,7 +74,7 @@ impl Leader {
             if matches!(run, Run::Join(_)) {
                 self.cluster.outbox.broadcast(Order::Close(*job));
             }
-            self.custody.sweep_soon(*job, &self.cluster);
+            self.custody.sweep_soon(*job, None, &self.cluster);
         }
         if !ended.is_empty() {
             self.review_waiting();
@@ -138,6 +138,7 @@ impl Leader {
         }
         for holdings in held {
             self.cluster.outbox.order(worker, Order::Close(holdings.job));
+            self.custody.sweep_soon(holdings.job, Some(worker), &self.cluster);
         }
     }
 }
