@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{Region, WorkerId};
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
 
 use crate::claims::{Open, Stage};
@@ -36,7 +36,7 @@ impl Schedule {
     }
 
     /// The steps that open work has behind it, times its cells. Unlike [`Schedule::fraction`], it
-    /// rests on no estimate of sizes. Spares may repeat each other, so only the best one counts.
+    /// rests on no estimate of sizes. Spares may repeat each other, so only the best of those counts.
     pub fn steps_done(&self, view: View) -> f64 {
         let steps = |open: &Open| {
             let steps = match open.stage {
@@ -51,8 +51,16 @@ impl Schedule {
             let cells = view.ledger.segment(id)?.segment.cover.cells();
             Some(self.copies.fraction_arrived(id) * cells as f64)
         });
-        let best_spare = spares.map(steps).fold(0.0, f64::max);
-        self.claims.counted().map(steps).chain(repairs).sum::<f64>() + best_spare
+        let mut spares = Vec::from_iter(spares);
+        spares.sort_by(|a, b| steps(b).total_cmp(&steps(a)));
+        let mut seen = Region::default();
+        spares.retain(|open| {
+            let cover = open.claim.cover;
+            let is_repeat = seen.covers_in(cover.partitions).any(|other| other.overlaps(cover));
+            seen.insert(cover);
+            !is_repeat
+        });
+        self.claims.counted().chain(spares).map(steps).chain(repairs).sum()
     }
 
     pub fn progress(&self, view: View) -> Progress {
