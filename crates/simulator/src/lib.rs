@@ -29,6 +29,8 @@ pub use survey::{Survey, survey};
 use crate::scenario::Scenario;
 use crate::world::World;
 
+pub const FAULT_KINDS: usize = fault::Kind::ALL.len();
+
 /// How often each fault landed, each kind of ending came, and each rare path was taken.
 pub type Counts = BTreeMap<String, u64>;
 

@@ -78,10 +78,13 @@ pub struct Facts {
 
 impl Facts {
     pub fn note_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
+        self.written.entry(id).or_default().push((content, now));
+    }
+
+    pub fn note_joined(&mut self, content: &Content, now: Duration) {
         if content.origin.as_ref().is_some_and(|origin| self.joined.insert(origin.gist())) {
             self.progressed_at = now;
         }
-        self.written.entry(id).or_default().push((content, now));
     }
 
     /// Work may have been lost, and to do it again is progress.

@@ -109,6 +109,7 @@ impl Process {
                 if let Err(fault) = self.sync(id, gear, stage) {
                     return self.fail_claim(id, fault, stage);
                 }
+                stage.facts.note_joined(&gear.disk.store[&id].content, stage.now);
                 let open = self.open_claim(id).expect("a claim outlives its chores");
                 (open.written, open.block_bytes) = (Some(written), 0);
                 self.pulling.release(id);

@@ -1,0 +1,27 @@
+//! A sample of the seeds. `simulate seeds` runs many more.
+
+use lazyjoin_simulator::{run, survey};
+
+const SEEDS: u64 = 3000;
+
+#[test]
+fn every_promise_holds_through_every_kind_of_fault() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let survey = survey(0..SEEDS, threads);
+    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+
+    let landed = survey.counts.keys().filter(|what| what.starts_with("fault during a join"));
+    assert_eq!(landed.count(), lazyjoin_simulator::FAULT_KINDS, "{survey}");
+    for rare in ["Redo", "Retire", "TooLarge", "a window slid", "Join failed: Mismatch"] {
+        assert!(survey.counts.keys().any(|what| what.ends_with(rare)), "no seed met `{rare}`");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_and_tracing_changes_nothing() {
+    for seed in 0..20 {
+        let (traced, plain) = (run(seed, true), run(seed, false));
+        assert!(traced == run(seed, true), "seed {seed} went two ways");
+        assert_eq!((traced.counts, traced.simulated), (plain.counts, plain.simulated));
+    }
+}
