@@ -191,7 +191,8 @@ fn versions_are_linearizable() {
         &[LinearTables],
     );
     judge([submit((4, 9), join("rival", "t", SECOND), 0, "")], &[LinearTables]);
-    judge([submit((4, 9), join("rival", "t", SECOND), 2, "exists")], &[]);
+    judge([submit((4, 9), join("rival", "t", SECOND), 2, "`t` exists")], &[]);
+    judge([submit((4, 9), join("rival", "t", SECOND), 1, "no progress")], &[Completes]);
     judge([export_with((20, 21), 2, None)], &[LinearTables]);
     judge([drop_table((20, 21), 0), export_with((22, 23), 2, None)], &[]);
     judge([drop_table((20, 21), 0), export((22, 23), FIRST)], &[LinearTables]);

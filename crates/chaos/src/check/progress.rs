@@ -69,7 +69,9 @@ fn submission(
     }
 
     let cancelled = answers::job_state(call) == Some(JobState::Cancelled);
+    let blames = |table: &str| answers::error(call).contains(&format!("`{table}`"));
     let name_taken = !make.replace
+        && blames(&make.table)
         && jobs.iter().any(|rival| {
             let in_the_way = rival.may_have_committed()
                 || rival.submissions().any(|other| other.span.overlaps(life));
@@ -78,7 +80,7 @@ fn submission(
                 && rival.submitted_ms() <= life.end_ms
                 && in_the_way
         });
-    let input_gone = make.inputs().into_iter().any(|input| {
+    let input_gone = make.inputs().into_iter().filter(|input| blames(input)).any(|input| {
         let last = record.writes(input).filter(|write| write.span.start_ms <= life.end_ms).last();
         last.is_none_or(|write| {
             write.make().is_none() || !write.succeeded() || write.span.overlaps(life)

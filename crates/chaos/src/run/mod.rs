@@ -33,7 +33,7 @@ pub struct Options {
     #[arg(long, default_value_t = 500)]
     joins: usize,
     /// How many clusters run at a time
-    #[arg(long, default_value_t = 6)]
+    #[arg(long, default_value_t = 8)]
     parallel: usize,
     /// How many storms each cluster meets
     #[arg(long, default_value_t = 6)]
@@ -74,12 +74,21 @@ pub fn run(options: &Options) -> Result<Tally> {
     let tally = Mutex::new(Tally::of_kinds(deck.iter().copied().map(storm::name)));
     let run = Run { options, stock: Stock::new(&options.work_dir, options.seed)?, deck, tally };
 
-    let next = AtomicUsize::new(0);
+    // A cluster that is still running is counted at the fewest joins that it can submit.
+    let (next, running) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let wanted = || {
+        let tally = run.tally.lock().expect("no panic");
+        let promised = |running| running * options.rounds * round::CLIENTS;
+        let more =
+            |running| (tally.joins + promised(running) < options.joins).then_some(running + 1);
+        running.fetch_update(Ordering::SeqCst, Ordering::SeqCst, more).is_ok()
+    };
     match options.cluster {
         Some(number) => run.cluster(number)?,
         None => clients::at_once(0..options.parallel, |_| {
-            while run.tally.lock().expect("no panic").joins < options.joins {
-                run.cluster(next.fetch_add(1, Ordering::Relaxed))?;
+            while wanted() {
+                run.cluster(next.fetch_add(1, Ordering::SeqCst))?;
+                running.fetch_sub(1, Ordering::SeqCst);
             }
             Ok(())
         })?,

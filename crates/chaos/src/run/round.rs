@@ -19,7 +19,7 @@ use super::storm::{self, Act, Kind, Strike, Target};
 use crate::check::answers::{self, JobState};
 use crate::history::{Damage, Entry, Fault, Goal, Request, Wait};
 
-const CLIENTS: usize = 4;
+pub const CLIENTS: usize = 4;
 /// The default `--patience`, since the documents give no other bound on a recovery.
 const WAIT_MAX: Duration = Duration::from_secs(120);
 /// A worker's own small files, such as its identity, fit in this. No table's rows do.
