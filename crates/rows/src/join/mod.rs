@@ -16,7 +16,7 @@ use blocks::Blocks;
 use sweep::Joiner;
 
 /// For zstd's contexts, and for the block by which each side may overshoot its share.
-const RESERVED_BYTES: usize = 2816 << 10;
+const RESERVED_BYTES: usize = 3200 << 10;
 
 /// Row groups beyond this gain nothing.
 const WRITER_BYTES_MAX: usize = 192 << 20;

@@ -4,12 +4,13 @@
 //! whenever the dictionary has doubled. Once it is given up, it stays so until the chunk ends, because
 //! some readers expect that order.
 
-use parquet::basic::{CompressionCodec, Encoding};
+use parquet::basic::Encoding;
 use parquet::errors::Result;
-use parquet::file::metadata::ColumnChunkMetaData;
+
 use parquet::schema::types::ColumnDescPtr;
 
 use super::choice::{self, Layout};
+use super::footer::Chunk;
 use super::pages::{Body, Compressor, Pages};
 use super::{Sink, encode, unwritable};
 use crate::JoinError;
@@ -23,6 +24,10 @@ const PAGES_PER_CHOICE: usize = 16;
 
 /// If so many leading values of a chunk hardly repeat, it gets no dictionary.
 const UNIQUE_TRIAL: usize = 1024;
+
+const FEW_VALUES: usize = 32;
+
+const BLOB_BYTES_MIN: usize = 32 << 10;
 
 pub struct ChunkWriter {
     leaf: Leaf,
@@ -90,6 +95,26 @@ impl ChunkWriter {
                 }
                 Mode::Direct { .. } => 0,
             }
+    }
+
+    /// What the staged strings may add to that.
+    pub fn growth_bytes(&self) -> usize {
+        self.staged.data.len() * if let Mode::Dictionary { .. } = self.mode { 2 } else { 1 }
+    }
+
+    /// The part of [`ChunkWriter::group_bytes`] that is due to blobs, or `None` if a staged blob is new.
+    pub fn known_blob_bytes(&self) -> Option<usize> {
+        fn blobs(values: &Values) -> impl Iterator<Item = &[u8]> {
+            let is_blob =
+                |&&word: &&u64| values.kind == Kind::Bytes && length_of(word) >= BLOB_BYTES_MIN;
+            values.words.iter().filter(is_blob).map(|&word| values.bytes(word))
+        }
+        let Mode::Dictionary { distinct, .. } = &self.mode else {
+            return blobs(&self.staged).next().is_none().then_some(0);
+        };
+        let known = blobs(&self.staged).all(|blob| distinct.find(blob).is_some());
+
+        known.then(|| blobs(&distinct.values).map(|blob| 2 * blob.len() + blob.len() / 4).sum())
     }
 
     /// Stages `count` rows: the given rows of a column, or nulls.
@@ -213,10 +238,6 @@ impl ChunkWriter {
             return Ok(false);
         };
         let (staged, physical, known) = (&self.staged, self.leaf.physical, distinct.len());
-        if staged.len() == 1 && known == 0 && self.string_bytes > 0 {
-            self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 1 };
-            return Ok(false);
-        }
         let (head, rest) = staged.words.split_at(staged.len().min(UNIQUE_TRIAL));
         let mut indexes = distinct.number_all(staged, head);
         if self.pages.data.is_empty() && distinct.len() > UNIQUE_TRIAL - UNIQUE_TRIAL / 256 {
@@ -228,7 +249,7 @@ impl ChunkWriter {
             let added = &distinct.values.words[known..];
             let (best_layout, index_bytes) = choice::best_layout(&indexes, distinct.len(), zstd);
             // With so few new values a dictionary cannot be far wrong, and a trial says little.
-            if added.len() > 32.min(indexes.len() / 2) {
+            if added.len() > FEW_VALUES || (is_last && known == 0) {
                 let (encoding, direct_bytes) =
                     choice::best_encoding(self.candidates, physical, staged, &staged.words, zstd);
                 let (_, added_bytes) = choice::best_encoding(
@@ -293,7 +314,7 @@ impl ChunkWriter {
         &mut self,
         zstd: &mut Compressor,
         sink: &mut Sink<'_>,
-    ) -> Result<ColumnChunkMetaData, JoinError> {
+    ) -> Result<Chunk, JoinError> {
         self.end_dictionary(Mode::initial(self.leaf.physical), zstd).map_err(unwritable)?;
         let mut pages = std::mem::take(&mut self.pages);
         pages.encodings.push(Encoding::RLE);
@@ -301,15 +322,7 @@ impl ChunkWriter {
         pages.dictionary.iter().try_for_each(|page| sink.write(page))?;
         let data_start = sink.position();
         pages.data.iter().try_for_each(|page| sink.write(page))?;
-        ColumnChunkMetaData::builder(self.column.clone())
-            .set_compression_codec(CompressionCodec::ZSTD)
-            .set_encodings(pages.encodings)
-            .set_num_values(pages.entries as i64)
-            .set_total_uncompressed_size(pages.raw_bytes as i64)
-            .set_total_compressed_size(pages.stored_bytes as i64)
-            .set_dictionary_page_offset(pages.dictionary.map(|_| start))
-            .set_data_page_offset(data_start)
-            .build()
-            .map_err(unwritable)
+        let Pages { encodings, entries, raw_bytes, .. } = pages;
+        Ok(Chunk { encodings, entries, raw_bytes, start, data_start, end: sink.position() })
     }
 }

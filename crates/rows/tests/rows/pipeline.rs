@@ -14,6 +14,8 @@ use lazyjoin_model::{
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::Encoding;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::WriterProperties;
 use tempfile::TempDir;
 
@@ -149,6 +151,13 @@ impl Job {
     pub fn join(&self, intake: Intake<Bytes>) -> Result<(Joined, Vec<u8>), JoinError> {
         let (mut file, allowance) = (Vec::new(), allowance(self.memory_bytes));
         let joined = join(&self.shape, intake, |bytes| Ok(bytes.clone()), allowance, &mut file)?;
+        // Arrow's reader forgives a missing dictionary if only nulls refer to it, and DuckDB's does not.
+        let footer =
+            ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(file.clone())).unwrap();
+        for chunk in footer.row_groups().iter().flat_map(|group| group.columns()) {
+            let indexed = chunk.encodings().any(|encoding| encoding == Encoding::RLE_DICTIONARY);
+            assert_eq!(indexed, chunk.dictionary_page_offset().is_some(), "{chunk:?}");
+        }
         Ok((joined, file))
     }
 

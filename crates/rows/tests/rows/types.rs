@@ -236,6 +236,50 @@ fn blobs_come_through_from_a_dictionary_larger_than_memory() {
     check_unchanged(parquet_with(&table, properties.build()), 6 << 20);
 }
 
+#[test]
+fn columns_may_change_character_from_page_to_page() {
+    for seed in 0..12 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut numbers = Vec::new();
+        while numbers.len() < 40_000 {
+            let (range, present) =
+                (1i64 << rng.random_range(0..40), [0.0, 0.0002, 0.5, 1.0][rng.random_range(0..4)]);
+            let stretch = 0..rng.random_range(1..15_000);
+            numbers.extend(
+                stretch.map(|_| rng.random_bool(present).then(|| rng.random_range(0..range))),
+            );
+        }
+        let keys = Arc::new(Int64Array::from_iter_values(0..numbers.len() as i64));
+        let numbers = Int64Array::from(numbers);
+        let [texts, floats] =
+            [DataType::Utf8, DataType::Float64].map(|it| arrow_cast::cast(&numbers, &it).unwrap());
+        let table = batch([
+            ("key", keys),
+            ("text", texts),
+            ("float", floats),
+            ("number", Arc::new(numbers)),
+        ]);
+        check_unchanged(parquet(&table), 1 << 20);
+    }
+}
+
+#[test]
+fn a_blob_with_many_partners_is_stored_once() {
+    let mut blob = vec![0; 3 << 20];
+    StdRng::seed_from_u64(1).fill(&mut blob[..]);
+    let ones = |rows| Arc::new(Int64Array::from(vec![1; rows]));
+    let left = parquet(&batch([("key", ones(20))]));
+    let right =
+        parquet(&batch([("key", ones(1)), ("blob", Arc::new(BinaryArray::from_vec(vec![&blob])))]));
+    let result = Job::new(&[left], &[right], &["key"], How::Inner).unwrap().segment().unwrap();
+    assert!(result.len() < 2 * blob.len(), "{}", result.len());
+    assert!(
+        cast::as_generic_binary_array::<i32>(read(result).column(1))
+            .iter()
+            .eq([Some(&blob[..]); 20])
+    );
+}
+
 /// A file of one row with key 1, in which each leaf has one value at its deepest level.
 fn handmade(columns: &str) -> Vec<u8> {
     let schema =
