@@ -3,6 +3,7 @@
 //! Each command ends in a [`Report`] or a [`Stop`], and only this file prints either. So the exit
 //! code always matches, and with `--json` the last line of stdout is always one object.
 
+mod allocator;
 mod args;
 mod catalog;
 mod cluster;

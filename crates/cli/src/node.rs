@@ -14,7 +14,7 @@ use tracing::Level;
 use crate::args::{CoordinatorArgs, NodeArgs, Resources, WorkerArgs};
 use crate::cluster::Cluster;
 use crate::ending::{Report, Stop};
-use crate::process;
+use crate::{allocator, process};
 
 const MEMORY_BYTES_DEFAULT: u64 = 8 * GIB;
 /// A node is safe to kill at any moment, so one that is slow to stop is not waited for.
@@ -62,7 +62,7 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
         machine: args.machine,
         rack: args.rack,
     };
-    process::run(allowance.io_threads(), async |signal| {
+    allowance.run(async |signal| {
         let life = async {
             let worker = Worker::start(config, security).await?;
             Ok(worker.run(signal.clone()).await?)
@@ -99,7 +99,7 @@ pub struct Allowance {
 impl Allowance {
     /// For each of `workers` that share this machine.
     pub fn of(resources: Resources, workers: usize) -> Allowance {
-        let memory_bytes = (process::machine_memory_bytes() / 2).min(MEMORY_BYTES_DEFAULT);
+        let memory_bytes = (allocator::machine_bytes() / 2).min(MEMORY_BYTES_DEFAULT);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Allowance {
             memory_bytes: resources
@@ -110,9 +110,14 @@ impl Allowance {
         }
     }
 
-    /// Encrypting and moving bytes costs a small part of what joining them does.
-    pub fn io_threads(&self) -> usize {
-        (self.threads / 8).clamp(2, 8)
+    /// Runs a command that has a worker in it, as [`process::run`] does.
+    pub fn run<T>(
+        &self,
+        command: impl AsyncFnOnce(CancellationToken) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        // Encrypting and moving bytes costs a small part of what joining them does.
+        let io_threads = (self.threads / 8).clamp(2, 8);
+        allocator::supervise(self.memory_bytes, self.threads, || process::run(io_threads, command))
     }
 }
 

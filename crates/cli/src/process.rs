@@ -1,4 +1,4 @@
-//! What lazyjoin sets for its whole process: the allocator, panics, logs, the runtime and signals.
+//! What lazyjoin sets for its whole process: panics, logs, the runtime and signals.
 
 use std::io;
 use std::time::Duration;
@@ -15,29 +15,10 @@ use crate::ending::Stop;
 /// A thread that is stuck on a dead disk must not keep the process alive.
 const BLOCKED_THREADS_WAIT: Duration = Duration::from_millis(500);
 
-/// Call it first, while the process has one thread.
 pub fn prepare() {
-    tune_allocator();
     lazyjoin_wire::raise_descriptor_limit();
     abort_on_bugs();
 }
-
-/// `--memory` counts the bytes in use, so freed memory has to go back to the system.
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-fn tune_allocator() {
-    let settings = [
-        (libc::M_ARENA_MAX, 2),
-        (libc::M_MMAP_THRESHOLD, 1 << 20),
-        (libc::M_TRIM_THRESHOLD, 4 << 20),
-    ];
-    for (parameter, value) in settings {
-        // SAFETY: `mallopt` takes plain integers, and no other thread is allocating yet.
-        unsafe { libc::mallopt(parameter, value) };
-    }
-}
-
-#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-fn tune_allocator() {}
 
 /// The runtime would swallow a task's panic, and leave a node that heartbeats but never finishes
 /// its work. The cluster recovers from a crash, so crash.
@@ -102,14 +83,4 @@ fn stop_signals() -> Vec<SignalKind> {
         kinds.push(SignalKind::hangup());
     }
     kinds
-}
-
-/// The memory of this machine, or the limit of this container if that is less.
-pub fn machine_memory_bytes() -> u64 {
-    // SAFETY: `sysconf` takes and returns plain integers.
-    let [pages, page_bytes] =
-        [libc::_SC_PHYS_PAGES, libc::_SC_PAGESIZE].map(|name| unsafe { libc::sysconf(name) });
-    let physical = u64::try_from(pages.saturating_mul(page_bytes)).unwrap_or(u64::MAX);
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    limit.trim().parse().map_or(physical, |limit: u64| limit.min(physical))
 }

@@ -40,7 +40,7 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
 
     // It outlives the runtime, so that no thread is still writing in it when it is removed.
     let mut staging = None;
-    process::run(allowance.io_threads(), async |signal| {
+    allowance.run(async |signal| {
         let staging =
             staging.insert(Staging::beside(out, args.job.replace).map_err(explain_output)?);
         let workspace = staging.workspace();

@@ -9,14 +9,18 @@ use rustix::io::Errno;
 
 use crate::Error;
 
+const PREFIX: &str = ".lazyjoin-staging-";
+const LOCK: &str = "lock";
 const REMOVE_ATTEMPTS: usize = 8;
 
 /// A hidden folder beside a destination, in which that is built. Dropping it removes it.
+/// If its process is killed, the next one made in the same place removes it.
 pub struct Staging {
     root: PathBuf,
     /// As the user spelled it.
     destination: PathBuf,
     replace: bool,
+    _lock: File,
 }
 
 impl Staging {
@@ -30,11 +34,12 @@ impl Staging {
         let absolute = std::path::absolute(destination).map_err(&failed)?;
         // Missing parents are made only on success, so that a failure leaves no trace.
         let nearest = absolute.ancestors().skip(1).find(|folder| folder.exists());
-        let root = tempfile::Builder::new()
-            .prefix(".lazyjoin-")
-            .tempdir_in(nearest.expect("the root exists"))
-            .map_err(&failed)?;
-        let staging = Staging { root: root.keep(), destination: destination.to_owned(), replace };
+        let home = nearest.expect("the root exists");
+        sweep(home);
+        let root = tempfile::Builder::new().prefix(PREFIX).tempdir_in(home).map_err(&failed)?;
+        let _lock = take_lock(root.path()).map_err(&failed)?;
+        let destination = destination.to_owned();
+        let staging = Staging { root: root.keep(), destination, replace, _lock };
         fs::create_dir(staging.contents()).map_err(&failed)?;
         Ok(staging)
     }
@@ -94,6 +99,35 @@ impl Drop for Staging {
     }
 }
 
+/// The file gets its name only once it is locked, so no sweep takes a new folder for a dead one.
+fn take_lock(root: &Path) -> io::Result<File> {
+    let unnamed = root.join("locking");
+    let file = File::create(&unnamed)?;
+    if file.try_lock().is_ok() {
+        fs::rename(unnamed, root.join(LOCK))?;
+    }
+    Ok(file)
+}
+
+/// Removes the staging folders in `home` whose owners have died.
+fn sweep(home: &Path) {
+    for entry in fs::read_dir(home).into_iter().flatten().flatten() {
+        let (root, is_folder) = (entry.path(), entry.file_type().is_ok_and(|kind| kind.is_dir()));
+        let abandoned = is_folder
+            && entry.file_name().to_string_lossy().starts_with(PREFIX)
+            && File::options()
+                .write(true)
+                .open(root.join(LOCK))
+                .is_ok_and(|lock| lock.try_lock().is_ok());
+        // Where locks do not reach between machines, a live owner then fails to publish, rather
+        // than publishing what is left.
+        let condemned = root.with_extension("removing");
+        if abandoned && fs::rename(&root, &condemned).is_ok() {
+            fs::remove_dir_all(condemned).ok();
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -124,6 +158,16 @@ mod tests {
         fs::create_dir(&out).unwrap();
         assert!(matches!(staging.publish(), Err(Error::OutputExists(_))));
         assert_eq!(names_in(&out), [""; 0]);
+    }
+
+    #[test]
+    fn a_sweep_spares_the_living() {
+        let home = tempfile::tempdir().unwrap();
+        let outs = ["a", "b"].map(|name| home.path().join(name));
+        for staging in outs.each_ref().map(|out| staged(out, false, 0)) {
+            staging.publish().unwrap();
+        }
+        assert_eq!(names_in(&outs[0]), ["part-00000.parquet"]);
     }
 
     #[test]

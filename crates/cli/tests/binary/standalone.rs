@@ -58,15 +58,21 @@ fn errors_name_the_paths_as_they_were_given() {
 }
 
 #[test]
-fn a_signal_leaves_nothing_behind() {
+fn a_signal_leaves_nothing_behind_and_the_next_run_clears_up_after_a_kill() {
     let shell = Shell::empty();
     // Ten billion result rows, so that the join cannot end first.
     for (table, column) in [("scans", "depot"), ("parcels", "city")] {
         let columns = [("id", numbers((0..100_000).map(|_| 1))), (column, numbers(0..100_000))];
         samples::write(&shell.path(&format!("{table}/0.parquet")), columns);
     }
-    let mut join = shell.spawn(&format!("{JOIN} --threads 1"));
-    join.until(|join| join.stderr().contains('%'));
+    let start = || {
+        let mut join = shell.spawn(&format!("{JOIN} --threads 1"));
+        join.until(|join| join.stderr().contains('%'));
+        join
+    };
+    drop(start());
+    assert!(!shell.path("out").exists());
+    let join = start();
     join.signal(libc::SIGTERM);
     join.exits(1);
     assert_eq!(shell.names(), INPUTS);

@@ -1,0 +1,26 @@
+# What a client may claim
+
+A scheduler acts on the exit code. Exit 1 says that nothing was published, so it must never be a guess.
+
+- The client counts requests that it sent and that no coordinator refused. While that count is zero, giving up is exit 1.
+  Otherwise it is exit 3. A paused coordinator never finishes the TLS handshake, so it is sent nothing and causes no doubt.
+- Every request is safe to repeat. So the client does not try coordinators in turn, which would cost a timeout for each
+  paused one. It asks them all, and takes the first real answer. After that it asks only the leader, until that is two
+  seconds late.
+- A cluster that is silent gets 14 s. One that answers but has no leader gets `--patience`.
+
+One wrong guess: any answer but "not formed" was taken as lasting proof of a quorum. A coordinator that has only just
+started says "I do not lead" before it knows that it is not formed. The test of a cluster without `init` then took 120 s,
+not 14, in one run of three. Now only each coordinator's latest answer counts.
+
+## Panics
+
+Tokio catches a task's panic, which would leave a node that heartbeats and never finishes. `panic = "abort"` would let
+one damaged Parquet footer kill every worker that reads it, as the library panics on some. So the panic hook aborts,
+unless `lazyjoin-rows` says that this thread is inside its footer parser.
+
+## The join in one process
+
+It runs the real coordinator and worker, so there is one engine to test. Loading the inputs would have copied them.
+They are attached instead, with `/` as the worker's `--input`, behind keys that exist only in that process. The store is
+beside the output, so segments become the result by renaming.
