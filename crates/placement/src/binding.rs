@@ -13,7 +13,7 @@ use crate::{Schedule, Step, View};
 
 /// No claim can finish before the scan does, so filling the links until then takes many open
 /// claims. This part of a share is what a lost receiver can waste.
-const OPEN_SHARE_MAX: f64 = 0.35;
+const OPEN_SHARE_MAX: f64 = 0.6;
 const OPEN_CLAIMS_MAX: usize = 96;
 /// Even the slowest link gets this many, or it could never show that it has recovered.
 const OPEN_CLAIMS_MIN: usize = 3;

@@ -3,8 +3,8 @@
 //! Receivers report the bytes that they got from each sender and how long they waited for them.
 //! A slow flow alone does not say which end is at fault, and a link with little to carry looks
 //! slow whatever it could do. So an end is *blamed* for a flow only when the other end had room to
-//! spare, and its rate is lowered only when it is blamed for several flows at once, and for most
-//! of its waiting. Every other sample can only raise a rate.
+//! spare. Its rate is lowered only when it is blamed for several flows at once, and they are much
+//! slower than those of other links. Every other sample can only raise a rate.
 //!
 //! A slow disk or processor at a sender shows here as a slow outbound link, and has the same cure.
 
@@ -23,7 +23,10 @@ const BLAMED_WAIT_MIN: f64 = 0.7;
 /// A link this close to the typical rate counts as typical, so that noise moves nothing.
 const TYPICAL_ABOVE: f64 = 0.8;
 /// A limited link that keeps up with its load is tried with this much more.
-const PROBE_GAIN: f64 = 1.4;
+const PROBE_GAIN: f64 = 1.5;
+const PROBE_OVER_CARRIED_MAX: f64 = 2.5;
+/// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
+const IDLE_SPEED: f64 = 0.1;
 /// Any figure would do: until something is measured, all links count as equal.
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -55,6 +58,7 @@ struct Sample {
     bytes: f64,
     waited_seconds: f64,
     blamed_seconds: f64,
+    is_backlogged: bool,
 }
 
 impl Links {
@@ -87,14 +91,15 @@ impl Links {
         for end in self.outbound.values_mut() {
             end.current.seconds = elapsed.as_secs_f64();
         }
-        let mut rates = Vec::new();
-        for end in self.inbound.values_mut().chain(self.outbound.values_mut()) {
-            end.close_round(self.typical.unwrap_or(0.0), flows_min);
-            rates.extend(Some(end.bytes_per_second).filter(|&rate| rate > 0.0));
+        for ends in [&mut self.inbound, &mut self.outbound] {
+            let usual_pace = upper_quartile(ends.iter().filter_map(|(_, end)| end.current.pace()));
+            for end in ends.values_mut() {
+                end.close_round(self.typical.unwrap_or(0.0), usual_pace.unwrap_or(0.0), flows_min);
+            }
         }
-        // The upper quartile stays with the healthy links even when half of all links are slow.
-        rates.sort_by(f64::total_cmp);
-        self.typical = rates.get(rates.len() * 3 / 4).copied();
+        let ends = self.inbound.iter().chain(self.outbound.iter());
+        self.typical =
+            upper_quartile(ends.map(|(_, end)| end.bytes_per_second).filter(|&rate| rate > 0.0));
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -129,24 +134,31 @@ impl End {
         if self.limited { self.bytes_per_second } else { typical }
     }
 
-    fn close_round(&mut self, typical: f64, flows_min: f64) {
-        let (current, previous) = (self.current, self.previous);
+    /// `usual_pace` is what the flows of a healthy end got in this round.
+    fn close_round(&mut self, typical: f64, usual_pace: f64, flows_min: f64) {
+        let (mut current, previous) = (self.current, self.previous);
         if current.seconds == 0.0 {
             return;
         }
+        // When processors or some other link hold everyone back, this link is no slower than theirs.
+        current.is_backlogged = current.is_blamed()
+            && current.blamed_seconds >= flows_min * current.seconds
+            && (self.limited || current.pace().is_some_and(|pace| pace < usual_pace * BLAME_BELOW));
         (self.previous, self.current) = (current, Sample::default());
         self.flows = current.waited_seconds / current.seconds;
 
         let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
-        if current.is_backlogged(flows_min) && previous.is_backlogged(flows_min) {
-            self.bytes_per_second = carried;
+        let rate = self.bytes_per_second;
+        self.bytes_per_second = if current.is_backlogged && previous.is_backlogged {
             self.limited = true;
-        } else if self.limited && !current.is_backlogged(flows_min) {
-            let probe = carried.min(self.bytes_per_second) * PROBE_GAIN;
-            self.bytes_per_second = self.bytes_per_second.max(carried).max(probe);
+            carried
+        } else if self.limited && !current.is_blamed() {
+            let ceiling = (carried * PROBE_OVER_CARRIED_MAX).max(typical * IDLE_SPEED);
+            let probe = (rate.max(typical * IDLE_SPEED / 4.0) * PROBE_GAIN).min(ceiling);
+            rate.max(carried).max(probe)
         } else {
-            self.bytes_per_second = self.bytes_per_second.max(carried);
-        }
+            rate.max(carried)
+        };
         self.limited &= self.bytes_per_second < typical * TYPICAL_ABOVE;
     }
 }
@@ -158,9 +170,19 @@ impl Sample {
         self.blamed_seconds += if blamed { waited_seconds } else { 0.0 };
     }
 
-    fn is_backlogged(&self, flows_min: f64) -> bool {
-        self.seconds > 0.0
-            && self.blamed_seconds >= flows_min * self.seconds
-            && self.blamed_seconds >= BLAMED_WAIT_MIN * self.waited_seconds
+    fn is_blamed(&self) -> bool {
+        self.blamed_seconds > BLAMED_WAIT_MIN * self.waited_seconds
     }
+
+    /// The rate of one of its flows.
+    fn pace(&self) -> Option<f64> {
+        (self.waited_seconds > 0.0).then(|| self.bytes / self.waited_seconds)
+    }
+}
+
+/// It stays with the healthy links even when half of all links are slow.
+fn upper_quartile(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() * 3 / 4).copied()
 }

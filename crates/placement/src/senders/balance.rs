@@ -13,7 +13,7 @@ use crate::shares::CRAWLING;
 use crate::{Shares, View, cheapest};
 
 /// A split that has been scanned moves only from a sender with this many times its fair load.
-const RESCAN_ABOVE: f64 = 1.35;
+const RESCAN_ABOVE: f64 = 1.65;
 /// And only to one that would then be this much better off, so that it does not come back.
 const RESCAN_GAIN: f64 = 0.85;
 const STEAL_BELOW: f64 = 1.2;

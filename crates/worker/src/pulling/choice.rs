@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{JobId, KIB, WorkerId};
+use lazyjoin_model::{JobId, WorkerId};
 
 use super::Pulling;
 use super::needs::{Batch, Needs};
@@ -18,8 +18,9 @@ const PULLS_PER_PEER_MAX: usize = 4;
 /// How many pulls should be ready to start, to last until a new claim can arrive.
 const PULLS_READY: usize = 4;
 
-/// A smaller pull is worth delaying while its batch can still grow.
-const SMALL_PULL_BYTES: u64 = 16 * KIB;
+/// While its batch can still grow, a pull is worth delaying until it has this part of what a sender
+/// will have for the claim in the end. Small pulls cost more CPU, and compress worse.
+const SMALL_PULL_DIVISOR: u64 = 4;
 /// Small pulls start only while fewer than this many pulls are in flight, and only this often.
 const PULLS_WHEN_IDLE: usize = 2;
 pub const SMALL_PULL_GAP: Duration = Duration::from_millis(20);
@@ -159,9 +160,7 @@ impl Pulling {
     }
 }
 
-/// In a large cluster every pull is tiny, so one is small only if it is also well short of what a
-/// sender will have for the claim in the end.
 fn is_small(needs: &Needs, batch: &Batch, load: &Load) -> bool {
     let share = needs.claim.bytes / (load.senders as u64 + 1);
-    needs.is_growing() && needs.expected_bytes(batch) < SMALL_PULL_BYTES.min(share / 2)
+    needs.is_growing() && needs.expected_bytes(batch) < share / SMALL_PULL_DIVISOR
 }
