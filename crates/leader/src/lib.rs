@@ -202,6 +202,7 @@ impl Leader {
         self.review_runs();
         self.custody.review(&mut self.cluster);
         self.review_waiting();
+        self.cluster.log.flush();
     }
 
     fn set_pace(&mut self) {

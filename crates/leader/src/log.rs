@@ -26,6 +26,9 @@ const MANIFEST_KEEPERS: usize = 3;
 pub(crate) struct Log {
     catalog: Catalog,
     unlogged: VecDeque<Command>,
+    /// The sequence up to which somebody waits for the log. Other entries gather until the next
+    /// tick, which saves most of the coordinators' syncs.
+    due: u64,
     /// The end of the batch in flight.
     logging: Option<u64>,
     logged: u64,
@@ -59,6 +62,7 @@ impl Log {
     pub fn new(catalog: Catalog) -> Log {
         let mut log = Log {
             unlogged: VecDeque::new(),
+            due: 0,
             logging: None,
             logged: catalog.sequence(),
             mark: None,
@@ -85,12 +89,19 @@ impl Log {
             self.momentous = sequence;
             self.manifests.extend(command.publishes().map(|job| (sequence, job)));
         }
+        if !matches!(command, Command::Enter(..) | Command::SetHolder { .. }) {
+            self.flush();
+        }
         self.unlogged.push_back(command);
         verdict
     }
 
     pub fn apply_surely(&mut self, command: Command) {
         self.apply(command).expect("the catalog was checked beforehand");
+    }
+
+    pub fn flush(&mut self) {
+        self.due = self.catalog.sequence();
     }
 
     pub fn is_logged(&self, sequence: u64) -> bool {
@@ -101,6 +112,7 @@ impl Log {
     pub fn when_safe(&mut self, action: Action) {
         let (logged_min, witnessed_min) = (self.catalog.sequence(), self.momentous);
         self.held.push(Held { logged_min, witnessed_min, action });
+        self.flush();
     }
 
     /// Does `action`, which reveals no outcome, once this coordinator is known to lead.
@@ -139,7 +151,7 @@ impl Log {
 
     /// `awaited` workers have not found this leader yet, but are expected to.
     pub fn advance(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
-        if self.logging.is_none() && !self.unlogged.is_empty() {
+        if self.logging.is_none() && self.logged < self.due {
             let count = self.unlogged.len().min(BATCH_COMMANDS_MAX);
             let batch =
                 Batch { start: self.logged, commands: self.unlogged.drain(..count).collect() };
