@@ -23,6 +23,8 @@ impl Batch {
 pub enum Command {
     /// Opens a term. Witnessing it covers whatever earlier leaders left unwitnessed.
     Lead,
+    /// The leader is about to step aside for a better placed one. It counts against each running job.
+    HandOver,
     Enrol(Member),
     /// A join comes with its plan.
     Submit {

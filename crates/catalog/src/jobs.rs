@@ -28,6 +28,7 @@ pub struct Job {
     pub request: JobRequest,
     pub redundancy: Redundancy,
     pub join: Option<Join>,
+    pub handovers: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +69,12 @@ impl Jobs {
         self.running.iter_mut().find(|job| job.id == id)?.join.as_mut()
     }
 
+    pub(crate) fn count_handover(&mut self) {
+        for job in &mut self.running {
+            job.handovers = job.handovers.saturating_add(1);
+        }
+    }
+
     pub(crate) fn is_reading(&self, version: JobId) -> bool {
         let mut inputs = self.running.iter().flat_map(|job| &job.join).map(|join| join.plan.inputs);
         inputs.any(|inputs| inputs.left == version || inputs.right == version)
@@ -88,7 +95,7 @@ impl Jobs {
         }
         let join = plan
             .map(|plan| Join { ledger: Ledger::new(plan.extent(), redundancy), plan: plan.into() });
-        self.running.push(Job { id, request, redundancy, join });
+        self.running.push(Job { id, request, redundancy, join, handovers: 0 });
         Ok(())
     }
 

@@ -47,6 +47,7 @@ impl Catalog {
         self.sequence += 1;
         match command {
             Command::Lead => {}
+            Command::HandOver => self.jobs.count_handover(),
             Command::Enrol(member) => self.roster.enrol(member),
             Command::Submit { job, request, redundancy, plan } => {
                 self.submit(job, *request, redundancy, plan)?;

@@ -22,8 +22,6 @@ use crate::{Node, Replica};
 const CALLS_QUEUED_MAX: usize = 4096;
 /// A worker this far behind is hung up on. It is brought up to date when it calls again.
 const ORDERS_QUEUED_MAX: usize = 65_536;
-/// Longer than workers go on calling after they have found a leader.
-const OUTNUMBERED_MAX: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -100,7 +98,6 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     node.term.send_replace(Some(Term { cluster, number: term, calls: sender }));
 
     let (mut errands, mut batch, mut tick_at) = (JoinSet::new(), Vec::new(), Instant::now());
-    let mut succession = Succession::default();
     loop {
         for action in shell.leader.take_actions() {
             match action {
@@ -114,8 +111,8 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         tokio::select! {
             () = sleep_until(tick_at) => {
                 shell.handle(Input::Tick);
-                if succession.is_due(shell.leader.live_workers(), node.quorum.seekers_elsewhere()) {
-                    tracing::warn!("more workers can reach another coordinator, which should lead");
+                if shell.leader.should_hand_over(node.quorum.seekers_elsewhere()) {
+                    tracing::warn!("handing over to a coordinator that missing workers can reach");
                     node.quorum.hand_over(term).await;
                 }
                 tick_at = Instant::now() + shell.leader.tick_interval();
@@ -125,20 +122,6 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
                 batch.drain(..).for_each(|call| shell.take(call));
             }
         }
-    }
-}
-
-/// Raft is content with a leader that only its followers can hear, but no join can run under one.
-#[derive(Default)]
-struct Succession {
-    outnumbered_since: Option<Instant>,
-}
-
-impl Succession {
-    fn is_due(&mut self, live_workers: usize, seekers_elsewhere: usize) -> bool {
-        let since = self.outnumbered_since.unwrap_or_else(Instant::now);
-        self.outnumbered_since = (seekers_elsewhere > live_workers).then_some(since);
-        self.outnumbered_since.take_if(|since| since.elapsed() > OUTNUMBERED_MAX).is_some()
     }
 }
 

@@ -16,6 +16,7 @@ mod outbox;
 mod requests;
 mod runs;
 mod status;
+mod succession;
 mod summary;
 mod watch;
 
@@ -35,6 +36,7 @@ use crate::log::Log;
 use crate::outbox::{Outbox, Topic};
 use crate::requests::Waiting;
 use crate::runs::Run;
+use crate::succession::Succession;
 
 /// How often the leader shows that it lives, and how often idle workers do.
 const IDLE_PACE: Duration = Duration::from_millis(500);
@@ -50,6 +52,7 @@ pub struct Leader {
     runs: BTreeMap<JobId, Run>,
     custody: Custody,
     waiting: Waiting,
+    succession: Succession,
     /// Workers that were welcomed, and have yet to say what they hold.
     greeted: BTreeMap<WorkerId, Capacity>,
     /// Members of the roster that have had no session in this term.
@@ -118,6 +121,7 @@ impl Leader {
             runs: BTreeMap::new(),
             custody: Custody::new(&catalog),
             waiting: Waiting::default(),
+            succession: Succession::default(),
             greeted: BTreeMap::new(),
             awaited: catalog.roster().iter().map(|(worker, _)| worker).collect(),
             peers_announced: 0,
@@ -181,10 +185,6 @@ impl Leader {
 
     pub fn tick_interval(&self) -> Duration {
         self.cluster.fleet.pace()
-    }
-
-    pub fn live_workers(&self) -> usize {
-        self.cluster.fleet.live().count()
     }
 
     fn tick(&mut self) {

@@ -7,6 +7,7 @@ use lazyjoin_model::{Failure, JobId};
 use crate::Cluster;
 
 const SPELLS_PER_PATIENCE: u32 = 5;
+const STALLING_AFTER: Duration = Duration::from_secs(5);
 
 /// Fails a job that has gone too long without lasting progress.
 #[derive(Clone, Copy)]
@@ -33,6 +34,11 @@ impl Watch {
 
     pub fn has_expired(&self, cluster: &Cluster) -> bool {
         cluster.fleet.now() - self.advanced_at > self.patience
+    }
+
+    /// Whether the job has stopped long enough to try something else, with patience left for that.
+    pub fn is_stalling(&self, cluster: &Cluster) -> bool {
+        cluster.fleet.now() - self.advanced_at > (self.patience / 3).min(STALLING_AFTER)
     }
 
     pub fn give_up(&self, obstacles: Vec<String>, cluster: &mut Cluster) {
