@@ -24,3 +24,7 @@ unless `lazyjoin-rows` says that this thread is inside its footer parser.
 It runs the real coordinator and worker, so there is one engine to test. Loading the inputs would have copied them.
 They are attached instead, with `/` as the worker's `--input`, behind keys that exist only in that process. The store is
 beside the output, so segments become the result by renaming.
+
+It first used three of 32 cores: 8.3 s for 602 MB. Placement gave a worker a claim only if its link would carry it before
+the job's end, and a job with no traffic always seems about to end. A lone worker now gets claims until its room is
+full, and the same join takes 2.6 s. Both are single runs of a debug build, on a busy machine.

@@ -31,6 +31,8 @@ impl Meter {
 
     pub fn show(&mut self, progress: &Progress) {
         self.warn(&progress.warnings);
+        let time_left = progress.time_left.or_else(|| self.extrapolate(progress.fraction));
+        let progress = &Progress { time_left, ..progress.clone() };
         if !self.bar.is_hidden() {
             self.bar.set_position((progress.fraction * BAR_STEPS as f32) as u64);
             self.bar.set_message(describe(progress));
@@ -39,6 +41,12 @@ impl Meter {
             let elapsed = units::time(self.started.elapsed());
             console::remark(format_args!("[{elapsed}] {}", describe(progress)));
         }
+    }
+
+    /// For work that has no link rates to go by. Its first moments say too little.
+    fn extrapolate(&self, fraction: f32) -> Option<Duration> {
+        let telling = (0.05..=1.0).contains(&fraction);
+        telling.then(|| self.started.elapsed().mul_f32((1.0 - fraction) / fraction))
     }
 
     /// Prints those that it has not printed before.

@@ -14,7 +14,7 @@ use lazyjoin_rows::{Checksummer, FileError};
 use lazyjoin_wire::{Purpose, Security, Sender, WireError};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Error;
 
@@ -176,21 +176,18 @@ fn is_true_copy(checksummer: Checksummer, facts: FileFacts) -> bool {
 
 /// How much of a set of transfers is done. The bytes of one that fails are taken back.
 pub(crate) struct Gauge {
-    started: Instant,
     total_bytes: u64,
     moved_bytes: AtomicU64,
 }
 
 impl Gauge {
     pub fn new(total_bytes: u64) -> Gauge {
-        Gauge { started: Instant::now(), total_bytes, moved_bytes: AtomicU64::new(0) }
+        Gauge { total_bytes, moved_bytes: AtomicU64::new(0) }
     }
 
     pub fn progress(&self) -> Progress {
         let fraction = self.moved_bytes.load(Relaxed) as f32 / self.total_bytes.max(1) as f32;
-        let seconds_left = self.started.elapsed().as_secs_f32() * (1.0 - fraction) / fraction;
-        let time_left = Duration::try_from_secs_f32(seconds_left).ok();
-        Progress { phase: Phase::Copying, fraction, time_left, ..Progress::default() }
+        Progress { phase: Phase::Copying, fraction, ..Progress::default() }
     }
 
     fn open(&self) -> Moved<'_> {

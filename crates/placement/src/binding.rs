@@ -53,7 +53,7 @@ impl Schedule {
             false => self.would_finish_in_time(worker, cost, view),
         };
         // Whatever the estimates say, somebody must do it.
-        let is_only_hope = self.claims.counted_len() == 0;
+        let is_only_hope = self.claims.counted_len() == 0 || view.fleet.live().nth(1).is_none();
         if !(is_due || is_only_hope) || !self.has_room(worker, cover, view) {
             return;
         }

@@ -168,3 +168,15 @@ fn help_has_examples_and_completions_know_the_flags() {
     assert!(shell.ok("join --help").stdout.contains("Examples:"));
     assert!(shell.ok("completions bash").stdout.contains("--placement"));
 }
+
+#[test]
+fn the_demo_checks_its_results_and_leaves_nothing() {
+    let mut shell = Shell::empty();
+    shell.env.push(("TMPDIR".into(), shell.path("").display().to_string()));
+    let story = shell.ok("demo").stdout;
+    for placement in ["--placement even", "--placement lazy"] {
+        let is_checked = |line: &str| line.contains(placement) && line.ends_with("rows are right");
+        assert!(story.lines().any(is_checked), "{story}");
+    }
+    assert_eq!(shell.names(), [""; 0]);
+}
