@@ -206,6 +206,12 @@ fn a_result_survives_any_one_machine() {
     let wiped = |damage| fault((20, 21), &[0], &[], damage);
     let repaired = || wait((22, 25), Goal::Repaired, None);
     judge([export_with((20, 21), 0, folder(FIRST, 1))], &[TwoCopies]);
+    let before_commit = |damage| fault((4, 5), &[0], &[], damage);
+    let (running, one_copy) =
+        (|| job((7, 8), "first", "running"), || export_with((20, 21), 0, folder(FIRST, 1)));
+    judge([before_commit(Damage::Stored), running(), one_copy()], &[TwoCopies]);
+    judge([before_commit(Damage::Silent), running(), one_copy()], &[]);
+    judge([before_commit(Damage::Silent), running(), failed()], &[Readable]);
     judge([down((30, 110), &[1]), failed()], &[Readable]);
     judge([down((30, 110), &[1, 2]), failed()], &[]);
     judge([wiped(Damage::Stored), down((30, 110), &[1]), failed()], &[]);

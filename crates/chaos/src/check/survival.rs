@@ -59,13 +59,18 @@ impl<'a> Survival<'a> {
         else {
             return Vec::new();
         };
-        let born_ms = match version.make.source {
-            Source::Join { .. } => version.uncommitted_ms().saturating_sub(CONFIRMATION_MS),
+        // Confirming a copy before the commit finds one that is gone, but not one whose bits have flipped.
+        let exposed_ms = |fault: &Fault| match version.make.source {
+            Source::Join { .. } if fault.damage != Damage::Silent => {
+                version.uncommitted_ms().saturating_sub(CONFIRMATION_MS)
+            }
             _ => version.submitted_ms(),
         };
         let attached = matches!(version.make.source, Source::Attach { .. });
         let mut outages = Vec::new();
-        for fault in self.record.faults.iter().filter(|fault| fault.span.end_ms >= born_ms) {
+        for fault in
+            self.record.faults.iter().filter(|fault| fault.span.end_ms >= exposed_ms(fault))
+        {
             let end_ms = match (fault.damage, attached) {
                 (Damage::Machine, true) | (Damage::Silent, false) => u64::MAX,
                 (Damage::Machine | Damage::Stored, false) => self.repaired_ms(fault.span.end_ms),
