@@ -50,7 +50,8 @@ impl Join {
             seed: join.plan.seed,
             extent: join.plan.extent(),
         });
-        tracing::info!(%job, extent = ?brief.extent, %policy, "a join starts");
+        let segments = cluster.view(job).expect("it is running").ledger.segments().len();
+        tracing::info!(%job, extent = ?brief.extent, %policy, segments, "a join starts");
         let mut join = Join {
             job,
             policy,

@@ -46,3 +46,23 @@ fn each_shape_matches_as_often_as_it_says() {
         assert!((found / rows_per_scan - 1.0).abs() < tolerance, "{keys:?}: {found}");
     }
 }
+
+#[test]
+fn workers_that_generate_apart_hold_two_true_copies_of_every_file() {
+    let recipe = Nightly { bytes: 1_000_000, files: 12, keys: Keys::Zipf, seed: 1 };
+    let dir = tempfile::tempdir().unwrap();
+    let whole = recipe.generate(&dir.path().join("whole")).unwrap();
+    let homes = ["a", "b", "c"].map(|name| dir.path().join(name));
+    let first_copies: Vec<_> = (0..3)
+        .flat_map(|worker| recipe.generate_copies(&homes[worker], worker, 3).unwrap().1)
+        .collect();
+    for table in whole.tables() {
+        for file in &table.files {
+            let path = std::path::Path::new(&table.name).join(&file.name);
+            let bytes = fs::read(table.dir.join(&file.name)).unwrap();
+            let copies = homes.iter().filter_map(|home| fs::read(home.join(&path)).ok());
+            assert_eq!(copies.map(|copy| copy == bytes).collect::<Vec<_>>(), [true, true]);
+            assert_eq!(first_copies.iter().filter(|first| **first == path).count(), 1);
+        }
+    }
+}

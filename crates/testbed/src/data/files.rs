@@ -33,18 +33,34 @@ pub fn write_table<Batches>(
 where
     Batches: Iterator<Item = RecordBatch>,
 {
+    write_files(dir, name, (0..files).collect(), batches)
+}
+
+pub(super) fn file_name(index: usize) -> String {
+    format!("part-{index:05}.parquet")
+}
+
+/// Writes only the files of a table that have these indexes.
+pub(super) fn write_files<Batches>(
+    dir: &Path,
+    name: &str,
+    indexes: Vec<usize>,
+    batches: impl Fn(usize) -> Batches + Sync,
+) -> Result<Table>
+where
+    Batches: Iterator<Item = RecordBatch>,
+{
     let dir = dir.join(name);
     fs::create_dir_all(&dir).doing(format_args!("create {}", dir.display()))?;
     let write_file = |index: usize| {
-        let name = format!("part-{index:05}.parquet");
+        let name = file_name(index);
         let path = dir.join(&name);
         let file = File::create(&path).doing(format_args!("create {}", path.display()))?;
         let rows = encode(&file, batches(index))?;
         let bytes = file.metadata().doing(format_args!("measure {}", path.display()))?.len();
         Ok(TableFile { name, rows, bytes })
     };
-    let files =
-        (0..files).into_par_iter().with_max_len(1).map(write_file).collect::<Result<_>>()?;
+    let files = indexes.into_par_iter().with_max_len(1).map(write_file).collect::<Result<_>>()?;
     Ok(Table { name: name.into(), dir, files })
 }
 

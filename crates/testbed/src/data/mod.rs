@@ -1,5 +1,6 @@
 //! Seeded input data. The same recipe gives the same rows on any machine, with any number of threads.
 
+mod deal;
 mod dice;
 mod files;
 mod keys;
@@ -11,6 +12,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use deal::deal;
 pub use files::{ROW_GROUP_ROWS, write_table};
 pub use keys::Keys;
 pub use nightly::Nightly;

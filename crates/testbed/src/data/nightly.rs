@@ -1,16 +1,17 @@
 //! The nightly data: scans and parcels at 15 to 1 in Parquet bytes, in files of uneven size.
 
+use std::cmp::Reverse;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use arrow_array::{ArrayRef, RecordBatch};
 
 use super::dice::Dice;
-use super::files::{ROW_GROUP_ROWS, encode, write_table};
+use super::files::{ROW_GROUP_ROWS, encode, file_name, write_files};
 use super::keys::{KeySpace, Keys};
 use super::parcels::Parcels;
 use super::scans::Scans;
-use super::{Dataset, Table};
+use super::{Dataset, Table, deal};
 use crate::Result;
 
 pub(super) const KEY: &str = "parcel_id";
@@ -28,6 +29,11 @@ pub struct Nightly {
     pub seed: u64,
 }
 
+const TABLES: [&str; 2] = ["scans", "parcels"];
+
+/// The rows of each file of each table.
+type Layout = [Vec<Range<u64>>; 2];
+
 /// One table's part of the recipe.
 struct Share<'a> {
     name: &'static str,
@@ -39,17 +45,57 @@ struct Share<'a> {
 impl Nightly {
     /// Writes `dir/scans` and `dir/parcels`.
     pub fn generate(&self, dir: &Path) -> Result<Dataset> {
+        self.generate_some(dir, |layout| layout.each_ref().map(|files| (0..files.len()).collect()))
+    }
+
+    /// Writes only the files of which `worker` holds one of two scattered copies.
+    /// Also returns the paths under `dir` of its first copies, which over all workers name each file once.
+    pub fn generate_copies(
+        &self,
+        dir: &Path,
+        worker: usize,
+        workers: usize,
+    ) -> Result<(Dataset, Vec<PathBuf>)> {
+        let mut first_copies = Vec::new();
+        let data = self.generate_some(dir, |layout| {
+            let mut files: Vec<(usize, usize)> = (0..2)
+                .flat_map(|table| (0..layout[table].len()).map(move |file| (table, file)))
+                .collect();
+            files.sort_by_key(|&(table, file)| {
+                Reverse(layout[table][file].end - layout[table][file].start)
+            });
+            let mut held = [Vec::new(), Vec::new()];
+            for (&(table, file), holders) in
+                files.iter().zip(deal(files.len(), workers, 2, self.seed))
+            {
+                if holders.contains(&worker) {
+                    held[table].push(file);
+                }
+                if holders[0] == worker {
+                    first_copies.push(Path::new(TABLES[table]).join(file_name(file)));
+                }
+            }
+            held
+        })?;
+        Ok((data, first_copies))
+    }
+
+    fn generate_some(
+        &self,
+        dir: &Path,
+        choose: impl FnOnce(&Layout) -> [Vec<usize>; 2],
+    ) -> Result<Dataset> {
         let dice = Dice::new(self.seed);
         let (scans, parcels) = (Scans::new(dice.fork(1)), Parcels::new(dice.fork(2)));
         let parcel_files = (self.files / 8).max(1);
         let left = Share {
-            name: "scans",
+            name: TABLES[0],
             bytes: self.bytes / 16 * 15,
             files: self.files.saturating_sub(parcel_files).max(1),
             columns: &|space, rows, with_blobs| scans.columns(space, rows, with_blobs),
         };
         let right = Share {
-            name: "parcels",
+            name: TABLES[1],
             bytes: self.bytes / 16,
             files: parcel_files,
             columns: &|space, rows, with_blobs| parcels.columns(space, rows, with_blobs),
@@ -68,23 +114,14 @@ impl Nightly {
             space = space_of(scans?, parcels?);
         }
 
+        let layout = [
+            uneven_ranges(space.scans, left.files, dice.fork(4)),
+            uneven_ranges(space.parcels, right.files, dice.fork(5)),
+        ];
+        let [left_files, right_files] = choose(&layout);
         let (left, right) = rayon::join(
-            || {
-                left.write(
-                    dir,
-                    &space,
-                    uneven_ranges(space.scans, left.files, dice.fork(4)),
-                    self.keys,
-                )
-            },
-            || {
-                right.write(
-                    dir,
-                    &space,
-                    uneven_ranges(space.parcels, right.files, dice.fork(5)),
-                    self.keys,
-                )
-            },
+            || left.write(dir, &space, &layout[0], left_files, self.keys),
+            || right.write(dir, &space, &layout[1], right_files, self.keys),
         );
         Ok(Dataset { left: left?, right: right?, key: KEY.into() })
     }
@@ -111,10 +148,11 @@ impl Share<'_> {
         &self,
         dir: &Path,
         space: &KeySpace,
-        ranges: Vec<Range<u64>>,
+        ranges: &[Range<u64>],
+        files: Vec<usize>,
         keys: Keys,
     ) -> Result<Table> {
-        write_table(dir, self.name, ranges.len(), |file| {
+        write_files(dir, self.name, files, |file| {
             let Range { start, end } = ranges[file];
             let starts = (start..end.max(start + 1)).step_by(ROW_GROUP_ROWS);
             starts.map(move |first| {

@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use bytesize::ByteSize;
 use clap::Parser;
+use lazyjoin_testbed::data::{Keys, Nightly};
 use lazyjoin_testbed::{Checker, Query};
 
 /// Generated data, shaped links and bad nights for lazyjoin.
@@ -35,6 +36,24 @@ enum Command {
         files: usize,
         #[command(flatten)]
         source: stock::Source,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
+    /// Write one worker's copies of the nightly files under DIR, and list those of which it has the first copy.
+    GenerateCopies {
+        dir: PathBuf,
+        /// This worker's index, from 0.
+        #[arg(long)]
+        worker: usize,
+        #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+        workers: u16,
+        /// Distinct Parquet bytes for each worker. With second copies, twice as much is written.
+        #[arg(long)]
+        input_per_worker: ByteSize,
+        #[arg(long, default_value_t = 16)]
+        files_per_worker: usize,
+        #[arg(long, default_value = "zipf")]
+        keys: Keys,
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
@@ -65,6 +84,21 @@ fn main() -> anyhow::Result<ExitCode> {
                     bytes as f64 / rows as f64
                 );
             }
+        }
+        Command::GenerateCopies {
+            dir,
+            worker,
+            workers,
+            input_per_worker,
+            files_per_worker,
+            keys,
+            seed,
+        } => {
+            let workers = usize::from(workers);
+            let (bytes, files) = (input_per_worker.0 * workers as u64, files_per_worker * workers);
+            let (_, first_copies) =
+                Nightly { bytes, files, keys, seed }.generate_copies(&dir, worker, workers)?;
+            first_copies.iter().for_each(|path| println!("{}", path.display()));
         }
         Command::Check { left, right, result, on, how } => {
             let checker = Checker::install()?;
