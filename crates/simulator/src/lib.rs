@@ -3,7 +3,10 @@
 //! The leader, with its ledger, catalog and placement, is the real one, and so is the machine that
 //! chooses a worker's pulls. Links, disks, rows, the quorum and the clients are models. A seed
 //! fixes everything, so any failure can be replayed with a trace.
+//!
+//! Beside that, [`check`] explores the ledger exhaustively, and [`project`] runs at full size.
 
+mod check;
 mod client;
 mod data;
 mod disk;
@@ -12,6 +15,7 @@ mod host;
 mod network;
 mod oracle;
 mod quorum;
+mod scale;
 mod scenario;
 mod session;
 mod stage;
@@ -23,7 +27,9 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+pub use check::{Bounds, Checked, Counterexample, check};
 pub use oracle::{Promise, Violation};
+pub use scale::{Night, Projection, Scale, project};
 pub use survey::{Survey, survey};
 
 use crate::scenario::Scenario;
