@@ -3,11 +3,11 @@
 //! Data is deleted for two reasons only: its job has a tombstone, or its job has committed a
 //! manifest that does not name it. Data of a job that the catalog does not know is left alone.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command};
-use lazyjoin_model::{JobId, Location, Policy, SegmentId, WorkerId};
+use lazyjoin_model::{Checksum, JobId, Location, Policy, SegmentId, WorkerId};
 use lazyjoin_placement::{Copies, Shares, Step};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::WorkerState;
@@ -28,8 +28,8 @@ pub(crate) struct Custody {
     repairs: Copies,
     repairs_reviewed_at: Duration,
     newest_tombstone: Option<JobId>,
-    /// Each is for one worker, or for all.
-    sweeps: VecDeque<(Duration, JobId, Option<WorkerId>)>,
+    /// When each worker is due to list what it has of a job.
+    sweeps: BTreeMap<(JobId, WorkerId), Duration>,
 }
 
 impl Custody {
@@ -40,7 +40,7 @@ impl Custody {
             repairs: Copies::default(),
             repairs_reviewed_at: Duration::ZERO,
             newest_tombstone: catalog.tables().tombstones().next_back(),
-            sweeps: VecDeque::new(),
+            sweeps: BTreeMap::new(),
         }
     }
 
@@ -77,49 +77,19 @@ impl Custody {
         answer: Answer,
         cluster: &mut Cluster,
     ) -> Vec<SegmentId> {
-        let Answer::Inventory(stored) = answer else {
-            // So that it is asked again.
-            self.shown.remove(&worker);
-            return Vec::new();
-        };
-        let mut by_job: BTreeMap<JobId, Vec<_>> = BTreeMap::new();
-        for &(segment, bytes, checksum) in &stored {
-            by_job.entry(segment.job).or_default().push((segment, bytes, checksum));
-        }
-        let buried: BTreeSet<_> = cluster
-            .catalog()
-            .tables()
-            .tombstones()
-            .filter(|job| by_job.contains_key(job))
-            .collect();
-        for &job in &buried {
-            cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
-        }
-        for (job, segments) in by_job {
-            let Some(version) = cluster.catalog().tables().version(job) else { continue };
-            let (mut orphans, mut found) = (Vec::new(), Vec::new());
-            for (segment, bytes, checksum) in segments {
-                match version.stored(segment) {
-                    None => orphans.push(segment),
-                    Some(file) if file.holders.contains(&worker) => {}
-                    Some(file) if (file.facts.bytes, file.facts.checksum) == (bytes, checksum) => {
-                        found.push(segment);
-                    }
-                    Some(_) => {}
-                }
-            }
-            for segment in found {
-                cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
-            }
-            if !orphans.is_empty() {
-                cluster.log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
-            }
-        }
-
-        let stored: BTreeSet<_> = stored.into_iter().map(|(segment, ..)| segment).collect();
-        credited.retain(|segment| !stored.contains(segment));
+        let Answer::Inventory(stored) = answer else { return Vec::new() };
+        let listed: BTreeSet<_> = stored.iter().map(|&(segment, ..)| segment).collect();
+        credited.retain(|segment| !listed.contains(segment));
         self.shown.insert(worker);
+        sort_out(worker, &stored, cluster);
         credited
+    }
+
+    pub fn swept(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Cluster) {
+        match answer {
+            Answer::Inventory(stored) => sort_out(worker, &stored, cluster),
+            _ => self.sweep_soon(job, worker, cluster),
+        }
     }
 
     pub fn delete_buried(&mut self, cluster: &mut Cluster) {
@@ -134,21 +104,16 @@ impl Custody {
         }
     }
 
-    /// Has the orphans of a job looked for, on the worker that has just closed it or on all.
-    pub fn sweep_soon(&mut self, job: JobId, only: Option<WorkerId>, cluster: &Cluster) {
-        if cluster.catalog().tables().version(job).is_some_and(|it| it.redundancy.is_some()) {
-            self.sweeps.push_back((cluster.fleet.now() + SWEEP_DELAY, job, only));
-        }
+    /// The worker may have stored something of this job that the catalog does not name.
+    pub fn sweep_soon(&mut self, job: JobId, worker: WorkerId, cluster: &Cluster) {
+        self.sweeps.insert((job, worker), cluster.fleet.now() + SWEEP_DELAY);
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
         let now = cluster.fleet.now();
         let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
-        while let Some((_, job, only)) = self.sweeps.pop_front_if(|(at, ..)| *at <= now) {
-            for worker in only.map_or_else(|| cluster.outbox.sessions(), |worker| vec![worker]) {
-                let question = Question::Inventory(Some(job));
-                cluster.outbox.ask(worker, question, Topic::Inventory(Vec::new()));
-            }
+        for ((job, worker), _) in self.sweeps.extract_if(.., |_, at| *at <= now) {
+            cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
@@ -194,7 +159,7 @@ impl Custody {
             }
         }
         self.repairs.review(fleet, catalog.roster(), &Shares::new(Policy::Lazy), &mut steps);
-        carry_out(steps, cluster);
+        self.carry_out(steps, cluster);
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
@@ -216,19 +181,61 @@ impl Custody {
                 self.repairs.arrived(worker, cluster.fleet.now());
                 self.repairs.end(segment, Some(worker), &mut steps);
                 cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
+                // A copy ordered in an earlier session can outlive its table.
+                let version = cluster.catalog().tables().version(segment.job);
+                if version.and_then(|version| version.stored(segment)).is_none() {
+                    self.sweep_soon(segment.job, worker, cluster);
+                }
             }
             Err(fault) => self.repairs.failed(segment, worker, &fault, &mut steps),
         }
-        carry_out(steps, cluster);
+        self.carry_out(steps, cluster);
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
         cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: false });
     }
+
+    fn carry_out(&mut self, steps: Vec<Step>, cluster: &mut Cluster) {
+        for step in steps {
+            // The copy may land all the same, and turn out to be the only one.
+            if let Step::Order(worker, Order::AbandonCopy(segment)) = step {
+                self.sweep_soon(segment.job, worker, cluster);
+            }
+            cluster.carry_out(step);
+        }
+    }
 }
 
-fn carry_out(steps: Vec<Step>, cluster: &mut Cluster) {
-    for step in steps {
-        cluster.carry_out(step);
+/// Deletes the garbage among a worker's segments, and notes the copies that nobody knew of.
+fn sort_out(worker: WorkerId, stored: &[(SegmentId, u64, Checksum)], cluster: &mut Cluster) {
+    let mut by_job: BTreeMap<JobId, Vec<_>> = BTreeMap::new();
+    for &(segment, bytes, checksum) in stored {
+        by_job.entry(segment.job).or_default().push((segment, bytes, checksum));
+    }
+    let buried: BTreeSet<_> =
+        cluster.catalog().tables().tombstones().filter(|job| by_job.contains_key(job)).collect();
+    for &job in &buried {
+        cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+    }
+    for (job, segments) in by_job {
+        let Some(version) = cluster.catalog().tables().version(job) else { continue };
+        let (mut orphans, mut found) = (Vec::new(), Vec::new());
+        for (segment, bytes, checksum) in segments {
+            match version.stored(segment) {
+                None => orphans.push(segment),
+                Some(file) if file.holders.contains(&worker) => {}
+                Some(file) if (file.facts.bytes, file.facts.checksum) == (bytes, checksum) => {
+                    found.push(segment);
+                }
+                Some(_) => {}
+            }
+        }
+        for segment in found {
+            cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
+        }
+        if !orphans.is_empty() {
+            cluster.log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
+        }
     }
 }

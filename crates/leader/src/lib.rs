@@ -304,6 +304,7 @@ impl Leader {
         match topic {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
             Topic::Keep => {}
+            Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
             Topic::Inventory(credited) => {
                 for segment in self.custody.inventory(worker, credited, answer, cluster) {
                     self.lost(worker, segment);

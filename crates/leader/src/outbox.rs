@@ -24,6 +24,8 @@ pub(crate) enum Topic {
     Keep,
     /// With the copies that the worker was credited with when it was asked.
     Inventory(Vec<SegmentId>),
+    /// An inventory of one job alone.
+    Sweep(JobId),
     Job(JobId, Subject),
 }
 

@@ -74,7 +74,17 @@ impl Leader {
             if matches!(run, Run::Join(_)) {
                 self.cluster.outbox.broadcast(Order::Close(*job));
             }
-            self.custody.sweep_soon(*job, None, &self.cluster);
+            if self
+                .cluster
+                .catalog()
+                .tables()
+                .version(*job)
+                .is_some_and(|it| it.redundancy.is_some())
+            {
+                for worker in self.cluster.outbox.sessions() {
+                    self.custody.sweep_soon(*job, worker, &self.cluster);
+                }
+            }
         }
         if !ended.is_empty() {
             self.review_waiting();
@@ -138,7 +148,7 @@ impl Leader {
         }
         for holdings in held {
             self.cluster.outbox.order(worker, Order::Close(holdings.job));
-            self.custody.sweep_soon(holdings.job, Some(worker), &self.cluster);
+            self.custody.sweep_soon(holdings.job, worker, &self.cluster);
         }
     }
 }
