@@ -33,6 +33,8 @@ pub(crate) struct Join {
     pub record: Record,
     pub watch: Watch,
     headway: Headway,
+    /// Work that is cut anew starts from nothing, through no fault of anyone.
+    recuts: u64,
     /// How often the ledger has gained.
     gains: usize,
 }
@@ -61,6 +63,7 @@ impl Join {
             record: Record::new(watch.started_at),
             watch,
             headway: Headway::default(),
+            recuts: 0,
             gains: 0,
         };
         join.open_everywhere(cluster);
@@ -97,6 +100,9 @@ impl Join {
         self.try_commit(cluster);
 
         let Some(view) = cluster.view(self.job) else { return };
+        if std::mem::replace(&mut self.recuts, self.schedule.recuts()) < self.recuts {
+            self.headway = Headway::default();
+        }
         self.headway.note(self.schedule.steps_done(view), view.fleet.now(), &mut self.watch);
         if self.watch.has_expired(cluster) {
             self.watch.give_up(self.schedule.obstacles(view), cluster);

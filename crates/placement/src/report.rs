@@ -36,31 +36,35 @@ impl Schedule {
     }
 
     /// The steps that open work has behind it, times its cells. Unlike [`Schedule::fraction`], it
-    /// rests on no estimate of sizes. Spares may repeat each other, so only the best of those counts.
+    /// rests on no estimate of sizes. Of claims that repeat each other, only the best counts.
     pub fn steps_done(&self, view: View) -> f64 {
-        let steps = |open: &Open| {
-            let steps = match open.stage {
-                Stage::Fetching { fraction } => f64::from(fraction),
-                Stage::Joining => 1.0,
-                Stage::Copying(_) => 2.0 + self.copies.fraction_arrived(open.claim.id),
-            };
-            steps * open.claim.cover.cells() as f64
+        let steps = |open: &Open| match open.stage {
+            Stage::Fetching { fraction } => f64::from(fraction),
+            Stage::Joining => 1.0,
+            Stage::Copying(_) => 2.0 + self.copies.fraction_arrived(open.claim.id),
         };
-        let spares = self.claims.all().filter(|open| self.claims.is_spare(open.claim.id));
         let repairs = self.copies.wanted().filter_map(|id| {
             let cells = view.ledger.segment(id)?.segment.cover.cells();
             Some(self.copies.fraction_arrived(id) * cells as f64)
         });
-        let mut spares = Vec::from_iter(spares);
-        spares.sort_by(|a, b| steps(b).total_cmp(&steps(a)));
-        let mut seen = Region::default();
-        spares.retain(|open| {
+        let is_spare = |open: &&Open| self.claims.is_spare(open.claim.id);
+        let mut contested = Region::default();
+        self.claims.all().filter(is_spare).for_each(|spare| contested.insert(spare.claim.cover));
+        let is_contested = |open: &&Open| {
+            contested.covers_in(open.claim.cover.partitions).any(|it| it.overlaps(open.claim.cover))
+        };
+        let (mut rivals, alone): (Vec<&Open>, Vec<_>) = self.claims.all().partition(is_contested);
+        rivals.iter().for_each(|open| contested.insert(open.claim.cover));
+        rivals.sort_by(|a, b| steps(b).total_cmp(&steps(a)));
+        let mut done = 0.0;
+        for open in rivals {
             let cover = open.claim.cover;
-            let is_repeat = seen.covers_in(cover.partitions).any(|other| other.overlaps(cover));
-            seen.insert(cover);
-            !is_repeat
-        });
-        self.claims.counted().chain(spares).map(steps).chain(repairs).sum()
+            let left = contested.covers_in(cover.partitions).map(|it| it.intersect(cover).cells());
+            done += steps(open) * left.sum::<u128>() as f64;
+            contested.remove(cover);
+        }
+        let alone = alone.into_iter().map(|open| steps(open) * open.claim.cover.cells() as f64);
+        done + alone.chain(repairs).sum::<f64>()
     }
 
     pub fn progress(&self, view: View) -> Progress {
@@ -161,6 +165,11 @@ impl Schedule {
 
     pub fn warnings(&self) -> Vec<String> {
         self.warnings.iter().cloned().collect()
+    }
+
+    /// How often work was given up to be cut smaller, which can happen only so often.
+    pub fn recuts(&self) -> u64 {
+        self.recuts
     }
 
     pub fn moves(&self) -> u64 {

@@ -54,6 +54,7 @@ impl Schedule {
         for id in Vec::from_iter(stranded.map(|open| open.claim.id)) {
             self.revoke(id, out);
         }
+        self.recuts += u64::from(self.window.span.len() > width);
         self.window.span = span;
         self.senders.restart();
         self.warn("--scratch is short, so the input is scanned several times".into());
