@@ -11,8 +11,8 @@ use crate::world::World;
 
 /// Beyond its patience, a job may have bytes in motion that the ledger does not show.
 const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
-/// Well beyond a join that is done over the slowest link, twice, after waiting its turn.
-const RUN_MAX: Duration = Duration::from_secs(1500);
+/// Without covering more than ever before. It is well beyond a claim over the slowest link.
+const CIRCLING_MAX: Duration = Duration::from_secs(1000);
 const SETTLING_MAX: Duration = Duration::from_secs(180);
 /// Longer than any of the leader's delays when nothing is wrong.
 const REST_MIN: Duration = Duration::from_millis(2500);
@@ -31,8 +31,9 @@ impl World {
         let unrest = if !jobs.is_empty() || is_waiting {
             let patience = jobs.iter().map(|job| job.request.patience).max().unwrap_or_default();
             let names = Vec::from_iter(jobs.iter().map(|job| &job.request.name));
-            let why = if now > RUN_MAX { "goes in circles" } else { "hangs" };
-            (now > RUN_MAX || idle > patience + UNLOGGED_PROGRESS_MAX)
+            let is_circling = now - facts.disturbed_at.max(facts.gained_at) > CIRCLING_MAX;
+            let why = if is_circling { "goes in circles" } else { "hangs" };
+            (is_circling || idle > patience + UNLOGGED_PROGRESS_MAX)
                 .then(|| broken(Promise::Ends, format!("a client or a job of {names:?} {why}")))
         } else {
             let Some(unrest) = self.unrest() else { return self.quorum.is_steady() };

@@ -70,6 +70,9 @@ pub struct Facts {
     copied: BTreeSet<Gist>,
     /// When a ledger last changed, or something was sent, joined or copied for the first time.
     pub progressed_at: Duration,
+    /// The most cells that each join's ledger has covered, and when any last covered more.
+    covered_max: BTreeMap<JobId, u128>,
+    gained_at: Duration,
     /// By name: when the job's end was logged, and at which index.
     ended: BTreeMap<String, (Duration, u64)>,
     /// By name: each version of a table, and since when.
@@ -108,6 +111,16 @@ impl Facts {
         content.origin.as_ref().is_some_and(|origin| self.copied.insert(origin.gist()))
     }
 
+    fn note_entry(&mut self, job: JobId, entry: &Entry, catalog: &Catalog, now: Duration) {
+        let segments = catalog.jobs().join(job).into_iter().flat_map(|join| join.ledger.segments());
+        let covered = segments.map(|accepted| accepted.segment.cover.cells()).sum();
+        let covered_max = self.covered_max.entry(job).or_default();
+        if covered > *covered_max || matches!(entry, Entry::Redo { .. }) {
+            (*covered_max, self.gained_at) = (covered, now);
+        }
+        self.progressed_at = now;
+    }
+
     pub fn note_request(&mut self, request: Request, now: Duration) -> Ticket {
         self.requests.push((request, now));
         Ticket(self.requests.len() as u64 - 1)
@@ -140,8 +153,8 @@ impl World {
                     stage.facts.inputs.insert(*job, join.tables.map(files));
                 }
             }
-            Command::Enter(_, entry) => {
-                stage.facts.progressed_at = stage.now;
+            Command::Enter(job, entry) => {
+                stage.facts.note_entry(*job, entry, catalog, stage.now);
                 match entry {
                     Entry::Accept(..) => stage.reach(Moment::SegmentAccepted),
                     Entry::Totals(..) => {}
