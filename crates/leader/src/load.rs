@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::Command;
-use lazyjoin_model::{Failure, JobId, Location, Schema, Summary, Table, TableFile, WorkerId};
+use lazyjoin_model::{
+    Failure, Incarnation, JobId, Location, Schema, Summary, Table, TableFile, WorkerId,
+};
 use lazyjoin_protocol::session::{Answer, Question};
 
 use crate::Cluster;
@@ -15,12 +17,13 @@ pub(crate) struct Load {
     watch: Watch,
     /// Present once the client has named the files.
     table: Option<Table>,
-    confirmed: BTreeSet<WorkerId>,
+    /// The word of a holder that has since restarted does not count.
+    confirmed: BTreeMap<WorkerId, Incarnation>,
 }
 
 impl Load {
     pub fn new(job: JobId, watch: Watch) -> Load {
-        Load { job, watch, table: None, confirmed: BTreeSet::new() }
+        Load { job, watch, table: None, confirmed: BTreeMap::new() }
     }
 
     /// While it uploads, a client that still asks after its job is all the progress there is.
@@ -63,12 +66,14 @@ impl Load {
         };
 
         let (redundancy, mut due) = (job.redundancy, BTreeMap::<_, Vec<_>>::new());
+        let roster = cluster.catalog().roster();
+        self.confirmed.retain(|&holder, incarnation| *incarnation == roster[holder].incarnation);
         let mut short = None;
         for file in &table.files {
             let Location::Store(segment) = file.location else { unreachable!("it was checked") };
             let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
-                file.holders.iter().partition(|holder| self.confirmed.contains(holder));
-            if !cluster.catalog().roster().spreads(redundancy, confirmed) {
+                file.holders.iter().partition(|holder| self.confirmed.contains_key(holder));
+            if !roster.spreads(redundancy, confirmed) {
                 short = Some(unconfirmed.first().copied());
             }
             for holder in unconfirmed {
@@ -108,7 +113,7 @@ impl Load {
                 file.holders.retain(|&other| other != holder);
             }
         }
-        self.confirmed.insert(holder);
+        self.confirmed.insert(holder, cluster.catalog().roster()[holder].incarnation);
         self.review(cluster);
     }
 }
