@@ -103,8 +103,9 @@ impl Join {
         if std::mem::replace(&mut self.recuts, self.schedule.recuts()) < self.recuts {
             self.headway = Headway::default();
         }
-        self.headway.note(self.schedule.steps_done(view), view.fleet.now(), &mut self.watch);
-        if self.watch.has_expired(cluster) {
+        let steps = self.schedule.steps_done(view);
+        self.headway.note(steps, view.fleet.now(), &mut self.watch);
+        if self.watch.has_expired(cluster) && !self.headway.is_record(steps) {
             self.watch.give_up(self.schedule.obstacles(view), cluster);
         }
     }

@@ -66,6 +66,11 @@ struct Spell {
 }
 
 impl Headway {
+    /// Whether this count may yet turn out to be progress.
+    pub fn is_record(&self, steps: f64) -> bool {
+        steps > self.record
+    }
+
     pub fn note(&mut self, steps: f64, now: Duration, watch: &mut Watch) {
         let spell = self.spell.get_or_insert(Spell { began_at: now, low: steps, high: steps });
         (spell.low, spell.high) = (spell.low.min(steps), spell.high.max(steps));
