@@ -27,7 +27,10 @@ impl World {
             }
             (Failure::Stuck { obstacles, .. }, Work::Join(_)) => {
                 let is_named = |text: &String| text.contains(":7000") || text.contains('`');
-                let is_hasty = job.request.patience < AMPLE_PATIENCE && facts.has_seen_faults;
+                // One scan or one join can take longer than a short patience.
+                let was_still = self.stage.now - facts.progressed_at >= job.request.patience;
+                let is_hasty =
+                    job.request.patience < AMPLE_PATIENCE && (facts.has_seen_faults || was_still);
                 obstacles.iter().any(is_named) && (is_hasty || !self.survives_enough(job))
             }
             (Failure::Stuck { .. }, Work::Load) if facts.abandoned.contains(&job.id) => true,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, Command};
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work};
+use lazyjoin_model::{Cover, FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work};
 use lazyjoin_protocol::client::Request;
 
 use crate::data::{Content, Gist};
@@ -64,8 +64,9 @@ pub struct Facts {
     requests: Vec<(Request, Duration)>,
     /// The files of the tables that each join named, as they were when it was logged.
     inputs: BTreeMap<JobId, Sides<Vec<FileFacts>>>,
-    /// For each split, the partitions that some receiver has been sent.
-    sent: BTreeMap<(JobId, SplitId), Vec<bool>>,
+    /// For each split, the partitions that have been sent to claims over those splits. The pieces
+    /// of a hot partition each need the same rows.
+    sent: BTreeMap<(JobId, SplitId, Sides<Span>), Vec<bool>>,
     joined: BTreeSet<Gist>,
     copied: BTreeSet<Gist>,
     /// When a ledger last changed, or something was sent, joined or copied for the first time.
@@ -97,8 +98,9 @@ impl Facts {
     }
 
     /// Returns whether any of these cells is being sent for the first time.
-    pub fn note_sent(&mut self, job: JobId, split: SplitId, partitions: Span) -> bool {
-        let sent = self.sent.entry((job, split)).or_default();
+    pub fn note_sent(&mut self, job: JobId, split: SplitId, cover: Cover) -> bool {
+        let Cover { partitions, splits } = cover;
+        let sent = self.sent.entry((job, split, splits)).or_default();
         sent.resize(sent.len().max(partitions.end as usize), false);
         let cells = &mut sent[partitions.start as usize..partitions.end as usize];
         let is_new = cells.contains(&false);

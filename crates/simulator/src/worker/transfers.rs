@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lazyjoin_model::{FileFacts, Incarnation, Location, SegmentId, Side, Sides, SplitId, WorkerId};
+use lazyjoin_model::{
+    Cover, FileFacts, Incarnation, Location, SegmentId, Side, Sides, SplitId, WorkerId,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Event, Flow, JobEvent};
@@ -39,7 +41,7 @@ pub struct Transfer {
 }
 
 enum Request {
-    Pull(PullId, Pull),
+    Pull(PullId, Pull, Cover),
     Copy(FileFacts),
 }
 
@@ -202,18 +204,19 @@ impl Process {
         self.has_news = false;
         let me = self.session.as_ref().map(|session| session.worker);
         for transfer in self.transfers.iter().filter(|transfer| Some(transfer.peer) != me) {
-            if let Request::Pull(id, _) = transfer.request {
+            if let Request::Pull(id, ..) = transfer.request {
                 self.pulling.observe(id, transfer.received_bytes as u64, stage.instant());
             }
         }
         while let Some(action) = self.pulling.poll(stage.instant()) {
             match action {
                 Action::Start { id, claim, from, pull } => {
-                    self.transfers.push(Transfer::new(claim, from, Request::Pull(id, pull)));
+                    let cover = self.open_claim(claim).expect("a pull is for a claim").claim.cover;
+                    self.transfers.push(Transfer::new(claim, from, Request::Pull(id, pull, cover)));
                 }
                 Action::Abandon(id) => {
                     self.transfers
-                        .retain(|it| !matches!(it.request, Request::Pull(of, _) if of == id));
+                        .retain(|it| !matches!(it.request, Request::Pull(of, ..) if of == id));
                 }
                 Action::Fetched(id) => {
                     let open = self.open_claim(id).expect("a fetched claim is open");
@@ -258,8 +261,8 @@ impl Process {
             file: None,
             is_new: false,
         };
-        let pull = match request {
-            Request::Pull(_, pull) => pull,
+        let (pull, &cover) = match request {
+            Request::Pull(_, pull, cover) => (pull, cover),
             Request::Copy(facts) => {
                 let file = self.read(&Location::Store(segment), *facts, gear, stage)?;
                 let is_new = stage.facts.note_copying(&file);
@@ -285,7 +288,7 @@ impl Process {
                 }
                 let bytes = runs.piece.bytes_in(pull.partitions, &job.brief);
                 cargo.bytes += if is_whole { bytes } else { bytes * KEY_BYTES_PER_BYTE };
-                cargo.is_new |= stage.facts.note_sent(pull.job, split, pull.partitions);
+                cargo.is_new |= stage.facts.note_sent(pull.job, split, cover);
                 cargo.pieces[side].extend(is_whole.then(|| runs.piece.clone()));
             }
         }
@@ -300,7 +303,7 @@ impl Process {
             Err(Setback::Refused(_)) => Outcome::Refused,
             Err(Setback::Broken) => Outcome::Broken,
         };
-        if let Request::Pull(id, _) = request {
+        if let Request::Pull(id, ..) = request {
             return match cargo.map_or(Ok(()), |cargo| self.keep_blocks(segment, cargo, gear)) {
                 Ok(()) => self.pulling.finish(id, outcome, stage.instant()),
                 Err(fault) => self.fail_claim(segment, fault, stage),
