@@ -1,6 +1,5 @@
 //! The independent judge of results: DuckDB, through a Python script, in an environment that installs itself.
 
-use std::fs::{self, File};
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 
@@ -11,12 +10,10 @@ use serde_json::{Map, Value, json};
 use crate::data::Dataset;
 use crate::error::Doing;
 use crate::process::run_tool;
-use crate::workdir::create_dir;
-use crate::{Error, Result, Workdir};
+use crate::{Error, Result, Workdir, python};
 
 const SCRIPT: &str = include_str!("../checker/check.py");
 const REQUIREMENTS: &str = include_str!("../checker/requirements.txt");
-const DEFAULT_VENV: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv");
 
 pub struct Checker {
     python: PathBuf,
@@ -63,23 +60,7 @@ impl Query {
 impl Checker {
     /// Installs DuckDB if need be, in the repository's `.venv` or in `$LAZYJOIN_TESTBED_VENV`.
     pub fn install() -> Result<Self> {
-        let venv = absolute(Path::new(
-            &std::env::var_os("LAZYJOIN_TESTBED_VENV").unwrap_or(DEFAULT_VENV.into()),
-        ));
-        create_dir(&venv)?;
-        let lock = File::create(venv.join("checker.lock")).doing("create the checker's lock")?;
-        lock.lock().doing("take the checker's lock")?;
-
-        let (python, installed) = (venv.join("bin/python"), venv.join("checker-requirements.txt"));
-        if !fs::read_to_string(&installed).is_ok_and(|text| text == REQUIREMENTS) {
-            let (mut create, mut pip) = (Command::new("python3"), Command::new(&python));
-            create.args(["-m", "venv"]).arg(&venv);
-            pip.args(["-m", "pip", "install", "--quiet"]).args(REQUIREMENTS.lines());
-            for step in [create, pip] {
-                run_tool(step, |_| Ok(String::new()))?;
-            }
-            fs::write(installed, REQUIREMENTS).doing("record what was installed")?;
-        }
+        let python = python::install("checker", REQUIREMENTS)?;
         Ok(Self { python, work_dir: std::env::temp_dir() })
     }
 

@@ -11,6 +11,8 @@ mod error;
 mod naive;
 pub mod network;
 mod process;
+mod python;
+mod spark;
 mod workdir;
 
 pub use checker::{Checker, Expected, Query, Reference};
@@ -19,4 +21,5 @@ pub use demo::demo;
 pub use error::{Error, Result};
 pub use naive::NaiveJoin;
 pub use process::Usage;
+pub use spark::{Spark, SparkSettings, SparkSpec};
 pub use workdir::Workdir;

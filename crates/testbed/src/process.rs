@@ -7,7 +7,8 @@ use std::sync::{LazyLock, mpsc};
 use std::{fs, thread};
 
 use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
+    set_parent_process_death_signal, waitid,
 };
 use serde::Serialize;
 
@@ -64,25 +65,14 @@ impl Process {
         self.0.try_wait().expect("a child can be waited for")
     }
 
-    /// Peak memory is read from `/proc`, since the figure from `wait4` includes the parent's at the fork.
+    /// Whether it has ended, without waiting for it, so that its id stays its own.
+    pub fn is_zombie(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        !matches!(waitid(WaitId::Pid(Pid::from_child(&self.0)), options), Ok(None))
+    }
+
     pub fn usage(&mut self) -> Usage {
-        if self.ended().is_some() {
-            return Usage::default();
-        }
-        let read = |file: &str| {
-            fs::read_to_string(format!("/proc/{}/{file}", self.id())).unwrap_or_default()
-        };
-        let (status, io, stat) = (read("status"), read("io"), read("stat"));
-        let after_name = stat.rsplit(')').next().unwrap_or_default();
-        let user_and_system = after_name.split_whitespace().skip(11).take(2);
-        let ticks: u64 = user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
-        Usage {
-            peak_memory_bytes: figure(&status, "VmHWM:") * 1024,
-            threads: figure(&status, "Threads:"),
-            cpu_seconds: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
-            disk_read_bytes: figure(&io, "read_bytes:"),
-            disk_written_bytes: figure(&io, "write_bytes:"),
-        }
+        if self.ended().is_some() { Usage::default() } else { Usage::of(self.id()) }
     }
 }
 
@@ -94,6 +84,40 @@ impl Drop for Process {
 }
 
 impl Usage {
+    /// Peak memory is read from `/proc`, since the figure from `wait4` includes the parent's at the fork.
+    fn of(process: u32) -> Self {
+        let read =
+            |file: &str| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
+        let (status, io, stat) = (read("status"), read("io"), read("stat"));
+        let after_name = stat.rsplit(')').next().unwrap_or_default();
+        let user_and_system = after_name.split_whitespace().skip(11).take(2);
+        let ticks: u64 = user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
+        Self {
+            peak_memory_bytes: figure(&status, "VmHWM:") * 1024,
+            threads: figure(&status, "Threads:"),
+            cpu_seconds: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            disk_read_bytes: figure(&io, "read_bytes:"),
+            disk_written_bytes: figure(&io, "write_bytes:"),
+        }
+    }
+
+    /// That of a process and of its living descendants.
+    pub(crate) fn of_tree(root: u32) -> Self {
+        let read_parent = |entry: fs::DirEntry| {
+            let status = fs::read_to_string(entry.path().join("status")).ok()?;
+            Some((entry.file_name().to_str()?.parse().ok()?, figure(&status, "PPid:")))
+        };
+        let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let parents: Vec<(u32, u64)> = processes.filter_map(read_parent).collect();
+        let (mut usage, mut unread) = (Self::default(), vec![root]);
+        while let Some(process) = unread.pop() {
+            usage = usage.and(Self::of(process));
+            let children = parents.iter().filter(|(_, parent)| *parent == u64::from(process));
+            unread.extend(children.map(|(child, _)| child));
+        }
+        usage
+    }
+
     /// The totals since `earlier`, with the peaks as they are.
     pub fn since(self, earlier: Self) -> Self {
         Self {

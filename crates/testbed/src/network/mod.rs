@@ -239,7 +239,7 @@ impl Network {
 }
 
 fn gateway(host: Host) -> Ipv4Addr {
-    Ipv4Addr::from_bits(Ipv4Addr::new(10, 77, 0, 1).to_bits() + 4 * host as u32)
+    Ipv4Addr::from_bits(Ipv4Addr::new(10, 42, 0, 1).to_bits() + 4 * host as u32)
 }
 
 /// The neighbour is permanent because the kernel's cache of them is machine-wide, and small by default.

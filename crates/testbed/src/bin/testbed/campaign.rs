@@ -15,7 +15,7 @@ use crate::options::Options;
 use crate::plot;
 use crate::report::{self, Entry};
 use crate::stock::{Recipe, Stock};
-use crate::trial::{Observed, Trial};
+use crate::trial::{Engine, Observed, Trial};
 
 pub fn run(options: &Options) -> Result<ExitCode> {
     let mut nights = Vec::new();
@@ -64,12 +64,6 @@ struct Campaign<'a> {
     /// The night whose first join gets the very file that `--plot` names.
     night_to_plot: Option<String>,
     entries: Vec<Entry>,
-}
-
-struct Engine {
-    original: PathBuf,
-    /// What is run, so that a rebuild cannot change the engine midway.
-    copy: PathBuf,
 }
 
 /// An engine's index, and a placement.
@@ -139,13 +133,14 @@ impl Campaign<'_> {
         calm: Option<Calm>,
     ) -> Result<Option<Calm>> {
         let options = self.options;
-        let contender = if self.engines.len() > 1 {
-            format!("{placement}@{}", engine + 1)
-        } else {
-            placement.into()
+        let (contender, binary) = match &self.engines[engine] {
+            Engine::Spark(settings) => (settings.name(), "pyspark".into()),
+            Engine::Lazyjoin { original, .. } if options.binary.len() > 1 => {
+                (format!("{placement}@{}", engine + 1), original.display().to_string())
+            }
+            Engine::Lazyjoin { original, .. } => (placement.into(), original.display().to_string()),
         };
         let label = format!("{}-{contender}-{seed}", night.name);
-        let Engine { original, copy } = &self.engines[engine];
         let size = options.size(night.setup)?;
         let calm_seconds = calm.map_or(0.0, |calm| calm.seconds);
         let checker = &self.checker;
@@ -155,7 +150,7 @@ impl Campaign<'_> {
             size,
             stock,
             checker,
-            binary: copy,
+            engine: &self.engines[engine],
             placement,
             seed,
             calm_seconds,
@@ -167,7 +162,7 @@ impl Campaign<'_> {
         let entry = Entry {
             night: night.name.clone(),
             contender,
-            binary: original.display().to_string(),
+            binary,
             data: options.source.name(),
             how: options.how.clone(),
             seed,
@@ -218,7 +213,7 @@ impl Campaign<'_> {
 
 fn engines(options: &Options, dir: &Workdir) -> Result<Vec<Engine>> {
     let mut originals = options.binary.clone();
-    if originals.is_empty() {
+    if originals.is_empty() && options.peer.is_empty() {
         originals.push(std::env::current_exe()?.with_file_name("lazyjoin"));
     }
     let engine = |(index, original): (usize, PathBuf)| {
@@ -229,7 +224,8 @@ fn engines(options: &Options, dir: &Workdir) -> Result<Vec<Engine>> {
                 original.display()
             )
         })?;
-        Ok(Engine { original, copy })
+        Ok(Engine::Lazyjoin { original, copy })
     };
-    originals.into_iter().enumerate().map(engine).collect()
+    let peers = options.peer.iter().map(|&settings| Ok(Engine::Spark(settings)));
+    originals.into_iter().enumerate().map(engine).chain(peers).collect()
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::night::Yardstick;
 use crate::plan::Blow;
-use crate::trial::{Observed, Trial};
+use crate::trial::{Engine, Observed, Trial};
 
 /// The run that a night is compared with.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,8 @@ pub struct Calm {
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     pub seconds: f64,
+    /// For a peer, which keeps one copy: with a second sent at the line rate that the night ends with.
+    pub seconds_with_copy: Option<f64>,
     pub limit_seconds: f64,
     pub over_limit: f64,
     pub over_calm: f64,
@@ -64,8 +66,15 @@ impl Figures {
         }
         let ideal_seconds = calm.seconds * trial.size.workers as f64 / capacity;
         let cpu_seconds = workers.cpu_seconds + coordinators.cpu_seconds;
+        let last_rates = |way| observed.plan.rates(way, seconds).iter().sum::<f64>();
+        let last_bytes_per_second = last_rates(Direction::In).min(last_rates(Direction::Out))
+            * trial.size.rate.bytes_per_second();
+        let copy_seconds =
+            observed.result_bytes.unwrap_or(reference.bytes) as f64 / last_bytes_per_second;
         Self {
             seconds,
+            seconds_with_copy: matches!(trial.engine, Engine::Spark(_))
+                .then_some(seconds + copy_seconds),
             limit_seconds,
             over_limit: seconds / limit_seconds,
             over_calm: seconds / calm.seconds,

@@ -4,6 +4,7 @@ mod campaign;
 mod figures;
 mod night;
 mod options;
+mod peer;
 mod plan;
 mod plot;
 mod report;

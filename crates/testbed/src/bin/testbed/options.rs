@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use lazyjoin_testbed::SparkSettings;
 use lazyjoin_testbed::network::{Links, Rate};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub struct Options {
     /// Engines to alternate, each with calm runs of its own [default: the `lazyjoin` beside this program].
     #[arg(long, value_delimiter = ',')]
     pub binary: Vec<PathBuf>,
+    /// Other engines to alternate, each with calm runs of its own. lazyjoin then runs only if --binary names it.
+    #[arg(long, value_delimiter = ',', conflicts_with = "placement")]
+    pub peer: Vec<SparkSettings>,
     #[command(flatten)]
     pub source: Source,
     #[arg(long, default_value = "inner", value_parser = ["inner", "left", "right", "full", "semi", "anti"])]

@@ -87,6 +87,10 @@ pub fn paragraph(figures: &Figures) -> String {
             None => "result  NOT CHECKED".into(),
         },
     ];
+    if let Some(with_copy) = figures.seconds_with_copy {
+        let over_limit = with_copy / limit_seconds;
+        lines.push(format!("copied  {with_copy:.2} s with a second copy; {over_limit:.3} x limit"));
+    }
     for blow in &figures.blows {
         lines.push(format!(
             "victims {blow}{}",
@@ -161,6 +165,9 @@ fn verdict(entries: &[&Entry], runs: &[&Figures]) -> String {
     else {
         return format!("{} FAILED", entries.len() - runs.len());
     };
+    if let Some(Spread { median, worst }) = Spread::of(runs, |run| run.seconds_with_copy) {
+        return format!("peer, {median:.1}/{worst:.1} s with a copy");
+    }
     let link_bytes = Spread::of(runs, |run| run.link_bytes_over_calm);
     let misses = [
         ("median", !is_control && time.median > bar.at_most),

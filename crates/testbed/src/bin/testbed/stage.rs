@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lazyjoin_testbed::network::{Cut, Direction, Network, Rate, Tenants};
+use lazyjoin_testbed::network::{Cut, Direction, Host, Network, Rate, Tenants};
 use lazyjoin_testbed::{Cluster, Node};
 
 use crate::night::Harm;
@@ -16,7 +16,9 @@ use crate::timeline::Sample;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(125);
 
 pub struct Stage<'a> {
-    pub cluster: &'a Cluster,
+    /// `None` for a peer, whose nodes are never harmed.
+    cluster: Option<&'a Cluster>,
+    pub coordinators: Vec<Host>,
     pub network: &'a Network,
     pub plan: &'a Plan,
     healthy_rate: Option<Rate>,
@@ -25,17 +27,21 @@ pub struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    pub fn set(cluster: &'a Cluster, plan: &'a Plan, options: &Options) -> Result<Self> {
-        let network = cluster.network().expect("nights run on shaped links");
+    pub fn set(
+        network: &'a Network,
+        coordinators: Vec<Host>,
+        cluster: Option<&'a Cluster>,
+        plan: &'a Plan,
+        options: &Options,
+    ) -> Result<Self> {
         if options.unshaped {
             network.lift()?;
         }
         if options.coordinator_rate.is_some() {
-            let hosts: Vec<_> = cluster.coordinators().map(|node| cluster.host(node)).collect();
-            network.shape(&hosts, Direction::Both, options.coordinator_rate)?;
+            network.shape(&coordinators, Direction::Both, options.coordinator_rate)?;
         }
         let healthy_rate = (!options.unshaped).then_some(network.links().rate);
-        Ok(Self { cluster, network, plan, healthy_rate, tenants: Mutex::default() })
+        Ok(Self { cluster, coordinators, network, plan, healthy_rate, tenants: Mutex::default() })
     }
 
     pub fn deal(&self, began: Instant, stop: &Receiver<()>) -> Result<()> {
@@ -62,7 +68,7 @@ impl<'a> Stage<'a> {
     }
 
     fn begin(&self, blow: &Blow) -> Result<()> {
-        let (cluster, network, rate) = (self.cluster, self.network, self.network.links().rate);
+        let (network, rate) = (self.network, self.network.links().rate);
         let mut nodes = blow.victims.iter().copied().map(Node::Worker);
         match blow.harm {
             Harm::Slow { direction, .. }
@@ -80,7 +86,7 @@ impl<'a> Stage<'a> {
                     let tenants = Tenants::start(
                         network,
                         victim,
-                        cluster.client_host(),
+                        self.cluster().client_host(),
                         protocol,
                         rate.times(takes),
                     )?;
@@ -95,11 +101,11 @@ impl<'a> Stage<'a> {
                     network
                         .cut(&blow.victims.iter().copied().map(Cut::Isolate).collect::<Vec<_>>())?;
                 }
-                nodes.clone().for_each(|node| cluster.kill(node));
-                nodes.try_for_each(|node| cluster.wipe(node))?;
+                nodes.clone().for_each(|node| self.cluster().kill(node));
+                nodes.try_for_each(|node| self.cluster().wipe(node))?;
             }
-            Harm::Pause => nodes.for_each(|node| cluster.pause(node)),
-            Harm::KillLeader => cluster.kill(cluster.leader()?),
+            Harm::Pause => nodes.for_each(|node| self.cluster().pause(node)),
+            Harm::KillLeader => self.cluster().kill(self.cluster().leader()?),
         }
         Ok(())
     }
@@ -117,7 +123,7 @@ impl<'a> Stage<'a> {
                     .for_each(|(_, flow)| flow.stop());
             }
             Harm::Pause => {
-                blow.victims.iter().for_each(|&victim| self.cluster.resume(Node::Worker(victim)))
+                blow.victims.iter().for_each(|&victim| self.cluster().resume(Node::Worker(victim)))
             }
             Harm::ShareUplink { .. } | Harm::Crash | Harm::Vanish | Harm::KillLeader => {}
         }
@@ -127,7 +133,7 @@ impl<'a> Stage<'a> {
     /// Ends the night, so that the result can be fetched quickly. The dead stay dead.
     pub fn clear(&self) -> Result<()> {
         self.tenants().clear();
-        self.cluster.workers().for_each(|node| self.cluster.resume(node));
+        self.cluster().workers().for_each(|node| self.cluster().resume(node));
         Ok(self.network.lift()?)
     }
 
@@ -153,6 +159,10 @@ impl<'a> Stage<'a> {
             tenant_bytes += theirs.inbound;
         }
         Ok(Sample { seconds, links, tenant_bytes })
+    }
+
+    fn cluster(&self) -> &Cluster {
+        self.cluster.expect("a peer's nights only slow its links")
     }
 
     fn tenants(&self) -> MutexGuard<'_, Vec<(usize, Tenants)>> {

@@ -2,14 +2,14 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lazyjoin_testbed::network::Links;
-use lazyjoin_testbed::{Checker, Cluster, ClusterSpec, Node, Usage};
+use lazyjoin_testbed::{Checker, Cluster, ClusterSpec, Node, SparkSettings, Usage};
 
 use crate::night::Night;
 use crate::options::{Options, Size};
@@ -24,12 +24,21 @@ pub struct Trial<'a> {
     pub size: Size,
     pub stock: &'a Stock,
     pub checker: &'a Checker,
-    pub binary: &'a Path,
+    pub engine: &'a Engine,
     pub placement: &'a str,
     pub seed: u64,
     pub calm_seconds: f64,
     /// Names the folder of its logs.
     pub label: &'a str,
+}
+
+pub enum Engine {
+    Lazyjoin {
+        original: PathBuf,
+        /// What is run, so that a rebuild cannot change the engine midway.
+        copy: PathBuf,
+    },
+    Spark(SparkSettings),
 }
 
 /// What was seen from outside, between the submit and the client's exit.
@@ -54,92 +63,136 @@ pub struct Observed {
 impl Trial<'_> {
     /// Fails unless the join commits, no node dies by itself, and the result is right.
     pub fn run(&self) -> Result<Observed> {
-        let cluster = Cluster::start(self.spec())?;
+        match self.engine {
+            Engine::Lazyjoin { copy, .. } => self.run_lazyjoin(copy),
+            Engine::Spark(settings) => self.run_spark(*settings),
+        }
+    }
+
+    fn run_lazyjoin(&self, binary: &Path) -> Result<Observed> {
+        let cluster = Cluster::start(self.spec(binary))?;
         let holders = cluster.attach(&self.stock.data, self.night.setup.copies, self.seed)?;
         let plan =
             Plan::draw(self.night, self.size.workers, &holders, self.calm_seconds, self.seed);
-        let stage = Stage::set(&cluster, &plan, self.options)?;
+        let network = cluster.network().expect("nights run on shaped links");
+        let coordinators = cluster.coordinators().map(|node| cluster.host(node)).collect();
+        let stage = Stage::set(network, coordinators, Some(&cluster), &plan, self.options)?;
         // Otherwise the engine's first syncs would wait for the input to be written back.
         rustix::fs::syncfs(File::open(cluster.dir())?)?;
 
-        let mut observed = self.observe(&stage)?;
+        let mut args = vec!["--how", &self.options.how, "--placement", self.placement];
+        args.extend(self.options.join_arg.iter().map(String::as_str));
+        let join = || {
+            let outcome = cluster.spawn_join(&self.stock.data, "result", &args)?.wait()?;
+            Ok(outcome.succeeded()?.last_line().into())
+        };
+        let usage =
+            || [usage(&cluster, cluster.workers()), usage(&cluster, cluster.coordinators())];
+        let observed = self.observe(&stage, cluster.dir(), usage, join);
         cluster.ensure_none_ended()?;
-        if let Some(expected) = &self.stock.expected {
+        let mut observed = observed?;
+        if self.stock.expected.is_some() {
             stage.clear()?;
             let result = cluster.export("result")?;
             cluster.workers().chain(cluster.coordinators()).for_each(|node| cluster.kill(node));
-            self.checker.check(&result, expected)?;
-            let sizes = fs::read_dir(&result)?.map(|entry| Ok(entry?.metadata()?.len()));
-            observed.result_bytes = Some(sizes.sum::<Result<u64>>()?);
+            observed.result_bytes = self.check(&result)?;
         }
         Ok(observed)
     }
 
-    fn spec(&self) -> ClusterSpec {
-        let bytes = self.stock.data.bytes() + self.stock.reference.bytes;
-        let limit_seconds =
-            bytes as f64 / (self.size.rate.bytes_per_second() * self.size.workers as f64);
-        let mut links = self.size.links();
-        if self.options.unshaped {
-            links.offload_bytes = Links::OFFLOAD_BYTES_MAX;
-        }
+    fn spec(&self, binary: &Path) -> ClusterSpec {
         ClusterSpec {
             memory_bytes: self.size.memory.0,
             threads: self.size.threads,
             worker_args: self.options.worker_arg.clone(),
-            links: Some(links),
+            links: Some(self.links()),
             work_dir: self.options.work.clone(),
-            log_dir: self.options.keep_logs.as_ref().map(|dir| dir.join(self.label)),
-            timeout: Duration::from_secs_f64(
-                self.options.timeout_seconds.unwrap_or((40.0 * limit_seconds).max(600.0)),
-            ),
-            ..ClusterSpec::new(self.binary, self.size.workers)
+            log_dir: self.log_dir(),
+            timeout: self.timeout(),
+            ..ClusterSpec::new(binary, self.size.workers)
         }
     }
 
-    fn observe(&self, stage: &Stage) -> Result<Observed> {
-        let Stage { cluster, network, plan, .. } = *stage;
-        let mut args = vec!["--how", &self.options.how, "--placement", self.placement];
-        args.extend(self.options.join_arg.iter().map(String::as_str));
-        let (workers, coordinators) =
-            (usage(cluster, cluster.workers()), usage(cluster, cluster.coordinators()));
-        let (links, operations) = (network.counters()?, disk_operations(cluster.dir()));
+    pub fn links(&self) -> Links {
+        let mut links = self.size.links();
+        if self.options.unshaped {
+            links.offload_bytes = Links::OFFLOAD_BYTES_MAX;
+        }
+        links
+    }
+
+    pub fn log_dir(&self) -> Option<PathBuf> {
+        self.options.keep_logs.as_ref().map(|dir| dir.join(self.label))
+    }
+
+    pub fn timeout(&self) -> Duration {
+        let bytes = self.stock.data.bytes() + self.stock.reference.bytes;
+        let limit_seconds =
+            bytes as f64 / (self.size.rate.bytes_per_second() * self.size.workers as f64);
+        Duration::from_secs_f64(
+            self.options.timeout_seconds.unwrap_or((40.0 * limit_seconds).max(600.0)),
+        )
+    }
+
+    /// Returns the Parquet bytes of a result that is right, or `None` if results are not to be checked.
+    pub fn check(&self, result: &Path) -> Result<Option<u64>> {
+        let Some(expected) = &self.stock.expected else { return Ok(None) };
+        self.checker.check(result, expected)?;
+        let mut bytes = 0;
+        for entry in fs::read_dir(result)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "parquet") {
+                bytes += path.metadata()?.len();
+            }
+        }
+        Ok(Some(bytes))
+    }
+
+    /// Times `join`, which returns the engine's last words. `usage` gives the workers' and the coordinators'.
+    pub fn observe(
+        &self,
+        stage: &Stage,
+        disk: &Path,
+        usage: impl Fn() -> [Usage; 2],
+        join: impl FnOnce() -> Result<String>,
+    ) -> Result<Observed> {
+        let Stage { network, plan, .. } = *stage;
+        let [workers, coordinators] = usage();
+        let (links, operations) = (network.counters()?, disk_operations(disk));
 
         stage.advance_to(0.0)?;
         let first = stage.sample(0.0)?;
         let began = Instant::now();
-        let client = cluster.spawn_join(&self.stock.data, "result", &args)?;
-        let (outcome, samples) = thread::scope(|scope| {
+        let (engine, elapsed, samples) = thread::scope(|scope| {
             let ((stop_dealing, dealing), (stop_watching, watching)) =
                 (mpsc::channel(), mpsc::channel());
             let dealer = scope.spawn(move || stage.deal(began, &dealing));
             let watcher = scope.spawn(move || stage.watch(first, began, &watching));
-            let outcome = client.wait();
+            let (engine, elapsed) = (join()?, began.elapsed());
             drop((stop_dealing, stop_watching));
             dealer.join().expect("the dealer does not panic")?;
-            anyhow::Ok((outcome, watcher.join().expect("the watcher does not panic")?))
+            anyhow::Ok((engine, elapsed, watcher.join().expect("the watcher does not panic")?))
         })?;
-        cluster.ensure_none_ended()?;
-        let outcome = outcome?.succeeded()?;
 
         let links_after = network.counters()?;
-        let link_bytes = |node| {
-            let (before, after) = (links[cluster.host(node)], links_after[cluster.host(node)]);
+        let [workers_after, coordinators_after] = usage();
+        let link_bytes = |&host: &usize| {
+            let (before, after) = (links[host], links_after[host]);
             after.inbound + after.outbound - before.inbound - before.outbound
         };
         Ok(Observed {
-            seconds: outcome.elapsed.as_secs_f64(),
+            seconds: elapsed.as_secs_f64(),
             plan: plan.clone(),
             timeline: Timeline::new(samples, self.size.rate),
-            workers: usage(cluster, cluster.workers()).since(workers),
-            coordinators: usage(cluster, cluster.coordinators()).since(coordinators),
-            coordinator_link_bytes: cluster.coordinators().map(link_bytes).max().unwrap_or(0),
-            disk_operations: disk_operations(cluster.dir())
+            workers: workers_after.since(workers),
+            coordinators: coordinators_after.since(coordinators),
+            coordinator_link_bytes: stage.coordinators.iter().map(link_bytes).max().unwrap_or(0),
+            disk_operations: disk_operations(disk)
                 .zip(operations)
                 .map(|(after, before)| after - before),
             load_average: load_average(),
             result_bytes: None,
-            engine: outcome.last_line().into(),
+            engine,
         })
     }
 }
