@@ -49,11 +49,12 @@ impl Join {
             job,
             spec: request.spec.clone(),
             schemas: cluster.view(job).expect("it is running").tables.map(|t| t.schema.clone()),
-            seed: join.plan.seed,
+            partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
         });
         let segments = cluster.view(job).expect("it is running").ledger.segments().len();
-        tracing::info!(%job, extent = ?brief.extent, %policy, segments, "a join starts");
+        let (home, popular) = (brief.partitioning.home(), brief.partitioning.popular.len());
+        tracing::info!(%job, extent = ?brief.extent, ?home, popular, %policy, segments, "a join starts");
         let mut join = Join {
             job,
             policy,

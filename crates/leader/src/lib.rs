@@ -16,6 +16,7 @@ mod outbox;
 mod requests;
 mod runs;
 mod status;
+mod submit;
 mod succession;
 mod summary;
 mod watch;
@@ -34,8 +35,9 @@ use rand::rngs::StdRng;
 use crate::custody::Custody;
 use crate::log::Log;
 use crate::outbox::{Outbox, Topic};
-use crate::requests::Waiting;
+use crate::requests::Poll;
 use crate::runs::Run;
+use crate::submit::Submission;
 use crate::succession::Succession;
 
 /// How often the leader shows that it lives, and how often idle workers do.
@@ -51,7 +53,8 @@ pub struct Leader {
     cluster: Cluster,
     runs: BTreeMap<JobId, Run>,
     custody: Custody,
-    waiting: Waiting,
+    submissions: Vec<Submission>,
+    polls: Vec<Poll>,
     succession: Succession,
     /// Workers that were welcomed, and have yet to say what they hold.
     greeted: BTreeMap<WorkerId, Capacity>,
@@ -120,7 +123,8 @@ impl Leader {
             settings,
             runs: BTreeMap::new(),
             custody: Custody::new(&catalog),
-            waiting: Waiting::default(),
+            submissions: Vec::new(),
+            polls: Vec::new(),
             succession: Succession::default(),
             greeted: BTreeMap::new(),
             awaited: catalog.roster().iter().map(|(worker, _)| worker).collect(),
@@ -201,7 +205,8 @@ impl Leader {
         self.set_pace();
         self.review_runs();
         self.custody.review(&mut self.cluster);
-        self.review_waiting();
+        self.review_submissions();
+        self.review_polls();
         self.cluster.log.flush();
     }
 
@@ -304,6 +309,7 @@ impl Leader {
         match topic {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
             Topic::Keep => {}
+            Topic::Sample(ticket) => self.sampled(ticket, answer),
             Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
             Topic::Inventory(credited) => {
                 for segment in self.custody.inventory(worker, credited, answer, cluster) {

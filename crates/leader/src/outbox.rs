@@ -6,7 +6,7 @@ use lazyjoin_ledger::Revision;
 use lazyjoin_model::{JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Order, Question};
 
-use crate::Action;
+use crate::{Action, Ticket};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -22,6 +22,8 @@ pub(crate) enum Topic {
     /// The mark covers the log up to this sequence.
     Witness(u64),
     Keep,
+    /// For the request that waits under this ticket.
+    Sample(Ticket),
     /// With the copies that the worker was credited with when it was asked.
     Inventory(Vec<SegmentId>),
     /// An inventory of one job alone.

@@ -87,7 +87,7 @@ impl Leader {
             }
         }
         if !ended.is_empty() {
-            self.review_waiting();
+            self.review_polls();
         }
     }
 

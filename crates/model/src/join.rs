@@ -17,14 +17,6 @@ pub struct JoinSpec {
 /// The name of one key column on each side. The result uses the left one.
 pub type KeyPair = Sides<String>;
 
-/// Fixes which partition each row falls in, for the whole life of a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Partitioning {
-    /// Drawn for each job, so that nobody can prepare keys that collide.
-    pub seed: u64,
-    pub partitions: u32,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum How {

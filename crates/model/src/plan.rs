@@ -2,21 +2,33 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, JobId, Part, Schema, Sides};
+use crate::{Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
     /// The versions of the two tables, which stay readable until the job ends.
     pub inputs: Sides<JobId>,
     pub result: Schema,
-    pub seed: u64,
-    pub partitions: u32,
+    pub partitioning: Partitioning,
     pub splits: Sides<Vec<Split>>,
+    /// Present if there are home partitions.
+    pub homes: Option<Homes>,
+}
+
+/// Who should scan which splits of the big table, and join their rows in the home partitions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Homes {
+    pub side: Side,
+    /// In order, and with every split once.
+    pub owners: Vec<(WorkerId, Span)>,
 }
 
 impl Plan {
     pub fn extent(&self) -> Extent {
-        Extent { partitions: self.partitions, splits: self.splits.map(|list| list.len() as u32) }
+        Extent {
+            partitions: self.partitioning.partitions,
+            splits: self.splits.map(|list| list.len() as u32),
+        }
     }
 }
 

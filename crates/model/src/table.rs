@@ -25,7 +25,7 @@ impl Table {
     }
 }
 
-/// An Arrow schema in its IPC form, so that crates that handle no rows need not know Arrow.
+/// A Parquet file with no rows, so that crates that handle no rows need not know what is in one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema(pub Vec<u8>);
 

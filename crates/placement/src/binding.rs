@@ -26,13 +26,14 @@ const BLOCK_ROOM_USED: f64 = 0.6;
 impl Schedule {
     pub(crate) fn bind_all(&mut self, view: View, out: &mut Vec<Step>) {
         if self.senders.is_scanned() {
-            self.hot = self.sizes.hotter_than(self.outlook.claim_bytes, self.window.span);
+            let shuffled = self.window.clip(self.sizes.shuffled());
+            self.hot = self.sizes.hotter_than(self.outlook.claim_bytes, shuffled.partitions);
         }
-        let mut hungry: Vec<_> = view.fleet.live().filter(|&w| self.receivers[w].hungry).collect();
+        let mut workers: Vec<_> = view.fleet.live().collect();
         // If there is not enough for all, the fastest get it.
         let speed = |worker| self.shares.speed_both_ways(view.fleet, worker);
-        hungry.sort_by(|&a, &b| speed(b).total_cmp(&speed(a)));
-        for worker in hungry {
+        workers.sort_by(|&a, &b| speed(b).total_cmp(&speed(a)));
+        for worker in workers {
             self.offer(worker, view, out);
         }
     }
@@ -44,9 +45,11 @@ impl Schedule {
         if !receiver.hungry || receiver.cut_off || !view.fleet.takes_work(worker) || !is_telling {
             return;
         }
-        let Some(cover) = self.next_cover(self.size_for(worker, view)) else { return };
-        let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
-        let cover = self.sizes.fit(cover, room as f64 * BLOCK_ROOM_USED);
+        let share = self.outlook.unclaimed_bytes / self.outlook.speed_total.max(1.0);
+        let bytes =
+            self.size_for(worker, share, view) * self.shares.speed_both_ways(view.fleet, worker);
+        let cover = self.next_cover(bytes).and_then(|cover| self.fit(worker, cover, view));
+        let Some(cover) = cover else { return };
         let cost = self.sizes.cost(cover);
         let is_due = match self.shares.are_fixed() {
             true => self.is_within_quota(worker, cost, view),
@@ -54,10 +57,21 @@ impl Schedule {
         };
         // Whatever the estimates say, somebody must do it.
         let is_only_hope = self.claims.counted_len() == 0 || view.fleet.live().nth(1).is_none();
-        if !(is_due || is_only_hope) || !self.has_room(worker, cover, view) {
-            return;
+        if (is_due || is_only_hope) && self.has_room(worker, view) {
+            self.outlook.unclaimed_bytes -= cost;
+            self.outlook.bound_bytes_total += cost;
+            self.issue(worker, cover, view, out);
         }
+    }
 
+    pub(crate) fn issue(
+        &mut self,
+        worker: WorkerId,
+        cover: Cover,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        self.homes.note_claimed(cover, self.sizes.cost(cover));
         let claim = Claim {
             id: SegmentId { job: self.job, serial: self.next_serial },
             cover,
@@ -67,58 +81,59 @@ impl Schedule {
         self.next_serial += 1;
         self.open_claim(worker, claim, view);
         self.receivers[worker].hungry = false;
-        self.outlook.unclaimed_bytes -= cost;
-        self.outlook.bound_bytes_total += cost;
         self.order(worker, JobOrder::Claim(claim), out);
     }
 
     pub(crate) fn open_claim(&mut self, worker: WorkerId, claim: Claim, view: View) {
         let (cost, stage) = (self.sizes.cost(claim.cover), Stage::Fetching { fraction: 0.0 });
         self.receivers[worker].bound_bytes += cost;
-        self.claims.insert(Open { claim, worker, cost, stage, stage_since: view.fleet.now() });
+        let (is_local, stage_since) = (self.homes.is_local(worker, claim.cover), view.fleet.now());
+        self.claims.insert(Open { claim, worker, cost, is_local, stage, stage_since });
     }
 
-    /// Claims are smaller on slow links, and shrink towards the end.
-    fn size_for(&self, worker: WorkerId, view: View) -> f64 {
-        let outlook = &self.outlook;
-        let rest = outlook.unclaimed_bytes / outlook.speed_total.max(1.0) / 2.0;
-        let bytes = outlook.claim_bytes.min(rest.max(outlook.claim_bytes / 4.0));
+    /// Claims shrink as the worker's share of what is left does.
+    pub(crate) fn size_for(&self, worker: WorkerId, share_bytes: f64, view: View) -> f64 {
+        let ordinary = self.outlook.claim_bytes;
         let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
-        (bytes * self.shares.speed_both_ways(view.fleet, worker)).min(room as f64 / 6.0)
+        (share_bytes / 2.0).clamp(ordinary / 4.0, ordinary).min(room as f64 / 6.0)
     }
 
-    /// Hot partitions wait until the scan has shown where to cut them. Then they go first, since
-    /// their rows may all lie with a few senders.
+    /// Hot partitions and homes wait until the scan has shown where to cut them. Then they go first,
+    /// since their rows may all lie with a few senders.
     fn next_cover(&mut self, bytes: f64) -> Option<Cover> {
-        let (unclaimed, window) = (self.claims.unclaimed(), self.window.span);
+        let (unclaimed, shuffled) =
+            (self.claims.unclaimed(), self.window.clip(self.sizes.shuffled()));
         if !self.senders.is_scanned() {
-            return self.sizes.carve(unclaimed, window, bytes, self.outlook.claim_bytes);
+            return self.sizes.carve(unclaimed, shuffled, bytes, self.outlook.claim_bytes);
         }
+        let carve = |within| self.sizes.carve(unclaimed, within, bytes, f64::INFINITY);
         while let Some(&partition) = self.hot.last() {
-            let partitions = window.intersect(Span::single(partition));
-            match self.sizes.carve(unclaimed, partitions, bytes, f64::INFINITY) {
+            let partitions = shuffled.partitions.intersect(Span::single(partition));
+            match carve(Cover { partitions, ..shuffled }) {
                 Some(cover) => return Some(cover),
                 None => self.hot.pop(),
             };
         }
-        self.sizes.carve(unclaimed, window, bytes, f64::INFINITY)
+        let homes = self.homes.open().into_iter().map(|home| self.window.clip(home));
+        homes.chain([shuffled]).find_map(carve)
     }
 
-    fn has_room(&self, worker: WorkerId, cover: Cover, view: View) -> bool {
+    /// Cuts the cover down to the worker's room for blocks, unless that is taken.
+    pub(crate) fn fit(&self, worker: WorkerId, cover: Cover, view: View) -> Option<Cover> {
+        let room = view.fleet.capacity(worker)?.block_bytes_max as f64 * BLOCK_ROOM_USED;
+        let unwritten = self.claims.of(worker).filter(|open| !open.is_written());
+        let taken: f64 = unwritten.map(|open| open.cost.min(2.0 * open.claim.bytes as f64)).sum();
+        Some(self.sizes.fit(cover, room))
+            .filter(|&it| taken == 0.0 || taken + self.sizes.bytes(it) <= room)
+    }
+
+    fn has_room(&self, worker: WorkerId, view: View) -> bool {
         let Some(capacity) = view.fleet.capacity(worker) else { return false };
-        let (mut count, mut block_bytes, mut open_bytes, mut unsent_bytes) = (0, 0.0, 0.0, 0.0);
-        for open in self.claims.of(worker) {
+        let (mut count, mut open_bytes, mut unsent_bytes) = (0, 0.0, 0.0);
+        for open in self.claims.of(worker).filter(|open| !open.is_local) {
             count += 1;
             open_bytes += open.cost;
             unsent_bytes += if open.is_fetching() { 0.0 } else { open.cost };
-            block_bytes += match open.stage {
-                Stage::Copying(_) => 0.0,
-                _ => open.cost.min(2.0 * open.claim.bytes as f64),
-            };
-        }
-        let block_room = capacity.block_bytes_max as f64 * BLOCK_ROOM_USED;
-        if block_bytes > 0.0 && block_bytes + self.sizes.bytes(cover) > block_room {
-            return false;
         }
         let speed = self.shares.speed(view.fleet, worker, Direction::Outbound);
         // A worker with many processors needs as many claims to keep them busy.
@@ -139,10 +154,7 @@ impl Schedule {
     }
 
     fn would_finish_in_time(&self, worker: WorkerId, cost: f64, view: View) -> bool {
-        let mut backlog = self.fixed_backlog(worker);
-        for open in self.claims.of(worker) {
-            backlog.add(open.unfetched_bytes(), self.uncopied_bytes(open));
-        }
+        let mut backlog = self.backlog(worker);
         backlog.add(cost, cost * self.outlook.result_ratio());
         let afresh = self.seconds_afresh(cost, view);
         // The claim must come in before its segment can go out, however idle the links are.

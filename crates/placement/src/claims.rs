@@ -28,6 +28,8 @@ pub(crate) struct Open {
     pub worker: WorkerId,
     /// The latest estimate of its work, which can outgrow `claim.bytes` as the scan goes on.
     pub cost: f64,
+    /// Whether it is in its worker's own home.
+    pub is_local: bool,
     pub stage: Stage,
     pub stage_since: Duration,
 }
@@ -145,10 +147,15 @@ impl Open {
         matches!(self.stage, Stage::Fetching { .. })
     }
 
+    pub fn is_written(&self) -> bool {
+        matches!(self.stage, Stage::Copying(_))
+    }
+
+    /// What must still come over the worker's inbound link.
     pub fn unfetched_bytes(&self) -> f64 {
         match self.stage {
-            Stage::Fetching { fraction } => self.cost * f64::from(1.0 - fraction),
-            Stage::Joining | Stage::Copying(_) => 0.0,
+            Stage::Fetching { fraction } if !self.is_local => self.cost * f64::from(1.0 - fraction),
+            _ => 0.0,
         }
     }
 }

@@ -8,6 +8,7 @@ mod binding;
 mod claims;
 mod copies;
 mod fleet;
+mod homes;
 mod links;
 mod outlook;
 mod plan;
@@ -26,7 +27,7 @@ use lazyjoin_protocol::session::Order;
 
 pub use copies::Copies;
 pub use fleet::Fleet;
-pub use plan::plan;
+pub use plan::Draft;
 pub use schedule::Schedule;
 pub use shares::Shares;
 

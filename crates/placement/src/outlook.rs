@@ -14,6 +14,7 @@ pub(crate) struct Outlook {
     /// The size of an ordinary claim, and of an ordinary worker's share.
     pub claim_bytes: f64,
     pub share_bytes: f64,
+    /// Without the homes that their owners keep.
     pub unclaimed_bytes: f64,
     /// What is yet to be shuffled, unclaimed cells included, and yet to be copied.
     pub unfetched_bytes: f64,
@@ -56,7 +57,11 @@ impl Schedule {
             self.receivers[open.worker].bound_bytes += cost - open.cost;
             open.cost = cost;
         }
-        let unclaimed: f64 = self.claims.unclaimed().covers().map(|c| self.sizes.cost(c)).sum();
+        self.survey_homes(view);
+        let shuffled = self.claims.unclaimed().covers_in(self.sizes.shuffled().partitions);
+        let shuffled: f64 = shuffled.map(|cover| self.sizes.cost(cover)).sum();
+        let (unclaimed, kept) =
+            (shuffled + self.homes.unclaimed_bytes(), self.homes.kept_bytes_total());
         let unfetched: f64 = self.claims.counted().map(Open::unfetched_bytes).sum();
         let uncopied: f64 = self.claims.counted().map(|open| self.uncopied_bytes(open)).sum();
         let repairs = self.copies.attempts().filter(|(id, _)| self.claims.get(*id).is_none());
@@ -73,8 +78,8 @@ impl Schedule {
         let outlook = &mut self.outlook;
         outlook.claim_bytes = claim_bytes(outlook.input_bytes as u64, live) as f64;
         outlook.share_bytes = outlook.input_bytes / live as f64;
-        outlook.unclaimed_bytes = unclaimed;
-        outlook.unfetched_bytes = unclaimed + unfetched;
+        outlook.unclaimed_bytes = unclaimed - kept;
+        outlook.unfetched_bytes = unclaimed - kept + unfetched;
         outlook.uncopied_bytes = unclaimed * outlook.result_ratio() + uncopied + repairs;
         outlook.speed_total =
             workers.iter().map(|&w| self.shares.speed_both_ways(view.fleet, w)).sum();
@@ -87,6 +92,7 @@ impl Schedule {
             let unfetched = self.claims.of(worker).map(Open::unfetched_bytes).sum();
             self.copies.set_other_backlog(worker, unfetched);
         }
+        self.open_homes(view);
     }
 
     pub(crate) fn uncopied_bytes(&self, open: &Open) -> f64 {
@@ -105,6 +111,16 @@ impl Schedule {
             inbound_bytes: self.copies.backlog(worker),
             outbound_bytes: self.senders.duty(worker) * self.outlook.unfetched_bytes,
         }
+    }
+
+    /// With its claims, and what is left of its home.
+    pub(crate) fn backlog(&self, worker: WorkerId) -> Backlog {
+        let mut backlog = self.fixed_backlog(worker);
+        backlog.add(0.0, self.homes.kept_bytes(worker) * self.outlook.result_ratio());
+        for open in self.claims.of(worker) {
+            backlog.add(open.unfetched_bytes(), self.uncopied_bytes(open));
+        }
+        backlog
     }
 
     /// How long the worker's links need for a backlog.

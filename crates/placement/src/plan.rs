@@ -1,8 +1,16 @@
-//! How finely a join is cut: into splits, partitions and claims.
+//! How finely a join is cut, into splits, partitions and claims, and which keys stay at home.
 
-use lazyjoin_model::{KIB, MIB, Part, Plan, Schema, Sides, Split, Table};
+use std::collections::BTreeMap;
 
-use crate::Fleet;
+use lazyjoin_model::{
+    Fingerprint, Homes, How, KIB, KeySample, MIB, Part, Partitioning, Plan, Policy, Schema, Side,
+    Sides, Span, Split, SplitId, Table, WorkerId,
+};
+use lazyjoin_protocol::session::{Capacity, Scan};
+
+use crate::senders::split_bytes;
+use crate::window::RUN_BYTES_PER_INPUT_BYTE;
+use crate::{ByWorker, Fleet, cheapest};
 
 /// Enough that scanning can be shared out evenly, and few enough that runs are large.
 const SPLITS_PER_SCANNER: u64 = 16;
@@ -19,28 +27,189 @@ const PARTITIONS_MAX: u64 = 1 << 20;
 /// Assumed when no worker is in session to say.
 const JOIN_MEMORY_BYTES_DEFAULT: u64 = 16 * MIB;
 
-pub fn plan(tables: Sides<&Table>, result: Schema, seed: u64, fleet: &Fleet) -> Plan {
-    let capacities: Vec<_> = fleet.live().filter_map(|worker| fleet.capacity(worker)).collect();
-    let scanners = capacities.iter().map(|capacity| u64::from(capacity.scans.max(2))).sum::<u64>();
-    let join_memory_bytes = capacities.iter().map(|capacity| capacity.join_memory_bytes).min();
+/// A small table's row that goes to every worker is also repeated in every worker's result. So
+/// that is done only for rows whose partners outweigh all those repeats by this much.
+const HOME_GAIN_MIN: u64 = 3;
+/// With less for each worker, looking for popular keys would take longer than it could save.
+const HOME_SHARE_BYTES_MIN: u64 = 4 * MIB;
+const HOME_ROWS_PART_MIN: f64 = 0.1;
+const SAMPLES_MAX: usize = 32;
+/// The leader sends the popular keys to every worker. All of that must be a small part of a share.
+const POPULAR_SHARE_DIVISOR: u64 = 64;
+const POPULAR_MAX: u64 = 1 << 18;
 
-    let bytes = tables.left.bytes() + tables.right.bytes();
-    let files = tables.left.files.iter().chain(&tables.right.files);
-    let decoded_bytes: u64 = files.map(|file| file.facts.decoded_bytes).sum();
-    let to_fit = decoded_bytes / join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
-    let to_balance = bytes * PARTITIONS_PER_CLAIM_MIN / claim_bytes(bytes, capacities.len());
+/// A join that is about to be planned.
+pub struct Draft<'a> {
+    pub tables: Sides<&'a Table>,
+    pub how: How,
+    pub policy: Policy,
+    pub fleet: &'a Fleet,
+}
 
-    // A side is cut by its own size, or a small one could be neither shared out nor gridded.
-    let split_bytes = |table: &Table| {
-        let own = (table.bytes() * 4).min(bytes);
-        (own / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN)
-    };
-    Plan {
-        inputs: tables.map(|table| table.job),
-        result,
-        seed,
-        partitions: (to_fit + 1).max(to_balance).min(PARTITIONS_MAX) as u32,
-        splits: tables.map(|table| splits(table, split_bytes(table))),
+impl Draft<'_> {
+    /// The splits whose keys should be sampled first, each by a different worker.
+    pub fn samples_wanted(&self) -> Vec<(WorkerId, Scan)> {
+        if !self.allows_homes() || self.is_small_side_tiny() {
+            return Vec::new();
+        }
+        let (side, mut splits) = (self.big_side(), self.splits(self.big_side()));
+        let owners = self.share_out(side, &mut splits);
+        let sample = |&(owner, own): &(WorkerId, Span)| {
+            let index = own.start.midpoint(own.end);
+            let Split { file, part } = splits[index as usize];
+            let file = &self.tables[side].files[file as usize];
+            let (split, location) = (SplitId { side, index }, file.location.clone());
+            (owner, Scan { split, location, facts: file.facts, part })
+        };
+        owners.iter().step_by(owners.len().div_ceil(SAMPLES_MAX).max(1)).map(sample).collect()
+    }
+
+    /// The most keys that can be popular, and so the most that a sample need name.
+    pub fn popular_max(&self) -> usize {
+        let bytes = self.share_bytes() / POPULAR_SHARE_DIVISOR / self.workers();
+        (bytes / size_of::<Fingerprint>() as u64).min(POPULAR_MAX) as usize
+    }
+
+    pub fn plan(&self, result: Schema, seed: u64, samples: &[KeySample]) -> Plan {
+        let (popular, home_part) = match self.allows_homes() {
+            true if self.is_small_side_tiny() => (Vec::new(), 1.0),
+            true => self.popular_keys(samples),
+            false => (Vec::new(), 0.0),
+        };
+        // A claim over a home partition takes only one worker's rows of it.
+        let whole = self.partitions_wanted() as f64;
+        let shuffled = (whole * (1.0 - home_part)).ceil() as u32;
+        let home_partitions = (whole * home_part / self.workers() as f64).ceil() as u32;
+
+        let (side, mut splits) = (self.big_side(), Sides::from_fn(|side| self.splits(side)));
+        let homes = (home_partitions > 0)
+            .then(|| Homes { side, owners: self.share_out(side, &mut splits[side]) });
+        let (partitions, popular) = (shuffled + home_partitions, popular.into());
+        Plan {
+            inputs: self.tables.map(|table| table.job),
+            result,
+            partitioning: Partitioning { seed, partitions, home_partitions, popular },
+            splits,
+            homes,
+        }
+    }
+
+    fn partitions_wanted(&self) -> u64 {
+        let join_memory_bytes = self.capacities().map(|it| it.join_memory_bytes).min();
+        let files = self.tables.left.files.iter().chain(&self.tables.right.files);
+        let decoded_bytes: u64 = files.map(|file| file.facts.decoded_bytes).sum();
+        let to_fit = decoded_bytes / join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
+        let claims = self.bytes() / claim_bytes(self.bytes(), self.workers() as usize);
+        (to_fit + 1).max(claims * PARTITIONS_PER_CLAIM_MIN).min(PARTITIONS_MAX)
+    }
+
+    fn splits(&self, side: Side) -> Vec<Split> {
+        let scanners: u64 = self.capacities().map(|it| u64::from(it.scans.max(2))).sum();
+        // A side is cut by its own size, or a small one could be neither shared out nor gridded.
+        let own_bytes = (self.tables[side].bytes() * 4).min(self.bytes());
+        let split_bytes = (own_bytes / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN);
+        let files = self.tables[side].files.iter().zip(0..).filter(|(file, _)| file.facts.rows > 0);
+        files
+            .flat_map(|(entry, file)| {
+                let wanted = (entry.facts.bytes + split_bytes / 2) / split_bytes;
+                let count = wanted.min(entry.facts.parts_max.into()).max(1) as u32;
+                (0..count).map(move |index| Split { file, part: Part { index, count } })
+            })
+            .collect()
+    }
+
+    /// Gives each split to one of its holders, evenly, and puts each holder's splits together.
+    fn share_out(&self, side: Side, splits: &mut Vec<Split>) -> Vec<(WorkerId, Span)> {
+        let (table, mut loads) = (self.tables[side], ByWorker::<f64>::default());
+        let mut owned: Vec<_> = splits.iter().map(|&split| (None, split)).collect();
+        // The first pass chooses blindly. Later ones choose knowing the others' choices.
+        for _ in 0..8 {
+            for (owner, split) in &mut owned {
+                let bytes = split_bytes(table, *split) as f64;
+                owner.iter().for_each(|&old| loads[old] -= bytes);
+                let holders = table.files[split.file as usize].holders.iter().copied();
+                *owner = cheapest(holders.filter(|&w| self.fleet.is_live(w)), |&w| loads[w]);
+                owner.iter().for_each(|&new| loads[new] += bytes);
+            }
+        }
+        owned.sort_by_key(|&(owner, _)| owner);
+        *splits = owned.iter().map(|&(_, split)| split).collect();
+
+        let mut start = 0;
+        let homes = owned.chunk_by(|a, b| a.0 == b.0).map(|own| {
+            let span = Span::new(start, start + own.len() as u32);
+            start = span.end;
+            // What no live worker holds is anyone's to claim, once a holder is back.
+            (own[0].0.unwrap_or(WorkerId(0)), span)
+        });
+        homes.collect()
+    }
+
+    /// The keys whose rows are better left at home, and the part of the big table that they have.
+    fn popular_keys(&self, samples: &[KeySample]) -> (Vec<Fingerprint>, f64) {
+        let (big, small) = (self.tables[self.big_side()], self.tables[self.big_side().other()]);
+        let mut seen: BTreeMap<Fingerprint, (u64, usize)> = BTreeMap::new();
+        for &(key, count) in samples.iter().flat_map(|sample| &sample.repeated) {
+            let (rows, samples) = seen.entry(key).or_default();
+            (*rows, *samples) = (*rows + u64::from(count), *samples + 1);
+        }
+        let sampled_rows = samples.iter().map(|sample| sample.rows).sum::<u64>().max(1) as f64;
+        let repeat_bytes =
+            small.bytes() as f64 / small.rows().max(1) as f64 * self.workers() as f64;
+        let rows_min = HOME_GAIN_MIN as f64 * repeat_bytes * sampled_rows / big.bytes() as f64;
+
+        // A key that only one sample repeats is clustered there, and may be rare over all.
+        let mut keys = Vec::from_iter(seen);
+        keys.retain(|&(_, (rows, samples))| samples > 1 && rows as f64 >= rows_min);
+        keys.sort_by_key(|&(_, (rows, _))| std::cmp::Reverse(rows));
+        keys.truncate(self.popular_max());
+
+        let keeps_nulls = u64::from(self.how.keeps_unmatched(self.big_side()));
+        let null_rows: u64 = samples.iter().map(|sample| sample.null_rows * keeps_nulls).sum();
+        let rows = null_rows + keys.iter().map(|(_, (rows, _))| rows).sum::<u64>();
+        match rows as f64 / sampled_rows {
+            part if part < HOME_ROWS_PART_MIN => (Vec::new(), 0.0),
+            // Some partitions must be left for the keys that no sample has seen.
+            part => (keys.into_iter().map(|(key, _)| key).collect(), part.min(0.9)),
+        }
+    }
+
+    fn allows_homes(&self) -> bool {
+        let room_bytes: u64 =
+            self.capacities().map(|it| it.run_bytes_max).fold(0, u64::saturating_add);
+        // To tell which of its rows stand alone, one worker would need every key of the big side.
+        !self.how.emits_alone(self.big_side().other())
+            && self.policy == Policy::Lazy
+            && self.workers() > 1
+            && self.share_bytes() >= HOME_SHARE_BYTES_MIN
+            && room_bytes as f64 > self.bytes() as f64 * RUN_BYTES_PER_INPUT_BYTE
+    }
+
+    /// Whether to send all of it to every worker. Its few holders must not become the bottleneck.
+    fn is_small_side_tiny(&self) -> bool {
+        let small = self.tables[self.big_side().other()];
+        let senders = (small.files.len() as u64).clamp(1, self.workers());
+        2 * HOME_GAIN_MIN * small.bytes() * self.workers() / senders <= self.share_bytes()
+    }
+
+    fn big_side(&self) -> Side {
+        if self.tables.left.bytes() < self.tables.right.bytes() { Side::Right } else { Side::Left }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.tables.left.bytes() + self.tables.right.bytes()
+    }
+
+    fn share_bytes(&self) -> u64 {
+        self.bytes() / self.workers()
+    }
+
+    fn workers(&self) -> u64 {
+        self.fleet.live().count().max(1) as u64
+    }
+
+    fn capacities(&self) -> impl Iterator<Item = Capacity> {
+        self.fleet.live().filter_map(|worker| self.fleet.capacity(worker))
     }
 }
 
@@ -50,15 +219,4 @@ pub(crate) fn claim_bytes(input_bytes: u64, workers: usize) -> u64 {
     let share = input_bytes / workers;
     let bytes = (workers * PULL_BYTES_MIN).min(share / CLAIMS_PER_WORKER_MIN);
     bytes.max(share / CLAIMS_PER_WORKER).max(CLAIM_BYTES_MIN)
-}
-
-fn splits(table: &Table, split_bytes: u64) -> Vec<Split> {
-    let files = table.files.iter().zip(0..).filter(|(file, _)| file.facts.rows > 0);
-    files
-        .flat_map(|(entry, file)| {
-            let wanted = (entry.facts.bytes + split_bytes / 2) / split_bytes;
-            let count = wanted.min(entry.facts.parts_max.into()).max(1) as u32;
-            (0..count).map(move |index| Split { file, part: Part { index, count } })
-        })
-        .collect()
 }

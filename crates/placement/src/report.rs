@@ -30,7 +30,8 @@ impl Schedule {
     /// How much of the job is done, from 0 to 1.
     pub fn fraction(&self, view: View) -> f64 {
         let outlook = &self.outlook;
-        let whole = self.sizes.bytes(view.ledger.extent().whole()) * (1.0 + outlook.result_ratio());
+        let whole = self.sizes.bytes(self.sizes.shuffled())
+            + self.sizes.bytes(view.ledger.extent().whole()) * outlook.result_ratio();
         let moved = 1.0 - (outlook.unfetched_bytes + outlook.uncopied_bytes) / whole.max(1.0);
         0.05 * self.senders.scanned_fraction() + 0.95 * moved.clamp(0.0, 1.0)
     }

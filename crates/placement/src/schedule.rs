@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
-    Failure, JobId, Location, Plan, Policy, SegmentId, Sides, Span, SplitId, Table, WorkerId,
+    Failure, JobId, Location, Plan, Policy, SegmentId, Sides, SplitId, Table, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -17,6 +17,7 @@ use lazyjoin_protocol::session::{
 };
 
 use crate::claims::{Claims, Open, Stage};
+use crate::homes::Homes;
 use crate::outlook::Outlook;
 use crate::senders::{Senders, split_bytes};
 use crate::sizes::Sizes;
@@ -33,6 +34,7 @@ pub struct Schedule {
     pub(crate) senders: Senders,
     pub(crate) claims: Claims,
     pub(crate) copies: Copies,
+    pub(crate) homes: Homes,
     pub(crate) receivers: ByWorker<Receiver>,
     pub(crate) outlook: Outlook,
     pub(crate) patience: Patience,
@@ -69,15 +71,16 @@ impl Schedule {
         Schedule {
             job,
             shares: Shares::new(policy),
-            sizes: Sizes::new(plan.extent(), bytes, tables.left.rows() + tables.right.rows()),
+            sizes: Sizes::new(plan, bytes, tables.left.rows() + tables.right.rows()),
             senders: Senders::new(job, plan, tables),
             claims: Claims::new(view.ledger.uncovered().clone()),
             copies: Copies::default(),
+            homes: Homes::new(plan),
             receivers: ByWorker::default(),
             outlook: Outlook::new(tables.left.bytes() + tables.right.bytes()),
             patience: Patience::default(),
             upkeep: Upkeep::default(),
-            window: Window::new(Span::new(0, plan.partitions)),
+            window: Window::new(plan.extent().whole().partitions),
             hot: Vec::new(),
             next_serial: first_serial,
             moves: 0,
@@ -347,6 +350,7 @@ impl Schedule {
 
     pub(crate) fn offer(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
         if self.is_started {
+            self.bind_home(worker, view, out);
             self.bind(worker, view, out);
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Cover, Extent, Region, Side, Sides, Span};
+use lazyjoin_model::{Cover, Extent, Plan, Region, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
 
 /// A claim may yield this many times the rows of an ordinary one before it must be cut.
@@ -17,6 +17,8 @@ const RESULT_ROWS_MIN: f64 = 200_000.0;
 #[derive(Clone, Debug)]
 pub(crate) struct Sizes {
     extent: Extent,
+    /// The shuffled partitions and the home partitions, which differ in size.
+    kinds: [Span; 2],
     sides: Sides<Axis>,
     hot: BTreeMap<u32, Hot>,
     bytes_per_row: f64,
@@ -28,8 +30,8 @@ struct Axis {
     bytes_before: Vec<f64>,
     noted: Vec<bool>,
     noted_bytes: f64,
-    /// The part of `noted_bytes` that was shipped and is spread evenly over the partitions.
-    even_bytes: f64,
+    /// The part of `noted_bytes` that was shipped and is spread evenly over each kind of partition.
+    even_bytes: [f64; 2],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -43,18 +45,19 @@ struct Hot {
 }
 
 impl Sizes {
-    pub fn new(extent: Extent, split_bytes: Sides<Vec<u64>>, rows: u64) -> Sizes {
+    pub fn new(plan: &Plan, split_bytes: Sides<Vec<u64>>, rows: u64) -> Sizes {
         let sides = split_bytes.map(|splits| {
             let mut bytes_before = vec![0.0];
             for &bytes in splits.iter().chain([&0]) {
                 bytes_before.push(bytes_before[bytes_before.len() - 1] + bytes as f64);
             }
             let noted = vec![false; splits.len()];
-            Axis { bytes_before, noted, noted_bytes: 0.0, even_bytes: 0.0 }
+            Axis { bytes_before, noted, noted_bytes: 0.0, even_bytes: [0.0; 2] }
         });
         let bytes = sides.left.total() + sides.right.total();
         let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
-        Sizes { extent, sides, hot: BTreeMap::new(), bytes_per_row }
+        let kinds = [plan.partitioning.shuffled(), plan.partitioning.home()];
+        Sizes { extent: plan.extent(), kinds, sides, hot: BTreeMap::new(), bytes_per_row }
     }
 
     pub fn note(&mut self, scanned: &Scanned) {
@@ -66,16 +69,19 @@ impl Sizes {
         let bytes = axis.bytes(Span::single(index));
         let rows = scanned.totals.shipped.rows as f64;
         let shipped = bytes * rows / (rows + scanned.totals.dropped_rows as f64).max(1.0);
-        let even_share = shipped / f64::from(self.extent.partitions);
+        let home = shipped * scanned.home_run_bytes as f64 / scanned.run_bytes.max(1) as f64;
+        let by_kind = [shipped - home, home];
         axis.noted_bytes += bytes;
-        axis.even_bytes += shipped;
+        axis.even_bytes = [0, 1].map(|kind| axis.even_bytes[kind] + by_kind[kind]);
         for &(partition, run_bytes) in &scanned.heavy {
+            let kind = usize::from(self.kinds[1].contains(partition));
+            let even_share = by_kind[kind] / f64::from(self.kinds[kind].len());
             let share = run_bytes as f64 / scanned.run_bytes.max(1) as f64;
             let excess = (shipped * share - even_share).max(0.0);
             let hot = self.hot.entry(partition).or_default();
             hot.excess[side].insert(index, excess as f32);
             hot.excess_total[side] += excess;
-            axis.even_bytes -= excess;
+            axis.even_bytes[kind] -= excess;
         }
     }
 
@@ -105,9 +111,11 @@ impl Sizes {
 
     fn side_bytes(&self, cover: Cover, side: Side) -> f64 {
         let (axis, splits) = (&self.sides[side], self.extent.splits_read(cover, side));
-        let width = f64::from(cover.partitions.len()) / f64::from(self.extent.partitions);
+        let width = |kind: Span| {
+            f64::from(cover.partitions.intersect(kind).len()) / f64::from(kind.len().max(1))
+        };
         if axis.noted_bytes == 0.0 || splits.is_empty() {
-            return axis.bytes(splits) * width;
+            return axis.bytes(splits) * width(self.extent.whole().partitions);
         }
         let excess = |hot: &Hot| match splits.len() == self.extent.splits[side] {
             true => hot.excess_total[side],
@@ -115,7 +123,8 @@ impl Sizes {
         };
         let excess: f64 = self.hot.range(cover.partitions.iter()).map(|(_, hot)| excess(hot)).sum();
         // What has not been scanned is taken to be like what has.
-        let even = axis.bytes(splits) * width * axis.even_bytes.max(0.0);
+        let even = |kind: usize| width(self.kinds[kind]) * axis.even_bytes[kind].max(0.0);
+        let even = axis.bytes(splits) * (even(0) + even(1));
         (even + excess * axis.total()) / axis.noted_bytes
     }
 
@@ -127,6 +136,11 @@ impl Sizes {
         }
         let rows = ordinary.max(self.cost(cover)) / self.bytes_per_row;
         (rows * RESULT_ROWS_SLACK).max(RESULT_ROWS_MIN) as u64
+    }
+
+    /// The cells that are in nobody's home.
+    pub fn shuffled(&self) -> Cover {
+        Cover { partitions: self.kinds[0], ..self.extent.whole() }
     }
 
     /// The partitions in `window` that are larger than `bytes`, the largest last.
@@ -141,19 +155,21 @@ impl Sizes {
         self.cost(Cover { partitions: Span::single(partition), ..self.extent.whole() })
     }
 
-    /// The first cells of `region` within `partitions`, about `bytes` of them. It passes over
+    /// The first cells of `region` inside `within`, about `bytes` of them. It passes over
     /// partitions larger than `pass_over`.
     pub fn carve(
         &self,
         region: &Region,
-        partitions: Span,
+        within: Cover,
         bytes: f64,
         pass_over: f64,
     ) -> Option<Cover> {
         let is_wanted =
             |at: &u32| !self.hot.contains_key(at) || self.partition_cost(*at) <= pass_over;
         let (free, start) = region
-            .covers_in(partitions)
+            .covers_in(within.partitions)
+            .map(|free| free.intersect(within))
+            .filter(|free| !free.is_empty())
             .find_map(|free| Some((free, free.partitions.iter().find(is_wanted)?)))?;
         let single = |at| Cover { partitions: Span::single(at), ..free };
         let is_suspect = |at| self.hot.get(&at).is_some_and(|hot| hot.yield_per_pair.is_some());
@@ -186,8 +202,7 @@ impl Sizes {
 
     fn shrink(&self, mut cover: Cover, bytes: f64) -> Cover {
         // Cutting repeats the other side, which is only worth it well above an even partition.
-        let even = (self.sides.left.total() + self.sides.right.total())
-            / f64::from(self.extent.partitions);
+        let even = self.bytes(self.shuffled()) / f64::from(self.kinds[0].len().max(1));
         while self.cost(cover) > 1.5 * bytes.max(2.0 * even)
             && let Some(half) = self.halve(cover)
         {

@@ -3,14 +3,14 @@
 //! Scans keep the rows of a *window* of partitions. When those are all fetched, the window slides
 //! on and everything is scanned again. With enough scratch, the window is the whole join.
 
-use lazyjoin_model::Span;
+use lazyjoin_model::{Cover, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
 use crate::{Schedule, Step, View};
 
 /// Runs are this much larger than the Parquet that they come from, with a margin for a sender that
 /// takes on more than its share. If they prove larger still, the window is halved.
-const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
+pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
@@ -22,6 +22,10 @@ pub(crate) struct Window {
 impl Window {
     pub fn new(span: Span) -> Window {
         Window { span, width: None }
+    }
+
+    pub fn clip(&self, cover: Cover) -> Cover {
+        Cover { partitions: cover.partitions.intersect(self.span), ..cover }
     }
 
     /// A sender's scratch is full. Returns whether a narrower window is possible.

@@ -16,8 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, Location, Mark,
-    Part, Schema, SegmentId, Sides, Site, Span, SplitId, SplitTotals, Tally, Traffic, WorkerId,
+    Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, KeySample,
+    Location, Mark, Part, Partitioning, Schema, SegmentId, Sides, Site, Span, SplitId, SplitTotals,
+    Tally, Traffic, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +104,7 @@ pub struct Brief {
     pub job: JobId,
     pub spec: JoinSpec,
     pub schemas: Sides<Schema>,
-    pub seed: u64,
+    pub partitioning: Partitioning,
     pub extent: Extent,
 }
 
@@ -188,7 +189,9 @@ pub struct Scanned {
     pub totals: SplitTotals,
     /// The size of its runs, had every partition been kept.
     pub run_bytes: u64,
-    /// The partitions that took far more than an even share of `run_bytes`, and how much.
+    /// The part of `run_bytes` that is in home partitions.
+    pub home_run_bytes: u64,
+    /// The partitions that took far more than others of their kind, and how much.
     pub heavy: Vec<(u32, u64)>,
 }
 
@@ -229,6 +232,8 @@ pub struct Flow {
 pub enum Question {
     /// Lists the Parquet files under a folder of `--input`, and reads each to its end.
     Describe { folder: String },
+    /// Looks for repeated keys in some rows of a split, for a join that is about to be planned.
+    Sample(Box<Sample>),
     /// Lists the stored segments of one job, or of all.
     Inventory(Option<JobId>),
     /// Asks which of these segments are not here, whole and synced. One that this incarnation has
@@ -241,7 +246,17 @@ pub enum Question {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    pub spec: JoinSpec,
+    pub schemas: Sides<Schema>,
+    pub seed: u64,
+    pub scan: Scan,
+    pub keys_max: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
+    Sampled(KeySample),
     Described(Described),
     /// With the `bytes` and `checksum` that each had when it was stored. A file whose length is no
     /// longer that is left out.

@@ -66,7 +66,7 @@ fn main() -> Result<()> {
     );
     for &block_rows in &options.block_rows {
         let partitions = (left_rows / options.senders as u64 / block_rows).max(1) as u32;
-        let partitioning = Partitioning { seed: 1, partitions };
+        let partitioning = Partitioning::plain(1, partitions);
         print!("{block_rows:10} | ");
         Bench { options: &options, files: &files, shape: shape.clone(), partitioning, allowance }
             .run()?;
@@ -135,7 +135,7 @@ impl Bench<'_> {
                 Ok(())
             };
             let split = Split { id, path, part, sums: &file.sums };
-            shipped += scan(&self.shape, self.partitioning, split, keep, self.allowance, sink)?
+            shipped += scan(&self.shape, &self.partitioning, split, keep, self.allowance, sink)?
                 .totals
                 .shipped;
         }

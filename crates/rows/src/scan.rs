@@ -3,10 +3,12 @@
 //! A row's partition and its share of the tally depend on the plan, the row and its position in the
 //! split. Memory decides only where one run ends and the next begins.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::Path;
 
-use lazyjoin_model::{Part, Partitioning, Side, Span, SplitId, SplitTotals, Tally};
+use foldhash::fast::RandomState;
+use lazyjoin_model::{Fingerprint, Part, Partitioning, Side, Span, SplitId, SplitTotals, Tally};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::column::Batch;
@@ -35,7 +37,9 @@ pub struct Scanned {
     pub totals: SplitTotals,
     /// What the runs take, or roughly what they would if all partitions were kept.
     pub run_bytes: u64,
-    /// At most 64 partitions, kept or not, that are well above the mean, with their run bytes.
+    /// The part of that which is in home partitions.
+    pub home_run_bytes: u64,
+    /// Partitions, kept or not, that are well above the mean of their kind, with their run bytes.
     pub heavy: Vec<(u32, u64)>,
 }
 
@@ -55,7 +59,7 @@ pub enum ScanError {
 /// A run's bytes are at most half of the allowance, and count towards it until `sink` returns.
 pub fn scan(
     shape: &Shape,
-    partitioning: Partitioning,
+    partitioning: &Partitioning,
     split: Split<'_>,
     keep: Span,
     allowance: Allowance<'_>,
@@ -101,13 +105,21 @@ pub fn scan(
 
     let unkept = (0..).zip(&partition_bytes).filter(|&(partition, _)| !keep.contains(partition));
     let run_bytes = run_bytes + unkept.map(|(_, bytes)| bytes).sum::<u64>();
-    let heavy = heavy(&partition_bytes, router.totals.shipped.rows);
-    Ok(Scanned { totals: router.totals, run_bytes, heavy })
+    let row_bytes =
+        partition_bytes.iter().sum::<u64>() as f64 / router.totals.shipped.rows.max(1) as f64;
+    let (shuffled, home) = partition_bytes.split_at(partitioning.home().start as usize);
+    let kinds = [(shuffled, partitioning.shuffled()), (home, partitioning.home())];
+    let heavy = kinds.into_iter().flat_map(|(bytes, span)| heavy(bytes, span, row_bytes)).collect();
+    Ok(Scanned { totals: router.totals, run_bytes, home_run_bytes: home.iter().sum(), heavy })
 }
 
 /// Decides what becomes of each row of a split, and counts them.
 struct Router {
-    partitioning: Partitioning,
+    seed: u64,
+    /// Where ordinary keys go, and where popular and null keys go.
+    away: Span,
+    home: Span,
+    popular: HashSet<Fingerprint, RandomState>,
     keys: usize,
     keeps_null_keys: bool,
     split_seed: u64,
@@ -116,10 +128,15 @@ struct Router {
 }
 
 impl Router {
-    fn new(shape: &Shape, partitioning: Partitioning, split: SplitId) -> Router {
+    fn new(shape: &Shape, partitioning: &Partitioning, split: SplitId) -> Router {
         let name = u64::from(split.index) << 1 | u64::from(split.side == Side::Right);
+        let or_all =
+            |span: Span| if span.is_empty() { Span::new(0, partitioning.partitions) } else { span };
         Router {
-            partitioning,
+            seed: partitioning.seed,
+            away: or_all(partitioning.shuffled()),
+            home: or_all(partitioning.home()),
+            popular: partitioning.popular.iter().copied().collect(),
             keys: shape.keys(),
             keeps_null_keys: shape.how().keeps_unmatched(split.side),
             split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
@@ -130,17 +147,20 @@ impl Router {
 
     /// The partition of each of the next rows, unless it is dropped.
     fn route(&mut self, batch: &Batch, rows: usize) -> Vec<Option<u32>> {
-        let Partitioning { seed, partitions } = self.partitioning;
+        let within = |span: Span, hash| span.start + reduce(hash, span.len());
+        let route = |&hash: &u64| {
+            let is_popular = self.popular.contains(&Fingerprint::of(hash));
+            Some(within(if is_popular { self.home } else { self.away }, hash))
+        };
         let keys = &batch.columns[..self.keys];
-        let hashes = key_hashes(keys, 0..rows, seed);
-        let mut routes: Vec<_> =
-            hashes.iter().map(|&hash| Some(reduce(hash, partitions))).collect();
+        let hashes = key_hashes(keys, 0..rows, self.seed);
+        let mut routes: Vec<_> = hashes.iter().map(route).collect();
         for key in keys {
             for row in (0..rows).filter(|&row| key.nulls[row]) {
                 // A null key matches nothing, so its row can go anywhere.
                 let hash =
                     xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
-                routes[row] = self.keeps_null_keys.then_some(reduce(hash, partitions));
+                routes[row] = self.keeps_null_keys.then_some(within(self.home, hash));
             }
         }
         for (route, hash_sum) in routes.iter().zip(row_hashes(&batch.columns, 0..rows)) {
@@ -159,11 +179,11 @@ impl Router {
 }
 
 /// The partitions that are half as large again as the mean, by more than chance can explain.
-fn heavy(partition_bytes: &[u64], rows: u64) -> Vec<(u32, u64)> {
+fn heavy(partition_bytes: &[u64], partitions: Span, row: f64) -> Vec<(u32, u64)> {
     let total = partition_bytes.iter().sum::<u64>() as f64;
-    let (mean, row) = (total / partition_bytes.len() as f64, total / rows.max(1) as f64);
+    let mean = total / partition_bytes.len() as f64;
     let threshold = 1.5 * mean + 5.0 * (mean * row).sqrt() + 4.0 * row;
-    let sizes = (0..).zip(partition_bytes.iter().copied());
+    let sizes = partitions.iter().zip(partition_bytes.iter().copied());
     let mut heavy: Vec<_> = sizes.filter(|&(_, bytes)| bytes as f64 > threshold).collect();
     heavy.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
     heavy.truncate(HEAVY_MAX);

@@ -134,7 +134,7 @@ fn every_stage_stays_within_its_allowance() {
             let scan = || {
                 scan(
                     &job.shape,
-                    job.partitioning,
+                    &job.partitioning,
                     split,
                     whole.partitions,
                     allowance,

@@ -109,7 +109,8 @@ impl Piece {
     /// A difference of running totals, so that any span costs the same to work out.
     pub fn tally_in(&self, partitions: Span, brief: &Brief) -> Tally {
         let rows = self.rows() - self.rows() / DROPPED_PART;
-        let name = self.file.facts.checksum.0 ^ brief.seed ^ u64::from(self.part.index) << 32;
+        let name =
+            self.file.facts.checksum.0 ^ brief.partitioning.seed ^ u64::from(self.part.index) << 32;
         let before = |end: u32| Tally {
             rows: (rows as f64 * self.share_before(end, brief)) as u64,
             hash_sum: mix(name ^ u64::from(end)),
@@ -128,6 +129,7 @@ impl Piece {
             window,
             totals: SplitTotals { shipped, dropped_rows },
             run_bytes,
+            home_run_bytes: self.run_bytes_in(brief.partitioning.home(), brief),
             heavy: Vec::from_iter(is_heavy.then_some((hot, hot_bytes))),
         }
     }
@@ -144,7 +146,7 @@ impl Piece {
 }
 
 fn hot_partition(brief: &Brief) -> u32 {
-    (brief.seed % u64::from(brief.extent.partitions)) as u32
+    (brief.partitioning.seed % u64::from(brief.extent.partitions)) as u32
 }
 
 fn mix(value: u64) -> u64 {

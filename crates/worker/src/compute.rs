@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use lazyjoin_model::{Partitioning, SegmentId, Span};
+use lazyjoin_model::{KeySample, Partitioning, SegmentId, Span};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Scan, Scanned, Written};
+use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
-    Allowance, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
+    Allowance, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
 };
 
 use crate::disk::{read_fault, write_fault};
@@ -20,6 +20,8 @@ use crate::spool::Handle;
 use crate::store::Draft;
 use crate::traffic::Counters;
 
+/// About a tenth of a second of work.
+const SAMPLE_ROWS_MAX: usize = 1 << 20;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 pub struct ScanWork {
@@ -47,11 +49,7 @@ impl ScanWork {
 
     fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
         let ScanWork { scan, shape, partitioning, window, counters } = self;
-        let mut reading = Reading::open(node.clone(), scan.location, scan.facts)?;
-        let sums = match node.sums.get(scan.facts.checksum) {
-            Some(sums) => sums,
-            None => node.sums.insert(reading.verify(cancelled)?),
-        };
+        let (reading, sums) = open(node, &scan, cancelled)?;
         let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums };
         let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
         let mut runs = Vec::new();
@@ -59,16 +57,44 @@ impl ScanWork {
             runs.push(node.runs.stow(run, bytes, &counters).map_err(io::Error::other)?);
             Ok(())
         };
-        let scanned = lazyjoin_rows::scan(&shape, partitioning, split, window, allowance, sink);
-        let lazyjoin_rows::Scanned { totals, run_bytes, heavy } =
+        let scanned = lazyjoin_rows::scan(&shape, &partitioning, split, window, allowance, sink);
+        let lazyjoin_rows::Scanned { totals, run_bytes, home_run_bytes, heavy } =
             scanned.map_err(|error| match error {
                 ScanError::File(FileError::Changed) => reading.condemn(Fault::Changed),
                 ScanError::File(error) => file_fault(error),
                 ScanError::Sink(error) => write_fault(error),
                 ScanError::Cancelled => cancellation(),
             })?;
-        Ok((Scanned { split: scan.split, window, totals, run_bytes, heavy }, runs))
+        Ok((Scanned { split: scan.split, window, totals, run_bytes, home_run_bytes, heavy }, runs))
     }
+}
+
+/// It is urgent, since a job is waiting to start.
+pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fault>> {
+    let shared = node.clone();
+    node.compute.run_in(Lane::Urgent(0), move |cancelled| {
+        let Sample { spec, schemas, seed, scan, keys_max } = wanted;
+        let shape =
+            Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
+        let (reading, sums) = open(&shared, &scan, cancelled)?;
+        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums };
+        let allowance = Allowance { memory_bytes: shared.budget.scan_bytes() as usize, cancelled };
+        let limits = (SAMPLE_ROWS_MAX, keys_max as usize);
+        lazyjoin_rows::sample(&shape, seed, split, limits, allowance).map_err(file_fault)
+    })
+}
+
+fn open(
+    node: &Arc<Node>,
+    scan: &Scan,
+    cancelled: &AtomicBool,
+) -> Result<(Reading, Arc<ChunkSums>), Fault> {
+    let mut reading = Reading::open(node.clone(), scan.location.clone(), scan.facts)?;
+    let sums = match node.sums.get(scan.facts.checksum) {
+        Some(sums) => sums,
+        None => node.sums.insert(reading.verify(cancelled)?),
+    };
+    Ok((reading, sums))
 }
 
 pub fn file_fault(error: FileError) -> Fault {

@@ -8,7 +8,7 @@ use lazyjoin_model::{FileFacts, Schema};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, Question};
 
-use crate::compute::file_fault;
+use crate::compute::{file_fault, sample};
 use crate::disk::read_fault;
 use crate::node::Node;
 use crate::store;
@@ -21,6 +21,7 @@ pub async fn answer(node: Arc<Node>, question: Question) -> Answer {
             Ok(described) => Ok(Answer::Described(described)),
             Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
         },
+        Question::Sample(wanted) => sample(&node, *wanted).await.map(Answer::Sampled),
         Question::Inventory(job) => {
             let inventory = chores.run(move || shared.store.inventory(job)).await;
             inventory.map(Answer::Inventory).map_err(read_fault)

@@ -13,10 +13,12 @@ use crate::shares::CRAWLING;
 use crate::{Shares, View, cheapest};
 
 /// A split that has been scanned moves only from a sender with this many times its fair load.
-const RESCAN_ABOVE: f64 = 1.65;
+const RESCAN_ABOVE: f64 = 1.5;
 /// And only to one that would then be this much better off, so that it does not come back.
 const RESCAN_GAIN: f64 = 0.85;
 const STEAL_BELOW: f64 = 1.2;
+/// A split is taken from its owner only while this part of the owner's load is yet to be scanned.
+const STEAL_FROM_HOME_ABOVE: f64 = 0.3;
 const PASSES_MAX: usize = 4;
 /// A scan that takes this many times the usual is begun again by another holder.
 const OVERDUE_FACTOR: u32 = 5;
@@ -42,7 +44,8 @@ impl Senders {
             if !state.assignee.is_some_and(is_sound) {
                 let able = state.holders(view).filter(|&holder| is_able(state, holder));
                 let fresh = |&w: &WorkerId| if state.is_begun_by(w) { 1.0 } else { RESCAN_ABOVE };
-                let best = cheapest(able, |w| self.strain(*w, state.bytes) * fresh(w));
+                let away = |&w: &WorkerId| f64::from(state.owner != Some(w));
+                let best = cheapest(able, |w| self.strain(*w, state.bytes) * fresh(w) * away(w));
                 let last_resort = || state.holders(view).find(|&w| view.fleet.is_live(w));
                 self.assign(at, best.or_else(last_resort));
             }
@@ -82,7 +85,7 @@ impl Senders {
     ) -> Option<WorkerId> {
         let assignee = state.assignee?;
         let strain = self.strain(assignee, 0.0);
-        let limit = match state.is_begun_by(assignee) {
+        let limit = match state.is_begun_by(assignee) || state.owner == Some(assignee) {
             false => strain * 0.99,
             true if strain > RESCAN_ABOVE && !shares.are_fixed() => strain * RESCAN_GAIN,
             true => return None,
@@ -96,7 +99,14 @@ impl Senders {
     pub(super) fn steal(&mut self, worker: WorkerId) -> Option<usize> {
         while let Some(at) = self.workers[worker].stealable.pop() {
             let state = &self.splits[at];
-            if !state.is_begun() && self.strain(worker, state.bytes) < STEAL_BELOW {
+            let is_far_behind = |owner: WorkerId| {
+                let sender = &self.workers[owner];
+                sender.queue.len() as f64 * state.bytes > sender.load * STEAL_FROM_HOME_ABOVE
+            };
+            if !state.is_begun()
+                && state.owner.is_none_or(is_far_behind)
+                && self.strain(worker, state.bytes) < STEAL_BELOW
+            {
                 self.assign(at, Some(worker));
                 return Some(at);
             }

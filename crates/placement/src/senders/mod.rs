@@ -9,7 +9,9 @@ mod balance;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, KIB, Plan, Side, Sides, Split, SplitId, Table, TableFile, WorkerId};
+use lazyjoin_model::{
+    JobId, KIB, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId,
+};
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{JobOrder, Order, Scan, Sources};
 
@@ -40,6 +42,8 @@ struct SplitState {
     id: SplitId,
     split: Split,
     bytes: f64,
+    /// The worker whose home it is in. Moving it makes that worker pull it back.
+    owner: Option<WorkerId>,
     assignee: Option<WorkerId>,
     /// Scans under way, and when each was ordered.
     scans: Vec<(WorkerId, Duration)>,
@@ -74,12 +78,20 @@ impl Senders {
                 id: SplitId { side, index },
                 split,
                 bytes: split_bytes(tables[side], split) as f64,
+                owner: None,
                 assignee: None,
                 scans: Vec::new(),
                 scanned_by: Vec::new(),
                 barred: Vec::new(),
                 sources: Vec::new(),
             }));
+        }
+        if let Some(homes) = &plan.homes {
+            for &(owner, own) in &homes.owners {
+                own.iter().for_each(|index| {
+                    splits[first[homes.side] + index as usize].owner = Some(owner)
+                });
+            }
         }
         Senders {
             job,
@@ -286,6 +298,18 @@ impl Senders {
     /// The part of every claim that this worker must send.
     pub fn duty(&self, worker: WorkerId) -> f64 {
         self.workers[worker].load.max(0.0) / self.total_bytes.max(1.0)
+    }
+
+    /// The part of these splits that is assigned to the worker.
+    pub fn part_assigned(&self, worker: WorkerId, side: Side, splits: Span) -> f64 {
+        let states =
+            &self.splits[self.first[side] + splits.start as usize..][..splits.len() as usize];
+        states.iter().filter(|state| state.assignee == Some(worker)).count() as f64
+            / states.len() as f64
+    }
+
+    pub fn has_scanned_all(&self, worker: WorkerId) -> bool {
+        self.workers[worker].scans == 0 && self.workers[worker].queue.is_empty()
     }
 
     /// Whether every split has a live holder.

@@ -89,7 +89,7 @@ impl Job {
         Ok(Job {
             _folder: folder,
             shape: Shape::new(&schemas, &JoinSpec { on, how })?,
-            partitioning: Partitioning { seed: 1, partitions: 3 },
+            partitioning: Partitioning::plain(1, 3),
             splits,
             memory_bytes: MEMORY_BYTES_MIN,
             merge_bytes: 256 << 10,
@@ -118,7 +118,7 @@ impl Job {
             Ok(())
         };
         let (split, allowance) = (self.split(side, index), allowance(self.memory_bytes));
-        scan(&self.shape, self.partitioning, split, keep, allowance, sink).map(|it| (it, runs))
+        scan(&self.shape, &self.partitioning, split, keep, allowance, sink).map(|it| (it, runs))
     }
 
     /// What the receiver of a claim over `cover` would pull.

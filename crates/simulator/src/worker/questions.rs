@@ -20,6 +20,12 @@ impl Process {
             Question::Describe { folder } => {
                 gear.try_read(stage).and_then(|()| describe(&folder, gear))
             }
+            Question::Sample(wanted) => gear.try_read(stage).map(|()| {
+                // Half of all joins find a popular key, with up to all of the rows.
+                let count = (wanted.seed % 2000).saturating_sub(1000) as u32;
+                let repeated = vec![(lazyjoin_model::Fingerprint::of(wanted.seed), count)];
+                Answer::Sampled(lazyjoin_model::KeySample { rows: 1000, null_rows: 0, repeated })
+            }),
             Question::Inventory(job) => gear.try_read(stage).map(|()| {
                 let stored =
                     gear.disk.store.iter().filter(|(id, _)| job.is_none_or(|it| it == id.job));

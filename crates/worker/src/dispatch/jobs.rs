@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lazyjoin_model::{JobId, Partitioning, SegmentId, Span, SplitId};
+use lazyjoin_model::{JobId, SegmentId, Span, SplitId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Brief, Event, JobEvent, JobHoldings, JobOrder, Scan, Scanned};
 use lazyjoin_rows::Shape;
@@ -95,11 +95,10 @@ impl Dispatcher {
             (Err(fault), _) => JobEvent::ScanFailed(split, fault.clone()),
             (_, Some((scanned, _))) => JobEvent::Scanned(scanned.clone()),
             (Ok(shape), None) => {
-                let Brief { seed, extent, .. } = *job.brief;
                 let work = ScanWork {
                     scan,
                     shape: shape.clone(),
-                    partitioning: Partitioning { seed, partitions: extent.partitions },
+                    partitioning: job.brief.partitioning.clone(),
                     window: job.window,
                     counters: job.counters.clone(),
                 };

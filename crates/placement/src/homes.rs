@@ -1,0 +1,162 @@
+//! Leaves the rows of popular keys where they are.
+//!
+//! A worker's *home* is the home partitions of its own splits of the big table. When it claims
+//! those itself, only the small table's rows cross the network. That is only a preference: the home
+//! of a worker that is slow, gone or behind is claimed by others like any cells.
+
+use lazyjoin_model::{Cover, Plan, Side, Span, WorkerId};
+use lazyjoin_protocol::client::Direction;
+
+use crate::shares::CRAWLING;
+use crate::{ByWorker, Schedule, Step, View};
+
+/// With fewer of its splits still assigned to it, a worker would mostly be pulling them back.
+const OWN_SPLITS_PART_MIN: f64 = 0.7;
+/// How many claims of its home a worker may have open, and have yet to write.
+const OPEN_CLAIMS: f64 = 8.0;
+const UNWRITTEN_CLAIMS_MIN: u32 = 2;
+const BEHIND_ABOVE: f64 = 1.15;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Homes {
+    side: Side,
+    partitions: Span,
+    /// In the order of their splits.
+    homes: Vec<Home>,
+    by_owner: ByWorker<Option<usize>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Home {
+    owner: WorkerId,
+    cover: Cover,
+    unclaimed_bytes: f64,
+    /// Whether its owner claims it, and whether others may.
+    is_kept: bool,
+    is_open: bool,
+}
+
+impl Homes {
+    pub fn new(plan: &Plan) -> Homes {
+        let (partitions, extent) = (plan.partitioning.home(), plan.extent());
+        let side = plan.homes.as_ref().map_or(Side::Left, |homes| homes.side);
+        let mut homes =
+            Homes { side, partitions, homes: Vec::new(), by_owner: ByWorker::default() };
+        for &(owner, splits) in plan.homes.iter().flat_map(|homes| &homes.owners) {
+            let mut cover = Cover { partitions, ..extent.whole() };
+            let void = u32::from(splits.end == extent.splits[side]);
+            cover.splits[side] = Span::new(splits.start, splits.end + void);
+            homes.by_owner[owner] = Some(homes.homes.len());
+            homes.homes.push(Home {
+                owner,
+                cover,
+                unclaimed_bytes: 0.0,
+                is_kept: true,
+                is_open: false,
+            });
+        }
+        homes
+    }
+
+    /// Whether the worker would take most of these cells from its own runs.
+    pub fn is_local(&self, worker: WorkerId, cover: Cover) -> bool {
+        self.kept_by(worker).is_some_and(|home| home.cover.encloses(cover))
+    }
+
+    pub fn unclaimed_bytes(&self) -> f64 {
+        self.homes.iter().map(|home| home.unclaimed_bytes).sum()
+    }
+
+    /// The unclaimed bytes that are expected to stay where they are: one worker's, or everyone's.
+    pub fn kept_bytes(&self, worker: WorkerId) -> f64 {
+        self.kept_by(worker).map_or(0.0, |home| home.unclaimed_bytes)
+    }
+
+    pub fn kept_bytes_total(&self) -> f64 {
+        self.homes.iter().filter(|home| home.is_kept).map(|home| home.unclaimed_bytes).sum()
+    }
+
+    /// The homes from which anyone may claim, the largest first.
+    pub fn open(&self) -> Vec<Cover> {
+        let mut open =
+            Vec::from_iter(self.homes.iter().filter(|it| it.is_open && it.unclaimed_bytes > 0.0));
+        open.sort_by(|a, b| b.unclaimed_bytes.total_cmp(&a.unclaimed_bytes));
+        open.into_iter().map(|home| home.cover).collect()
+    }
+
+    /// Keeps the estimates true until the next review.
+    pub fn note_claimed(&mut self, cover: Cover, cost: f64) {
+        if let Some(home) = self.overlapping(cover).next() {
+            home.unclaimed_bytes = (home.unclaimed_bytes - cost).max(f64::MIN_POSITIVE);
+        }
+    }
+
+    fn kept_by(&self, worker: WorkerId) -> Option<&Home> {
+        Some(&self.homes[self.by_owner[worker]?]).filter(|home| home.is_kept)
+    }
+
+    fn overlapping(&mut self, cover: Cover) -> impl Iterator<Item = &mut Home> {
+        let (side, splits) = (self.side, cover.splits[self.side]);
+        let first = self.homes.partition_point(|home| home.cover.splits[side].end <= splits.start);
+        self.homes[first..].iter_mut().take_while(move |home| home.cover.overlaps(cover))
+    }
+}
+
+impl Schedule {
+    /// Works out what is left of each home, and whether its owner is still the one to claim it.
+    pub(crate) fn survey_homes(&mut self, view: View) {
+        self.homes.homes.iter_mut().for_each(|home| home.unclaimed_bytes = 0.0);
+        for free in self.claims.unclaimed().covers_in(self.homes.partitions) {
+            for home in self.homes.overlapping(free) {
+                home.unclaimed_bytes += home.cover.intersect(free).cells() as f64;
+            }
+        }
+        let side = self.homes.side;
+        for home in &mut self.homes.homes {
+            // So far it is a count of cells. The floor tells a home with no rows from a claimed one.
+            let bytes = self.sizes.cost(home.cover).max(1.0);
+            home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
+            let splits = view.ledger.extent().splits_read(home.cover, side);
+            home.is_kept = view.fleet.takes_work(home.owner)
+                && !self.receivers[home.owner].cut_off
+                && self.shares.speed(view.fleet, home.owner, Direction::Outbound) >= CRAWLING
+                && self.senders.part_assigned(home.owner, side, splits) >= OWN_SPLITS_PART_MIN;
+        }
+    }
+
+    /// Needs the outlook, which in turn needs the survey.
+    pub(crate) fn open_homes(&mut self, view: View) {
+        let slack = 2.0 * self.seconds_afresh(self.outlook.claim_bytes, view);
+        let deadline = self.outlook.seconds_left * BEHIND_ABOVE + slack;
+        for at in 0..self.homes.homes.len() {
+            let Home { owner, is_kept, .. } = self.homes.homes[at];
+            let is_behind = self.seconds_for(owner, self.backlog(owner), view) > deadline;
+            self.homes.homes[at].is_open = !is_kept || is_behind;
+        }
+    }
+
+    /// These claims need little of the inbound link, so they do not wait for the worker's hunger.
+    pub(crate) fn bind_home(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        while let Some(&home) = self.homes.kept_by(worker).filter(|home| home.unclaimed_bytes > 0.0)
+            && self.has_room_at_home(worker, view)
+        {
+            let within = self.window.clip(home.cover);
+            let bytes = self.size_for(worker, home.unclaimed_bytes, view);
+            let cover = self.sizes.carve(self.claims.unclaimed(), within, bytes, f64::INFINITY);
+            let Some(cover) = cover.and_then(|cover| self.fit(worker, cover, view)) else { return };
+            self.issue(worker, cover, view, out);
+        }
+    }
+
+    fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {
+        let Some(capacity) = view.fleet.capacity(worker) else { return false };
+        let local = || self.claims.of(worker).filter(|open| open.is_local);
+        let unwritten = local().filter(|open| !open.is_written()).count() as u32;
+        let speed = self.shares.speed(view.fleet, worker, Direction::Outbound);
+        let open_max = self.outlook.claim_bytes * OPEN_CLAIMS.max(2.0 * f64::from(capacity.scans));
+        view.fleet.takes_work(worker)
+            && self.senders.has_scanned_all(worker)
+            && unwritten <= capacity.scans.max(UNWRITTEN_CLAIMS_MIN)
+            && local().map(|open| open.cost).sum::<f64>() < open_max * speed
+    }
+}
