@@ -64,6 +64,10 @@ impl<T> ByWorker<T> {
         self.values.iter().enumerate().map(|(index, value)| (WorkerId(index as u32), value))
     }
 
+    fn iter_mut(&mut self) -> impl Iterator<Item = (WorkerId, &mut T)> {
+        (0..).map(WorkerId).zip(&mut self.values)
+    }
+
     fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.values.iter_mut()
     }

@@ -27,6 +27,8 @@ const PROBE_GAIN: f64 = 1.5;
 const PROBE_OVER_CARRIED_MAX: f64 = 2.5;
 /// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
 const IDLE_SPEED: f64 = 0.1;
+/// For each round.
+const LATELY_DECAY: f64 = 0.85;
 /// Any figure would do: until something is measured, all links count as equal.
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -45,6 +47,9 @@ struct End {
     bytes_per_second: f64,
     /// Whether that is known to be all that it can do, and well short of typical.
     limited: bool,
+    /// What it has lately carried while it had anything to carry. Unlike its best rate, this falls
+    /// when something that all links share, such as a busy processor, holds them all back.
+    lately: f64,
     /// How many flows shared it, on average.
     flows: f64,
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
@@ -91,15 +96,21 @@ impl Links {
         for end in self.outbound.values_mut() {
             end.current.seconds = elapsed.as_secs_f64();
         }
-        for ends in [&mut self.inbound, &mut self.outbound] {
-            let usual_pace = upper_quartile(ends.iter().filter_map(|(_, end)| end.current.pace()));
-            for end in ends.values_mut() {
+        for (direction, ends) in
+            [(Direction::Inbound, &mut self.inbound), (Direction::Outbound, &mut self.outbound)]
+        {
+            let usual_pace = near_best(ends.iter().filter_map(|(_, end)| end.current.pace()));
+            for (worker, end) in ends.iter_mut() {
+                let was_limited = end.limited;
                 end.close_round(self.typical.unwrap_or(0.0), usual_pace.unwrap_or(0.0), flows_min);
+                if was_limited || end.limited {
+                    let speed = end.bytes_per_second / self.typical.unwrap_or(1.0);
+                    tracing::debug!(%worker, ?direction, speed, end.flows, end.limited, "a slow link");
+                }
             }
         }
         let ends = self.inbound.iter().chain(self.outbound.iter());
-        self.typical =
-            upper_quartile(ends.map(|(_, end)| end.bytes_per_second).filter(|&rate| rate > 0.0));
+        self.typical = near_best(ends.map(|(_, end)| end.lately).filter(|&rate| rate > 0.0));
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -159,6 +170,10 @@ impl End {
         } else {
             rate.max(carried)
         };
+        if current.waited_seconds > 0.0 {
+            let busy = current.bytes / current.waited_seconds.min(current.seconds);
+            self.lately = (self.lately * LATELY_DECAY).max(busy).min(self.bytes_per_second);
+        }
         self.limited &= self.bytes_per_second < typical * TYPICAL_ABOVE;
     }
 }
@@ -181,8 +196,8 @@ impl Sample {
 }
 
 /// It stays with the healthy links even when half of all links are slow.
-fn upper_quartile(values: impl Iterator<Item = f64>) -> Option<f64> {
+fn near_best(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
-    values.get(values.len() * 3 / 4).copied()
+    values.get(values.len() * 5 / 6).copied()
 }

@@ -210,7 +210,7 @@ impl Schedule {
     /// The worker does not have its copy of this segment.
     pub fn lost(&mut self, worker: WorkerId, id: SegmentId, view: View, out: &mut Vec<Step>) {
         if self.claims.get(id).is_some_and(|open| open.worker == worker) {
-            self.revoke(id, out);
+            self.revoke(id, "its segment is lost", out);
         } else if view.ledger.segment(id).is_some_and(|accepted| accepted.is_held_by(worker)) {
             self.upkeep.recheck();
             out.push(Step::Enter(Entry::DropCopy(id, worker)));
@@ -322,7 +322,7 @@ impl Schedule {
 
     fn accept(&mut self, id: SegmentId, holders: Vec<WorkerId>, out: &mut Vec<Step>) {
         for rival in self.claims.rivals(id) {
-            self.revoke(rival, out);
+            self.revoke(rival, "a rival has finished", out);
         }
         let open = self.claims.remove(id);
         let Stage::Copying(Written { facts, intake }) = open.stage else {
@@ -336,8 +336,9 @@ impl Schedule {
         out.push(Step::Enter(Entry::Accept(Segment { id, cover, facts, intake }, holders)));
     }
 
-    pub(crate) fn revoke(&mut self, id: SegmentId, out: &mut Vec<Step>) {
+    pub(crate) fn revoke(&mut self, id: SegmentId, reason: &str, out: &mut Vec<Step>) {
         let open = self.drop_claim(id, out);
+        tracing::debug!(%open.worker, cover = ?open.claim.cover, ?open.stage, reason, "revoked");
         self.order(open.worker, JobOrder::Release(id), out);
     }
 

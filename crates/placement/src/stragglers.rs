@@ -121,7 +121,7 @@ impl Schedule {
             backlog.add(unfetched, uncopied);
             if self.seconds_for(worker, backlog, view) > self.deadline(cost, view) {
                 backlog.add(-unfetched, -uncopied);
-                self.revoke(id, out);
+                self.revoke(id, "it would end late", out);
                 self.moves += 1;
             }
         }
@@ -214,7 +214,7 @@ impl Schedule {
         });
         for id in Vec::from_iter(outgrown.map(|open| open.claim.id)) {
             self.recuts += 1;
-            self.revoke(id, out);
+            self.revoke(id, "it has outgrown its estimate", out);
         }
     }
 

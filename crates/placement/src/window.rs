@@ -56,7 +56,7 @@ impl Schedule {
         let stranded = (self.claims.all())
             .filter(|open| open.is_fetching() && !span.encloses(open.claim.cover.partitions));
         for id in Vec::from_iter(stranded.map(|open| open.claim.id)) {
-            self.revoke(id, out);
+            self.revoke(id, "the window has moved", out);
         }
         self.recuts += u64::from(self.window.span.len() > width);
         self.window.span = span;

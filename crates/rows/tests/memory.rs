@@ -132,14 +132,9 @@ fn every_stage_stays_within_its_allowance() {
         for memory_bytes in [MEMORY_BYTES_MIN, 16 << 20] {
             let (split, allowance) = (job.split(Side::Left, 0), allowance(memory_bytes));
             let scan = || {
-                scan(
-                    &job.shape,
-                    &job.partitioning,
-                    split,
-                    whole.partitions,
-                    allowance,
-                    |_, _| Ok(()),
-                )
+                scan(&job.shape, &job.partitioning, split, whole.partitions, allowance, |_, _| {
+                    Ok(())
+                })
             };
             check("scan", memory_bytes, peak_bytes(|| drop(scan().unwrap())));
             let join = || {

@@ -5,8 +5,8 @@ use std::hash::{Hash, Hasher};
 use lazyjoin_catalog::{Catalog, Command};
 use lazyjoin_ledger::{Accepted, Confirmation, Entry, Ledger};
 use lazyjoin_model::{
-    Failure, Incarnation, JobId, JobRequest, Outcome, Part, Plan, Redundancy, Schema, SegmentId,
-    Side, Sides, Span, Split, SplitId, SplitTotals, Table, Work, WorkerId,
+    Failure, Incarnation, JobId, JobRequest, Outcome, Part, Partitioning, Plan, Redundancy, Schema,
+    SegmentId, Side, Sides, Span, Split, SplitId, SplitTotals, Table, Work, WorkerId,
 };
 
 use super::Bounds;
@@ -69,7 +69,8 @@ impl State {
         };
         let splits = Sides::from_fn(|_| vec![Split { file: 0, part: Part { index: 0, count: 1 } }]);
         let (inputs, redundancy) = (Sides::from_fn(|_| INPUT), Redundancy::TwoMachines);
-        let plan = Plan { inputs, result: Schema::default(), seed: 0, partitions: 2, splits };
+        let partitioning = Partitioning::plain(0, 2);
+        let plan = Plan { inputs, result: Schema::default(), partitioning, splits, homes: None };
         let table = Table { job: INPUT, schema: Schema::default(), files: Vec::new() };
         let setup = [
             Command::Submit { job: INPUT, request: request("in"), redundancy, plan: None },

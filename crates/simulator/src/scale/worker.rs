@@ -130,6 +130,8 @@ impl Worker {
 
     fn answer(&self, question: Question) -> Answer {
         match question {
+            // Uniform keys, which leave nothing at home.
+            Question::Sample(_) => Answer::Sampled(Default::default()),
             Question::Describe { folder } => {
                 let files = self.inputs.iter().filter(|(path, ..)| path.starts_with(&folder));
                 Answer::Described(Described {
@@ -148,7 +150,14 @@ impl Worker {
         let run_bytes = scan.facts.bytes / u64::from(scan.part.count);
         let totals =
             SplitTotals { shipped: Tally { rows: ROWS_PER_SPLIT, hash_sum: 0 }, dropped_rows: 0 };
-        let scanned = Scanned { split: scan.split, window, totals, run_bytes, heavy: Vec::new() };
+        let scanned = Scanned {
+            split: scan.split,
+            window,
+            totals,
+            run_bytes,
+            home_run_bytes: 0,
+            heavy: Vec::new(),
+        };
         self.computing.push((JobEvent::Scanned(scanned), run_bytes as f64));
     }
 

@@ -52,7 +52,17 @@ impl Job {
         }
         let spec = JoinSpec { on: vec![Sides::from_fn(|_| "key".into())], how: How::Left };
         let extent = Extent { partitions: PARTITIONS, splits: FILES };
-        Job { brief: Arc::new(Brief { job: JOB, spec, schemas, partitioning: Partitioning::plain(1, extent.partitions), extent }), scans, rows }
+        Job {
+            brief: Arc::new(Brief {
+                job: JOB,
+                spec,
+                schemas,
+                partitioning: Partitioning::plain(1, extent.partitions),
+                extent,
+            }),
+            scans,
+            rows,
+        }
     }
 
     pub fn expected(&self) -> Vec<Pair> {
