@@ -59,7 +59,10 @@ impl Scenario {
         let is_impatient = random.random_ratio(1, 10);
         let mut dealer = Dealer {
             founders,
-            input_bytes: founders as u64 * random.random_range(200 * KIB..2 * MIB),
+            // Only the larger joins leave popular keys at home.
+            input_bytes: founders as u64
+                * random.random_range(200 * KIB..2 * MIB)
+                * [1, 1, 12][seed as usize % 3],
             calm_seconds: random.random_range(CALM_SECONDS),
             is_scratch_scarce: random.random_ratio(1, 8),
             patience: match is_impatient {
@@ -115,7 +118,7 @@ impl Dealer {
     }
 
     fn clients(&mut self) -> Vec<Client> {
-        let right_bytes = self.input_bytes / self.pick(&[2, 4, 16, 16]);
+        let right_bytes = self.input_bytes / self.pick(&[2, 4, 16, 1000]);
         let bytes = Sides { left: self.input_bytes - right_bytes, right: right_bytes };
         let (left, right) =
             (self.table("left", "left", bytes.left), self.table("right", "right", bytes.right));
