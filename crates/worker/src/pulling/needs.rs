@@ -193,7 +193,9 @@ impl Needs {
     /// `flights` are this claim's pulls, each with the bytes that have come.
     pub fn fraction<'a>(&self, flights: impl Iterator<Item = (&'a Batch, u64)>) -> f32 {
         let arriving = flights.map(|(batch, bytes)| {
-            batch.weight as f64 * (bytes as f64 / self.expected_bytes(batch).max(1) as f64).min(1.0)
+            // It goes on rising when the pull outgrows its estimate, or the job would look stuck.
+            let part = bytes as f64 / self.expected_bytes(batch).max(1) as f64;
+            batch.weight as f64 * if part < 0.9 { part } else { 1.0 - 0.09 / part }
         });
         ((self.had_weight as f64 + arriving.sum::<f64>()) / self.total_weight()) as f32
     }
