@@ -83,3 +83,29 @@ impl Headway {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a job with 100 s of patience last advanced, after 1,000 s of these steps.
+    fn advanced_at_seconds(steps_at: impl Fn(u64) -> u64) -> u64 {
+        let mut watch = Watch::new(JobId(0), Duration::from_secs(100), Duration::ZERO);
+        let mut headway = Headway::default();
+        for second in 0..1000 {
+            headway.note(steps_at(second) as f64, Duration::from_secs(second), &mut watch);
+        }
+        watch.advanced_at.as_secs()
+    }
+
+    #[test]
+    fn work_that_creeps_or_comes_in_bursts_is_progress() {
+        assert!(advanced_at_seconds(|second| second) > 950);
+        assert!(advanced_at_seconds(|second| second / 70) > 900);
+    }
+
+    #[test]
+    fn work_that_is_thrown_away_is_not_progress_even_if_each_try_gets_further() {
+        assert_eq!(advanced_at_seconds(|second| 5 + second % 7 * second), 0);
+    }
+}

@@ -201,3 +201,6 @@ fn near_best(values: impl Iterator<Item = f64>) -> Option<f64> {
     values.sort_by(f64::total_cmp);
     values.get(values.len() * 5 / 6).copied()
 }
+
+#[cfg(test)]
+mod tests;

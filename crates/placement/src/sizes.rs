@@ -242,3 +242,6 @@ impl Axis {
         self.bytes_before[splits.end as usize] - self.bytes_before[splits.start as usize]
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -11,8 +11,8 @@ use crate::world::World;
 
 /// Beyond its patience, a job may have bytes in motion that the ledger does not show.
 const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
-/// Without covering more than ever before. It is well beyond a claim over the slowest link.
-const CIRCLING_MAX: Duration = Duration::from_secs(1000);
+/// How long a ledger may take in and retire the same cells, with nothing done for the first time.
+const CIRCLING_MAX: Duration = Duration::from_secs(600);
 const SETTLING_MAX: Duration = Duration::from_secs(180);
 /// Longer than any of the leader's delays when nothing is wrong.
 const REST_MIN: Duration = Duration::from_millis(2500);
@@ -25,13 +25,14 @@ impl World {
         if !self.has_healed() {
             return false;
         }
-        let idle = now - facts.disturbed_at.max(facts.progressed_at);
+        let fruitless = now - facts.disturbed_at.max(facts.progressed_at);
+        let idle = fruitless.min(now - facts.entered_at);
         let is_waiting =
             self.clients.iter().any(|it| !it.is_done() && stage.time_of(it.cue).is_some());
         let unrest = if !jobs.is_empty() || is_waiting {
             let patience = jobs.iter().map(|job| job.request.patience).max().unwrap_or_default();
             let names = Vec::from_iter(jobs.iter().map(|job| &job.request.name));
-            let is_circling = now - facts.disturbed_at.max(facts.gained_at) > CIRCLING_MAX;
+            let is_circling = fruitless > CIRCLING_MAX;
             let why = if is_circling { "goes in circles" } else { "hangs" };
             (is_circling || idle > patience + UNLOGGED_PROGRESS_MAX)
                 .then(|| broken(Promise::Ends, format!("a client or a job of {names:?} {why}")))

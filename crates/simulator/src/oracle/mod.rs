@@ -69,11 +69,11 @@ pub struct Facts {
     sent: BTreeMap<(JobId, SplitId, Sides<Span>), Vec<bool>>,
     joined: BTreeSet<Gist>,
     copied: BTreeSet<Gist>,
-    /// When a ledger last changed, or something was sent, joined or copied for the first time.
+    /// When something was last sent, joined, copied or covered for the first time.
     pub progressed_at: Duration,
-    /// The most cells that each join's ledger has covered, and when any last covered more.
+    /// The most cells that each join's ledger has covered, and when any ledger last changed.
     covered_max: BTreeMap<JobId, u128>,
-    gained_at: Duration,
+    entered_at: Duration,
     /// By name: when the job's end was logged, and at which index.
     ended: BTreeMap<String, (Duration, u64)>,
     /// By name: each version of a table, and since when.
@@ -118,9 +118,9 @@ impl Facts {
         let covered = segments.map(|accepted| accepted.segment.cover.cells()).sum();
         let covered_max = self.covered_max.entry(job).or_default();
         if covered > *covered_max || matches!(entry, Entry::Redo { .. }) {
-            (*covered_max, self.gained_at) = (covered, now);
+            (*covered_max, self.progressed_at) = (covered, now);
         }
-        self.progressed_at = now;
+        self.entered_at = now;
     }
 
     pub fn note_request(&mut self, request: Request, now: Duration) -> Ticket {

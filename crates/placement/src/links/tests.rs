@@ -1,0 +1,109 @@
+use super::*;
+use Direction::{Inbound, Outbound};
+
+const WORKERS: u32 = 12;
+const ROUND: Duration = Duration::from_millis(400);
+const BYTES_PER_SECOND: f64 = 10e6;
+const ODD_ONE: WorkerId = WorkerId(3);
+
+/// Each worker pulls from every other, at the pace of the slower end.
+#[derive(Default)]
+struct Shuffle {
+    links: Links,
+    now: Duration,
+}
+
+/// How the odd one differs from the rest.
+#[derive(Clone, Copy)]
+struct Odd {
+    inbound_speed: f64,
+    outbound_speed: f64,
+    /// The part of the time for which it has anything to receive.
+    busy: f64,
+}
+
+const HEALTHY: Odd = Odd { inbound_speed: 1.0, outbound_speed: 1.0, busy: 1.0 };
+
+impl Shuffle {
+    fn run(mut self, rounds: u32, odd: Odd) -> Shuffle {
+        for _ in 0..rounds {
+            for receiver in (0..WORKERS).map(WorkerId) {
+                let senders = (0..WORKERS).map(WorkerId).filter(|&sender| sender != receiver);
+                let flows = Vec::from_iter(senders.map(|from| flow(from, receiver, odd)));
+                self.links.observe(receiver, ROUND, &flows);
+            }
+            self.now += ROUND;
+            self.links.advance(self.now, ROUND, WORKERS as usize);
+        }
+        self
+    }
+
+    /// Each end that counts as slow, with its speed in hundredths.
+    fn slow_ends(&self) -> Vec<(WorkerId, Direction, u32)> {
+        let ends =
+            (0..WORKERS).flat_map(|worker| [Inbound, Outbound].map(|way| (WorkerId(worker), way)));
+        let speeds =
+            ends.map(|(w, way)| (w, way, (self.links.speed(w, way) * 100.0).round() as u32));
+        speeds.filter(|&(.., speed)| speed < 100).collect()
+    }
+}
+
+fn flow(from: WorkerId, to: WorkerId, odd: Odd) -> Flow {
+    let (speed, busy) = match (from, to) {
+        (ODD_ONE, _) => (odd.outbound_speed, 1.0),
+        (_, ODD_ONE) => (odd.inbound_speed, odd.busy),
+        _ => (1.0, 1.0),
+    };
+    let waited = ROUND.mul_f64(busy);
+    let bytes = speed * BYTES_PER_SECOND / f64::from(WORKERS - 1) * waited.as_secs_f64();
+    Flow { from, bytes: bytes as u64, waited_micros: waited.as_micros() as u32 }
+}
+
+fn is_about_a_tenth(ends: &[(WorkerId, Direction, u32)], expected: Direction) -> bool {
+    matches!(*ends, [(ODD_ONE, direction, 9..=12)] if direction == expected)
+}
+
+#[test]
+fn equal_links_are_measured_and_none_is_slow() {
+    let shuffle = Shuffle::default().run(8, HEALTHY);
+    assert_eq!(shuffle.slow_ends(), []);
+    assert!((shuffle.links.typical() / BYTES_PER_SECOND - 1.0).abs() < 0.01);
+}
+
+#[test]
+fn a_slow_receiver_is_blamed_and_not_its_senders() {
+    let ends = Shuffle::default().run(8, Odd { inbound_speed: 0.1, ..HEALTHY }).slow_ends();
+    assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
+}
+
+#[test]
+fn a_slow_sender_is_blamed_and_not_its_receivers() {
+    let ends = Shuffle::default().run(8, Odd { outbound_speed: 0.1, ..HEALTHY }).slow_ends();
+    assert!(is_about_a_tenth(&ends, Outbound), "{ends:?}");
+}
+
+#[test]
+fn a_link_with_little_to_carry_is_not_slow() {
+    for busy in [0.0, 0.05] {
+        assert_eq!(Shuffle::default().run(20, Odd { busy, ..HEALTHY }).slow_ends(), []);
+    }
+}
+
+#[test]
+fn a_link_that_turns_slow_is_found_within_three_rounds_and_one_bad_round_is_ignored() {
+    let (warm, slow) = (Shuffle::default().run(8, HEALTHY), Odd { inbound_speed: 0.1, ..HEALTHY });
+    let shuffle = warm.run(1, slow).run(1, HEALTHY);
+    assert_eq!(shuffle.slow_ends(), []);
+    let ends = shuffle.run(3, slow).slow_ends();
+    assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
+}
+
+#[test]
+fn a_link_that_recovers_is_trusted_again_though_it_is_given_only_what_it_is_thought_to_carry() {
+    let mut shuffle = Shuffle::default().run(8, Odd { inbound_speed: 0.1, ..HEALTHY });
+    for _ in 0..12 {
+        let busy = shuffle.links.speed(ODD_ONE, Inbound);
+        shuffle = shuffle.run(1, Odd { busy, ..HEALTHY });
+    }
+    assert_eq!(shuffle.slow_ends(), []);
+}

@@ -1,0 +1,104 @@
+use lazyjoin_model::{SplitId, SplitTotals, Tally};
+
+use super::*;
+
+const EXTENT: Extent = Extent { partitions: 100, splits: Sides { left: 16, right: 8 } };
+const ALL: Span = Span { start: 0, end: EXTENT.partitions };
+const SPLIT_BYTES: u64 = 1_000_000;
+const PARTITION_BYTES: f64 = 24.0 * SPLIT_BYTES as f64 / 100.0;
+const CLAIM_BYTES: f64 = 4.0 * PARTITION_BYTES;
+const HOT: u32 = 42;
+
+/// All is scanned, and the hot partition has these parts of each side.
+fn scanned(left: f64, right: f64) -> Sizes {
+    let split_bytes = EXTENT.splits.map(|&count| vec![SPLIT_BYTES; count as usize]);
+    let mut sizes = Sizes::new(EXTENT, split_bytes, 24 * SPLIT_BYTES / 40);
+    for (side, part) in [(Side::Left, left), (Side::Right, right)] {
+        for index in 0..EXTENT.splits[side] {
+            sizes.note(&Scanned {
+                split: SplitId { side, index },
+                window: ALL,
+                totals: SplitTotals { shipped: Tally { rows: 1, hash_sum: 0 }, dropped_rows: 0 },
+                run_bytes: SPLIT_BYTES,
+                heavy: Vec::from_iter(
+                    (part > 0.0).then_some((HOT, (part * SPLIT_BYTES as f64) as u64)),
+                ),
+            });
+        }
+    }
+    sizes
+}
+
+/// Carves until nothing is left, and so shows that the claims tile the join.
+fn carve_all(sizes: &Sizes, pass_over: f64) -> (Vec<Cover>, Region) {
+    let (mut left, mut covers) = (Region::of(EXTENT.whole()), Vec::new());
+    while let Some(cover) = sizes.carve(&left, ALL, CLAIM_BYTES, pass_over) {
+        assert!(!cover.is_empty() && left.encloses(cover), "{cover:?} is not free");
+        left.remove(cover);
+        covers.push(cover);
+    }
+    (covers, left)
+}
+
+fn pieces_of_hot(sizes: &Sizes) -> Vec<Cover> {
+    let (mut covers, left) = carve_all(sizes, f64::INFINITY);
+    assert!(left.is_empty());
+    covers.retain(|cover| cover.partitions.contains(HOT));
+    covers
+}
+
+fn is_cut_along(pieces: &[Cover], side: Side) -> bool {
+    pieces.iter().any(|piece| piece.splits[side] != EXTENT.whole().splits[side])
+}
+
+#[test]
+fn even_partitions_are_claimed_whole_and_in_equal_runs() {
+    let (covers, _) = carve_all(&scanned(0.0, 0.0), f64::INFINITY);
+    let run = |at: u32| Cover { partitions: Span::new(4 * at, 4 * at + 4), ..EXTENT.whole() };
+    assert_eq!(covers, Vec::from_iter((0..25).map(run)));
+}
+
+#[test]
+fn a_key_that_is_hot_on_one_side_is_cut_along_that_side_alone() {
+    let sizes = scanned(0.5, 0.0);
+    let pieces = pieces_of_hot(&sizes);
+    assert!(is_cut_along(&pieces, Side::Left) && !is_cut_along(&pieces, Side::Right));
+    assert!(pieces.iter().all(|&piece| sizes.bytes(piece) < 2.0 * CLAIM_BYTES), "{pieces:?}");
+    assert!(EXTENT.owns(pieces[0], Side::Right), "the piece that needs every key goes first");
+}
+
+#[test]
+fn a_key_that_is_hot_on_both_sides_becomes_a_grid() {
+    let pieces = pieces_of_hot(&scanned(0.3, 0.6));
+    assert!(Side::BOTH.into_iter().all(|side| is_cut_along(&pieces, side)), "{pieces:?}");
+}
+
+#[test]
+fn a_hot_partition_can_be_left_for_later() {
+    let (_, left) = carve_all(&scanned(0.5, 0.0), CLAIM_BYTES);
+    assert_eq!(left, Region::of(Cover { partitions: Span::single(HOT), ..EXTENT.whole() }));
+}
+
+#[test]
+fn a_result_that_is_too_large_is_traced_to_its_partition_and_then_cut() {
+    const ROWS: u64 = 400_000;
+    let mut sizes = scanned(0.0, 0.0);
+    for partitions in [Span::new(40, 44), Span::single(HOT)] {
+        let [cover] = pieces_of_hot(&sizes)[..] else { panic!("it was cut too soon") };
+        assert_eq!(cover.partitions, partitions);
+        assert!(sizes.result_rows_max(cover, CLAIM_BYTES) < ROWS);
+        sizes.note_too_large(cover, ROWS);
+    }
+    let pieces = pieces_of_hot(&sizes);
+    let rows_each = ROWS / pieces.len() as u64;
+    assert!(pieces.iter().all(|&piece| sizes.result_rows_max(piece, CLAIM_BYTES) > rows_each));
+}
+
+#[test]
+fn a_cover_is_cut_to_fit_scratch_and_one_that_cannot_be_cut_has_no_limit_on_its_result() {
+    let (sizes, whole) =
+        (scanned(0.0, 0.0), Cover { partitions: Span::single(0), ..EXTENT.whole() });
+    assert_eq!(sizes.fit(whole, 2.0 * PARTITION_BYTES), whole);
+    assert!(sizes.bytes(sizes.fit(whole, PARTITION_BYTES / 3.0)) <= PARTITION_BYTES / 3.0);
+    assert_eq!(sizes.result_rows_max(sizes.fit(whole, 0.0), CLAIM_BYTES), u64::MAX);
+}
