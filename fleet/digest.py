@@ -19,6 +19,10 @@ MODULUS = 2**64
 SAMPLE_ROWS = 2_000_000
 
 
+class BadFile(Exception):
+    pass
+
+
 class Digester:
     """`sides` holds the names and types of the left and the right table's columns."""
 
@@ -58,11 +62,14 @@ class Digester:
 
     def find(self, path):
         """The digest of one file of the result."""
-        found, wanted = self.columns(path), {**self.sides[0], **self.sides[1]}
-        if found != wanted:
-            sys.exit(f"{path} has the columns {found}, not {wanted}")
         query = f"SELECT count(*), sum({times(self.row_hash(0), self.row_hash(1))}) FROM {scan([path])}"
-        return total([self.db.execute(query).fetchone()])
+        try:
+            found, wanted = self.columns(path), {**self.sides[0], **self.sides[1]}
+            if found != wanted:
+                raise BadFile(f"{path} has the columns {found}, not {wanted}")
+            return total([self.db.execute(query).fetchone()])
+        except duckdb.Error as error:
+            raise BadFile(f"DuckDB cannot read {path}: {error}") from error
 
     def reference_bytes_per_row(self, paths, scratch):
         """The size of some of these rows when DuckDB writes them in key order as zstd Parquet."""

@@ -20,7 +20,8 @@ def calm_seconds(machine):
 def record(machine, outcome, summary, reports):
     """Returns whether the result was right."""
     facts, workers = stock.facts(machine), [reports[host] for host in machine.workers]
-    problems = [summary["error"]] if "error" in summary else digest.judge([w["segments"] for w in workers], facts["expected"])
+    problems = [summary["error"]] if "error" in summary else [w["problem"] for w in workers if "problem" in w]
+    problems = problems or digest.judge([w["segments"] for w in workers], facts["expected"])
     samples = [(w["reference_bytes_per_row"], digest.total(w["segments"].values())[0]) for w in workers if w["segments"]]
     bytes_per_row = sum(size * rows for size, rows in samples) / max(1, sum(rows for _, rows in samples))
     reference_bytes = round(bytes_per_row * facts["expected"][0])

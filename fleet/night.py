@@ -5,6 +5,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import digest
 import figures
 import stock
 
@@ -104,12 +105,21 @@ def take_part(machine, run):
     version = board.read(machine.client, f"{run}/version")
     if machine.is_worker and version:
         time.sleep(SETTLE_SECONDS)
-        if paths := sorted((machine.data / "store" / version).glob("*.parquet")):
-            digester = stock.digester(machine)
-            report["segments"] = {path.name: digester.find(path) for path in paths}
-            random.Random(run).shuffle(paths)
-            report["reference_bytes_per_row"] = digester.reference_bytes_per_row(paths, machine.work / "reference.parquet")
+        report |= check_store(machine, version, run)
     return report
+
+
+def check_store(machine, version, run):
+    paths, digester = sorted((machine.data / "store" / version).glob("*.parquet")), stock.digester(machine)
+    if not paths:
+        return {}
+    try:
+        segments = {path.name: digester.find(path) for path in paths}
+    except digest.BadFile as error:
+        return {"problem": f"{machine.host}: {error}"}
+    random.Random(run).shuffle(paths)
+    bytes_per_row = digester.reference_bytes_per_row(paths, machine.work / "reference.parquet")
+    return {"segments": segments, "reference_bytes_per_row": bytes_per_row}
 
 
 def strike(machine, factors):

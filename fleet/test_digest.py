@@ -50,6 +50,11 @@ class DigestTest(unittest.TestCase):
         self.assertTrue(digest.judge([right, {"s0": right["s0"]}], self.expected))
         self.assertTrue(digest.judge([right, self.segments("UPDATE answer SET y = 9 WHERE id = 20")], self.expected))
 
+    def test_an_unreadable_file_fails(self):
+        path = self.write("segment", "FROM answer")
+        path.write_bytes(path.read_bytes()[:-1])
+        self.assertRaises(digest.BadFile, self.digester.find, path)
+
 
 if __name__ == "__main__":
     unittest.main()
