@@ -42,7 +42,10 @@ def read_options():
     commands.add_parser("stop", help="end this machine's processes, and lift its link's limit")
     commands.add_parser("ask", help="run a client's command").add_argument("arguments", nargs=argparse.REMAINDER)
     commands.add_parser("verify", help="export a table to this machine, and check it").add_argument("table")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "night" and not options.device and set(options.nights) - {"calm", "crash"}:
+        parser.error("slowing a link takes --device")
+    return options
 
 
 def verify(machine, table):

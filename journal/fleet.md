@@ -1,0 +1,25 @@
+# First runs on separate machines
+
+Virtual machines whose traffic passes through tunnels on their own cores. Processors differ between them by up to a factor of two.
+Links were limited with `tbf` on each machine, and the counters peaked at 100 or 101% of the limit, and at 10% on a slowed link. Single runs, with Zipf keys.
+
+## How to check a result that no machine can hold
+
+| Option | Why not, or why |
+|---|---|
+| Export it, and use the testbed's checker | 400 workers make about 175 GB. Not tried. |
+| Each machine joins its scans with all parcels | At 400 workers that is 12.5 GB of parcels to generate on every machine. Not tried. |
+| Sum hashes by key, and multiply the sums | Kept. One small row for each key travels, and only the input files are trusted. Generating 16 GB and digesting it took about 35 s on eight machines. |
+
+The check earned its keep on its second cluster. DuckDB could not read some committed segments, because a column chunk
+lacked its dictionary page. The engine's own checksums cannot see that. The writer has since been mended.
+
+## Full speed
+
+Eight workers of eight cores, 1 Gbit/s, 2 GB each, `--memory 256MiB`, at commit 681c53a. Calm took 43.3 s, which is 1.44 times the limit, and was exact.
+Peak memory was 267 MiB.
+
+- The tunnels were not the limit. The engine used 1,681 CPU seconds, and everything else on the machines 150.
+- The scan was bound by CPU. For its 14 s the inbound links were under a third full.
+- Healthy links were taken for slow ones. There were 2,540 moves, and 23.0 GB was scanned for 16.0 GB of input.
+- Two workers sent at 100% while they received at 20 to 45%. The others sent at about two thirds.
