@@ -163,9 +163,7 @@ impl Custody {
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
-        for &(segment, fraction) in &heartbeat.progress {
-            self.repairs.progress(worker, segment, fraction, cluster.fleet.now());
-        }
+        self.repairs.hear(worker, heartbeat, cluster.fleet.now());
     }
 
     pub fn copied(
@@ -176,19 +174,15 @@ impl Custody {
         cluster: &mut Cluster,
     ) {
         let mut steps = Vec::new();
-        match result {
-            Ok(()) => {
-                self.repairs.arrived(worker, cluster.fleet.now());
-                self.repairs.end(segment, Some(worker), &mut steps);
-                cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
-                // A copy ordered in an earlier session can outlive its table.
-                let version = cluster.catalog().tables().version(segment.job);
-                if version.and_then(|version| version.stored(segment)).is_none() {
-                    self.sweep_soon(segment.job, worker, cluster);
-                }
+        if result.is_ok() {
+            cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: true });
+            // A copy ordered in an earlier session can outlive its table.
+            let version = cluster.catalog().tables().version(segment.job);
+            if version.and_then(|version| version.stored(segment)).is_none() {
+                self.sweep_soon(segment.job, worker, cluster);
             }
-            Err(fault) => self.repairs.failed(segment, worker, &fault, &mut steps),
         }
+        self.repairs.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
         self.carry_out(steps, cluster);
     }
 

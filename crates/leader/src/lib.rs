@@ -269,8 +269,12 @@ impl Leader {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);
                 self.custody.hear(worker, &heartbeat, cluster);
-                for run in self.runs.values_mut().filter_map(Run::as_join) {
-                    run.hear(worker, &heartbeat, cluster);
+                for run in self.runs.values_mut() {
+                    match run {
+                        Run::Join(join) => join.hear(worker, &heartbeat, cluster),
+                        Run::Load(load) => load.hear(worker, &heartbeat, cluster),
+                        Run::Waiting { .. } | Run::Attach(_) => {}
+                    }
                 }
             }
             Event::Job(job, event) => {
@@ -278,12 +282,11 @@ impl Leader {
                     run.handle(worker, event, cluster);
                 }
             }
-            Event::Copied(segment, result) => {
-                match self.runs.get_mut(&segment.job).and_then(Run::as_join) {
-                    Some(run) => run.copied(worker, segment, result, cluster),
-                    None => self.custody.copied(worker, segment, result, cluster),
-                }
-            }
+            Event::Copied(segment, result) => match self.runs.get_mut(&segment.job) {
+                Some(Run::Join(join)) => join.copied(worker, segment, result, cluster),
+                Some(Run::Load(load)) => load.copied(worker, segment, result, cluster),
+                _ => self.custody.copied(worker, segment, result, cluster),
+            },
             Event::Lost(segment) => self.lost(worker, segment),
             Event::Answer(number, answer) => {
                 if let Some(topic) = cluster.outbox.answered(worker, number) {

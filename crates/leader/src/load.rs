@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::Command;
 use lazyjoin_model::{
-    Failure, Incarnation, JobId, Location, Schema, Summary, Table, TableFile, WorkerId,
+    Failure, Incarnation, JobId, Location, Policy, Schema, SegmentId, Table, TableFile, WorkerId,
 };
-use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_placement::{Copies, Shares};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
 
 use crate::Cluster;
 use crate::outbox::{Subject, Topic};
@@ -19,11 +21,13 @@ pub(crate) struct Load {
     table: Option<Table>,
     /// The word of a holder that has since restarted does not count.
     confirmed: BTreeMap<WorkerId, Incarnation>,
+    /// For files that have lost a holder since they were uploaded.
+    copies: Copies,
 }
 
 impl Load {
     pub fn new(job: JobId, watch: Watch) -> Load {
-        Load { job, watch, table: None, confirmed: BTreeMap::new() }
+        Load { job, watch, table: None, confirmed: BTreeMap::new(), copies: Copies::default() }
     }
 
     /// While it uploads, a client that still asks after its job is all the progress there is.
@@ -66,35 +70,40 @@ impl Load {
         };
 
         let (redundancy, mut due) = (job.redundancy, BTreeMap::<_, Vec<_>>::new());
-        let roster = cluster.catalog().roster();
+        let (roster, fleet, mut steps) = (cluster.catalog().roster(), &cluster.fleet, Vec::new());
         self.confirmed.retain(|&holder, incarnation| *incarnation == roster[holder].incarnation);
-        let mut short = None;
+        let (mut files, mut awaited) = (Vec::new(), None);
         for file in &table.files {
             let Location::Store(segment) = file.location else { unreachable!("it was checked") };
-            let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+            let (holders, unconfirmed): (Vec<_>, Vec<_>) =
                 file.holders.iter().partition(|holder| self.confirmed.contains_key(holder));
-            if !roster.spreads(redundancy, confirmed) {
-                short = Some(unconfirmed.first().copied());
+            let present = file.holders.iter().copied().filter(|&holder| fleet.takes_work(holder));
+            if roster.spreads(redundancy, holders.iter().copied()) {
+                self.copies.end(segment, None, &mut steps);
+                files.push(TableFile { holders, ..file.clone() });
+            } else if file.holders.is_empty() {
+                return cluster.fail(self.job, Failure::UploadLost);
+            } else {
+                awaited = unconfirmed.first().or(holders.first()).copied();
+                if !roster.spreads(redundancy, present) {
+                    self.copies.want(segment, file.facts, redundancy, holders);
+                }
             }
             for holder in unconfirmed {
                 due.entry(holder).or_default().push((segment, file.facts));
             }
         }
-        match short {
-            None => {
-                let (table, summary) = (table.clone(), Box::<Summary>::default());
-                return cluster.conclude(self.job, Command::Publish { table, summary });
-            }
-            Some(None) => {
-                let obstacle = "a worker lost a file after it was uploaded; load it again";
-                return self.watch.give_up(vec![obstacle.into()], cluster);
-            }
-            Some(Some(holder)) if self.watch.has_expired(cluster) => {
-                let obstacle = format!("{} has not confirmed its copies", cluster.address(holder));
-                return self.watch.give_up(vec![obstacle], cluster);
-            }
-            Some(Some(_)) => {}
+        let Some(awaited) = awaited else {
+            let table = Table { job: self.job, schema: table.schema.clone(), files };
+            return cluster.conclude(self.job, Command::Publish { table, summary: Box::default() });
+        };
+        if self.watch.has_expired(cluster) {
+            let address = cluster.address(awaited);
+            let obstacle = format!("a file that was sent to {address} has no two confirmed copies");
+            return self.watch.give_up(vec![obstacle], cluster);
         }
+        self.copies.review(fleet, roster, &Shares::new(Policy::Lazy), &mut steps);
+        steps.into_iter().for_each(|step| cluster.carry_out(step));
         for (holder, copies) in due {
             if !cluster.outbox.is_asking_about(holder, self.job) {
                 cluster.outbox.ask(
@@ -103,6 +112,30 @@ impl Load {
                     Topic::Job(self.job, Subject::Files),
                 );
             }
+        }
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+        self.copies.hear(worker, heartbeat, cluster.fleet.now());
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Cluster,
+    ) {
+        let (mut steps, is_copied) = (Vec::new(), result.is_ok());
+        self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
+        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        let mut files = self.table.iter_mut().flat_map(|table| &mut table.files);
+        if is_copied
+            && let Some(file) = files.find(|file| file.location == Location::Store(segment))
+        {
+            file.holders.retain(|&holder| holder != worker);
+            file.holders.push(worker);
+            self.watch.advance(cluster);
         }
     }
 

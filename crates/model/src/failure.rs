@@ -36,6 +36,8 @@ pub enum Failure {
     SchemasDisagree { files: [String; 2], reason: String },
     #[error("cannot form the quorum: {0}")]
     CannotInit(String),
+    #[error("both copies of an uploaded file were lost before the commit; load it again")]
+    UploadLost,
     #[error("the job was cancelled")]
     Cancelled,
     #[error("{0} jobs are already running or waiting; submit this one when some have ended")]
@@ -52,7 +54,7 @@ pub enum Failure {
 impl Failure {
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
     pub fn is_bad_input(&self) -> bool {
-        use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs};
-        !matches!(self, Cancelled | TooManyJobs(_) | Stuck { .. } | Mismatch(_))
+        use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs, UploadLost};
+        !matches!(self, Cancelled | TooManyJobs(_) | Stuck { .. } | Mismatch(_) | UploadLost)
     }
 }

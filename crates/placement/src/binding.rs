@@ -14,12 +14,14 @@ use crate::{Schedule, Step, View};
 /// No claim can finish before the scan does, so filling the links until then takes many open
 /// claims. This part of a share is what a lost receiver can waste.
 const OPEN_SHARE_MAX: f64 = 0.6;
+/// This part of the join stays unbound until the scan is over, to even out the end with.
+const RESERVE: f64 = 0.15;
 const OPEN_CLAIMS_MAX: usize = 96;
 /// Even the slowest link gets this many, or it could never show that it has recovered.
 const OPEN_CLAIMS_MIN: usize = 3;
 /// Claims that are fetched and not yet copied. More than this, and the receiver is held up by its
 /// processors or its outbound link rather than its inbound one.
-const UNSENT_CLAIMS_MAX: f64 = 8.0;
+const UNSENT_CLAIMS_MAX: f64 = 10.0;
 /// Sizes are estimates, so part of a receiver's room for blocks is left free.
 const BLOCK_ROOM_USED: f64 = 0.6;
 
@@ -42,7 +44,16 @@ impl Schedule {
         let receiver = &self.receivers[worker];
         // Before there is anything to pull, every receiver is hungry, the slow ones too.
         let is_telling = self.senders.scanned_fraction() > 0.0;
-        if !receiver.hungry || receiver.cut_off || !view.fleet.takes_work(worker) || !is_telling {
+        // Its home comes first, since only the shuffle can go anywhere and so even out the end.
+        let is_due_home = self.homes.kept_bytes(worker) > 0.0
+            && self.senders.has_scanned_all(worker)
+            && self.claims.of(worker).any(|open| open.is_local);
+        if !receiver.hungry
+            || is_due_home
+            || receiver.cut_off
+            || !view.fleet.takes_work(worker)
+            || !is_telling
+        {
             return;
         }
         let share = self.outlook.unclaimed_bytes / self.outlook.speed_total.max(1.0);
@@ -104,7 +115,9 @@ impl Schedule {
         let (unclaimed, shuffled) =
             (self.claims.unclaimed(), self.window.clip(self.sizes.shuffled()));
         if !self.senders.is_scanned() {
-            return self.sizes.carve(unclaimed, shuffled, bytes, self.outlook.claim_bytes);
+            let is_spare = self.outlook.unclaimed_bytes > self.outlook.input_bytes * RESERVE;
+            let cover = || self.sizes.carve(unclaimed, shuffled, bytes, self.outlook.claim_bytes);
+            return is_spare.then(cover)?;
         }
         let carve = |within| self.sizes.carve(unclaimed, within, bytes, f64::INFINITY);
         while let Some(&partition) = self.hot.last() {
@@ -127,13 +140,13 @@ impl Schedule {
             .filter(|&it| taken == 0.0 || taken + self.sizes.bytes(it) <= room)
     }
 
-    fn has_room(&self, worker: WorkerId, view: View) -> bool {
+    pub(crate) fn has_room(&self, worker: WorkerId, view: View) -> bool {
         let Some(capacity) = view.fleet.capacity(worker) else { return false };
         let (mut count, mut open_bytes, mut unsent_bytes) = (0, 0.0, 0.0);
-        for open in self.claims.of(worker).filter(|open| !open.is_local) {
+        for open in self.claims.of(worker) {
             count += 1;
             open_bytes += open.cost;
-            unsent_bytes += if open.is_fetching() { 0.0 } else { open.cost };
+            unsent_bytes += if open.is_fetching() && !open.is_local { 0.0 } else { open.cost };
         }
         let speed = self.shares.speed(view.fleet, worker, Direction::Outbound);
         // A worker with many processors needs as many claims to keep them busy.

@@ -1,7 +1,9 @@
 //! Where second copies go: of new segments, and of those that have lost a holder.
 //!
 //! Copies are about half of all traffic, and they can go to anyone. So they are what evens out
-//! the inbound links: each goes to the worker that will be done soonest with all that it has.
+//! the links. They are bound late too: a worker sends only a few at a time, and each goes to
+//! whoever then has the fewest transfers coming in. Every link so has about as many flows as any
+//! other, which is what keeps all of them full.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,11 +11,16 @@ use std::time::Duration;
 use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Direction;
-use lazyjoin_protocol::session::Order;
+use lazyjoin_protocol::session::{Heartbeat, Order};
 
 use crate::shares::CRAWLING;
 use crate::{ByWorker, Fleet, Shares, Step, cheapest};
 
+/// How many copies a worker sends at once: enough to fill its link, and to judge a slow one by.
+const SENDING_MAX: f64 = 6.0;
+const SENDING_MIN: f64 = 3.0;
+/// A worker that is fetching blocks has about this many flows coming in for them.
+const FLOWS_OF_FETCHING: f64 = 6.0;
 /// Another rack is preferred, unless its links would take this many times as long.
 const SAME_RACK_PENALTY: f64 = 2.0;
 /// After this many failures, the source is more likely at fault than all of the targets.
@@ -25,6 +32,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(20);
 pub struct Copies {
     wants: BTreeMap<SegmentId, Want>,
     targets: ByWorker<Target>,
+    sending: ByWorker<u32>,
     /// Rotates the choice among equals, so that copies are scattered.
     turn: usize,
 }
@@ -53,9 +61,10 @@ pub(crate) struct Attempt {
 
 #[derive(Clone, Debug, Default)]
 struct Target {
-    /// What it has yet to receive, of copies and of everything else.
+    /// The copies that are on their way to it, and what it has yet to receive of them.
+    copies: u32,
     copy_bytes: f64,
-    other_bytes: f64,
+    is_fetching: bool,
     /// Every copy that it was ever given, which is what a fixed share counts.
     given_bytes: f64,
     advanced_at: Duration,
@@ -87,7 +96,25 @@ impl Copies {
         self.wants.remove(&id);
     }
 
-    pub fn failed(&mut self, id: SegmentId, target: WorkerId, fault: &Fault, out: &mut Vec<Step>) {
+    /// A worker has ended a copy, wanted or not.
+    pub fn finished(
+        &mut self,
+        id: SegmentId,
+        worker: WorkerId,
+        result: Result<(), Fault>,
+        now: Duration,
+        out: &mut Vec<Step>,
+    ) {
+        match result {
+            Ok(()) => {
+                self.targets[worker].advanced_at = now;
+                self.end(id, Some(worker), out);
+            }
+            Err(fault) => self.failed(id, worker, &fault, out),
+        }
+    }
+
+    fn failed(&mut self, id: SegmentId, target: WorkerId, fault: &Fault, out: &mut Vec<Step>) {
         if self.attempt(id).is_some_and(|attempt| attempt.to == target) {
             self.take_attempt(id);
             let want = self.wants.get_mut(&id).expect("it had an attempt");
@@ -131,7 +158,13 @@ impl Copies {
         }
     }
 
-    pub fn progress(&mut self, worker: WorkerId, id: SegmentId, fraction: f32, now: Duration) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {
+        for &(id, fraction) in &heartbeat.progress {
+            self.progress(worker, id, fraction, now);
+        }
+    }
+
+    fn progress(&mut self, worker: WorkerId, id: SegmentId, fraction: f32, now: Duration) {
         if let Some(want) = self.wants.get_mut(&id)
             && let Some(attempt) = want.attempt.as_mut().filter(|attempt| attempt.to == worker)
         {
@@ -173,10 +206,11 @@ impl Copies {
     ) {
         let Some(want) = self.wants.get(&id).filter(|want| want.attempt.is_none()) else { return };
         let sources = want.holders.iter().copied().filter(|&holder| fleet.delivers(holder));
-        let Some(from) = cheapest(sources, |&w| -shares.speed(fleet, w, Direction::Outbound))
-        else {
-            return;
+        let speed_out = |worker| shares.speed(fleet, worker, Direction::Outbound);
+        let has_turn = |&w: &WorkerId| {
+            f64::from(self.sending[w]) < (SENDING_MAX * speed_out(w)).max(SENDING_MIN)
         };
+        let Some(from) = cheapest(sources, |&w| -speed_out(w)).filter(has_turn) else { return };
         let (bytes, home) = (want.facts.bytes as f64, &roster[from].site);
         let mut candidates: Vec<_> = want.targets(from, fleet, roster).collect();
         let turn = self.turn % candidates.len().max(1);
@@ -184,15 +218,15 @@ impl Copies {
 
         let cost = |&to: &WorkerId| {
             let (target, speed) = (&self.targets[to], shares.speed(fleet, to, Direction::Inbound));
-            let backlog = match shares.are_fixed() {
-                true => target.given_bytes,
-                false => target.copy_bytes + target.other_bytes,
+            let load = match shares.are_fixed() {
+                true => target.given_bytes + bytes,
+                false => target.flows() + 1.0,
             };
             let shares_rack = home.rack.is_some() && home.rack == roster[to].site.rack;
             let is_last_resort = want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
                 || (speed < CRAWLING && !shares.are_fixed());
-            (backlog + bytes) / speed
+            load / speed
                 * if shares_rack { SAME_RACK_PENALTY } else { 1.0 }
                 * if is_last_resort { 1e9 } else { 1.0 }
         };
@@ -202,26 +236,24 @@ impl Copies {
         let attempt = Attempt { from, to, bytes_left: bytes, started_at: fleet.now() };
         self.wants.get_mut(&id).expect("it was just read").attempt = Some(attempt);
         self.turn += 1;
+        self.sending[from] += 1;
         let target = &mut self.targets[to];
-        target.advanced_at = if target.copy_bytes < 1.0 { fleet.now() } else { target.advanced_at };
+        target.advanced_at = if target.copies == 0 { fleet.now() } else { target.advanced_at };
+        target.copies += 1;
         target.copy_bytes += bytes;
         target.given_bytes += bytes;
     }
 
-    /// Notes that the worker has finished a copy, wanted or not.
-    pub fn arrived(&mut self, worker: WorkerId, now: Duration) {
-        self.targets[worker].advanced_at = now;
-    }
-
     fn take_attempt(&mut self, id: SegmentId) -> Option<Attempt> {
         let attempt = self.wants.get_mut(&id)?.attempt.take()?;
+        self.sending[attempt.from] -= 1;
+        self.targets[attempt.to].copies -= 1;
         self.targets[attempt.to].copy_bytes -= attempt.bytes_left;
         Some(attempt)
     }
 
-    /// What the worker has yet to receive besides copies.
-    pub(crate) fn set_other_backlog(&mut self, worker: WorkerId, bytes: f64) {
-        self.targets[worker].other_bytes = bytes;
+    pub(crate) fn set_fetching(&mut self, worker: WorkerId, is_fetching: bool) {
+        self.targets[worker].is_fetching = is_fetching;
     }
 
     pub(crate) fn backlog(&self, worker: WorkerId) -> f64 {
@@ -252,6 +284,12 @@ impl Copies {
     /// Whether nobody seems able to fetch the segment from its holders.
     pub fn is_hopeless(&self, id: SegmentId) -> bool {
         self.wants.get(&id).is_some_and(|want| want.failed.len() >= FAILURES_MAX)
+    }
+}
+
+impl Target {
+    fn flows(&self) -> f64 {
+        f64::from(self.copies) + if self.is_fetching { FLOWS_OF_FETCHING } else { 0.0 }
     }
 }
 

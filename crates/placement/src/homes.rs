@@ -12,8 +12,7 @@ use crate::{ByWorker, Schedule, Step, View};
 
 /// With fewer of its splits still assigned to it, a worker would mostly be pulling them back.
 const OWN_SPLITS_PART_MIN: f64 = 0.7;
-/// How many claims of its home a worker may have open, and have yet to write.
-const OPEN_CLAIMS: f64 = 8.0;
+/// A worker may have one more claim of its home to write than this, or than it has threads.
 const UNWRITTEN_CLAIMS_MIN: u32 = 2;
 const BEHIND_ABOVE: f64 = 1.15;
 
@@ -150,13 +149,10 @@ impl Schedule {
 
     fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {
         let Some(capacity) = view.fleet.capacity(worker) else { return false };
-        let local = || self.claims.of(worker).filter(|open| open.is_local);
-        let unwritten = local().filter(|open| !open.is_written()).count() as u32;
-        let speed = self.shares.speed(view.fleet, worker, Direction::Outbound);
-        let open_max = self.outlook.claim_bytes * OPEN_CLAIMS.max(2.0 * f64::from(capacity.scans));
+        let unwritten = self.claims.of(worker).filter(|open| open.is_local && !open.is_written());
         view.fleet.takes_work(worker)
             && self.senders.has_scanned_all(worker)
-            && unwritten <= capacity.scans.max(UNWRITTEN_CLAIMS_MIN)
-            && local().map(|open| open.cost).sum::<f64>() < open_max * speed
+            && unwritten.count() as u32 <= capacity.scans.max(UNWRITTEN_CLAIMS_MIN)
+            && self.has_room(worker, view)
     }
 }

@@ -64,8 +64,12 @@ impl Schedule {
             (shuffled + self.homes.unclaimed_bytes(), self.homes.kept_bytes_total());
         let unfetched: f64 = self.claims.counted().map(Open::unfetched_bytes).sum();
         let uncopied: f64 = self.claims.counted().map(|open| self.uncopied_bytes(open)).sum();
-        let repairs = self.copies.attempts().filter(|(id, _)| self.claims.get(*id).is_none());
-        let repairs: f64 = repairs.map(|(_, attempt)| attempt.bytes_left).sum();
+        let repairs = self.copies.wanted().filter_map(|id| Some((id, view.ledger.segment(id)?)));
+        let repairs: f64 = repairs
+            .map(|(id, it)| {
+                it.segment.facts.bytes as f64 * (1.0 - self.copies.fraction_arrived(id))
+            })
+            .sum();
 
         let workers: Vec<_> =
             view.fleet.willing().filter(|&w| !self.receivers[w].cut_off).collect();
@@ -89,8 +93,8 @@ impl Schedule {
             / (speed * view.fleet.links().typical());
 
         for worker in workers {
-            let unfetched = self.claims.of(worker).map(Open::unfetched_bytes).sum();
-            self.copies.set_other_backlog(worker, unfetched);
+            let is_fetching = self.claims.of(worker).any(|open| open.unfetched_bytes() > 0.0);
+            self.copies.set_fetching(worker, is_fetching);
         }
         self.open_homes(view);
     }

@@ -169,12 +169,11 @@ impl Schedule {
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, view: View) {
-        for &(id, reported) in heartbeat.progress.iter().filter(|(id, _)| id.job == self.job) {
-            match self.claims.get_mut(id).filter(|open| open.worker == worker) {
-                Some(Open { stage: Stage::Fetching { fraction }, .. }) => {
-                    *fraction = reported.clamp(0.0, 1.0);
-                }
-                _ => self.copies.progress(worker, id, reported, view.fleet.now()),
+        self.copies.hear(worker, heartbeat, view.fleet.now());
+        for &(id, reported) in &heartbeat.progress {
+            let open = self.claims.get_mut(id).filter(|open| open.worker == worker);
+            if let Some(Open { stage: Stage::Fetching { fraction }, .. }) = open {
+                *fraction = reported.clamp(0.0, 1.0);
             }
         }
         if heartbeat.traffic.iter().any(|(job, total)| *job == self.job && total.spilled_bytes > 0)
@@ -191,19 +190,27 @@ impl Schedule {
         view: View,
         out: &mut Vec<Step>,
     ) {
-        if let Err(fault) = result {
-            return self.copies.failed(id, worker, &fault, out);
+        let writer = self.claims.get(id).filter(|open| open.is_written()).map(|open| open.worker);
+        let is_apart = |writer| view.roster.spreads(view.ledger.redundancy(), [writer, worker]);
+        let is_copied = result.is_ok();
+        if is_copied && !writer.is_none_or(is_apart) {
+            return;
         }
-        self.copies.arrived(worker, view.fleet.now());
-        if let Some(&Open { worker: writer, stage: Stage::Copying(_), .. }) = self.claims.get(id) {
-            if view.roster.spreads(view.ledger.redundancy(), [writer, worker]) {
-                self.accept(id, vec![writer, worker], out);
-                self.offer(writer, view, out);
-            }
-        } else if view.ledger.segment(id).is_some() {
-            self.copies.end(id, Some(worker), out);
+        self.copies.finished(id, worker, result, view.fleet.now(), out);
+        if is_copied && let Some(writer) = writer {
+            self.accept(id, vec![writer, worker], out);
+            self.send_on(writer, view, out);
+            self.offer(writer, view, out);
+        } else if is_copied && view.ledger.segment(id).is_some() {
             self.upkeep.recheck();
             out.push(Step::Enter(Entry::AddCopy(id, worker)));
+        }
+    }
+
+    /// Starts as many copies of the worker's segments as it may now send.
+    fn send_on(&mut self, writer: WorkerId, view: View, out: &mut Vec<Step>) {
+        for open in self.claims.of(writer).filter(|open| open.is_written() && self.is_started) {
+            self.copies.place(open.claim.id, view.fleet, view.roster, &self.shares, out);
         }
     }
 
@@ -301,9 +308,7 @@ impl Schedule {
             return self.accept(id, vec![open.worker], out);
         }
         self.copies.want(id, written.facts, redundancy, vec![open.worker]);
-        if self.is_started {
-            self.copies.place(id, view.fleet, view.roster, &self.shares, out);
-        }
+        self.send_on(open.worker, view, out);
     }
 
     fn claim_failed(&mut self, id: SegmentId, fault: Fault, view: View, out: &mut Vec<Step>) {
@@ -330,7 +335,6 @@ impl Schedule {
         };
         let cover = open.claim.cover;
         self.claims.unclaimed_mut().remove(cover);
-        self.copies.end(id, holders.last().copied(), out);
         self.upkeep.note_accepted(&holders);
         self.order(open.worker, JobOrder::Release(id), out);
         out.push(Step::Enter(Entry::Accept(Segment { id, cover, facts, intake }, holders)));

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use lazyjoin_protocol::Fault;
 
+use crate::litter::Litter;
 use crate::pool::{Pool, lock};
 
 const STALL: Duration = Duration::from_secs(5);
@@ -20,6 +21,7 @@ pub struct Disk {
     pub streams: Pool,
     /// For syncs, listings and deletions, which can take long.
     pub chores: Pool,
+    pub litter: Litter,
     under_way: Mutex<UnderWay>,
 }
 
@@ -32,7 +34,7 @@ struct UnderWay {
 impl Disk {
     pub fn new(data: PathBuf) -> Disk {
         let (streams, chores) = (Pool::new("disk", 3, 0), Pool::new("sync", 6, 0));
-        Disk { data, streams, chores, under_way: Mutex::default() }
+        Disk { data, streams, chores, litter: Litter::default(), under_way: Mutex::default() }
     }
 
     /// Does an operation that should be brief, where [`Disk::is_stalled`] can see it.
@@ -70,8 +72,9 @@ impl Disk {
 
     /// Deletes a file that [`Disk::create`] made, without waiting.
     pub fn discard(&self, file: File, path: PathBuf) {
+        let litter = self.litter.clone();
         self.chores.detach(move || {
-            fs::remove_file(path).ok();
+            litter.remove(path);
             // The last close frees the blocks, and so can take as long as the removal.
             drop(file);
         });

@@ -15,6 +15,7 @@ mod config;
 mod disk;
 mod dispatch;
 mod input;
+mod litter;
 mod mark;
 mod node;
 mod pool;

@@ -85,6 +85,7 @@ impl Worker {
             refusal = sessions.run() => Err(refusal),
             never = Dispatcher::new(node.clone()).run(signals, damage) => never,
             never = serve::serve(&node, &mut listener) => never,
+            never = crate::litter::sweep(&node.disk) => never,
             never = store::scrub(node.clone()) => never,
         };
         listener.close().await;

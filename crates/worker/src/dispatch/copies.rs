@@ -16,7 +16,7 @@ use crate::traffic::Receipt;
 use crate::transfer::{self, Setback};
 
 /// The rest wait their turns in order.
-pub const COPIES_IN_FLIGHT: usize = 6;
+pub const COPIES_IN_FLIGHT: usize = 16;
 
 pub struct CopyTask {
     from: WorkerId,

@@ -169,7 +169,7 @@ impl Store {
             return Ok(());
         }
         lock(&self.state).proven.remove(&job);
-        fs::remove_dir_all(names::job_folder(&self.disk.data, job)).ok();
+        self.disk.litter.remove(names::job_folder(&self.disk.data, job));
         Err(Fault::Missing)
     }
 
@@ -179,7 +179,7 @@ impl Store {
         for (job, serials) in doomed {
             let files = names::files(&self.disk.data, job).unwrap_or_default();
             for file in files.iter().filter(|file| serials.contains(&file.serial)) {
-                fs::remove_file(&file.path).ok();
+                self.disk.litter.remove(file.path.clone());
             }
         }
     }
