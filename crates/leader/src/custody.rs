@@ -140,7 +140,7 @@ impl Custody {
                 let holders = || file.holders.iter().copied().filter(counts);
                 if let Location::Store(segment) = file.location
                     && !catalog.roster().spreads(redundancy, holders())
-                    && holders().any(|holder| fleet.is_live(holder))
+                    && holders().any(|holder| fleet.delivers(holder))
                 {
                     short.insert(segment, (file.facts, redundancy, Vec::from_iter(holders())));
                 }

@@ -162,7 +162,7 @@ impl Fleet {
         })
     }
 
-    pub(crate) fn delivers(&self, worker: WorkerId) -> bool {
+    pub fn delivers(&self, worker: WorkerId) -> bool {
         self.is_live(worker) && !self.is_mute(worker)
     }
 
