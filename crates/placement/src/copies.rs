@@ -181,7 +181,9 @@ impl Copies {
     pub fn review(&mut self, fleet: &Fleet, roster: &Roster, shares: &Shares, out: &mut Vec<Step>) {
         for id in Vec::from_iter(self.wants.keys().copied()) {
             if let Some(Attempt { from, to, .. }) = self.attempt(id) {
-                if fleet.now() - self.targets[to].advanced_at > STUCK_AFTER {
+                // It may be waiting its turn behind the copies of another job.
+                let advanced_at = self.targets[to].advanced_at.max(fleet.received_at(to));
+                if fleet.now() - advanced_at > STUCK_AFTER {
                     out.push(Step::Strike(to, "its copies do not advance".into()));
                     self.redirect(id, out);
                 } else if fleet.is_mute(from) {
