@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, Outcome, Plan, Redundancy, Schema, Sides, Table, Work,
+    Failure, JobId, JobRequest, Outcome, Partitioning, Plan, Redundancy, Schema, Sides, Table, Work,
 };
 
 fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
@@ -13,8 +13,8 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
     let plan = reads.map(|input| Plan {
         inputs: Sides::from_fn(|_| JobId(input)),
         result: Schema::default(),
-        seed: 0,
-        partitions: 1,
+        partitioning: Partitioning::plain(0, 1),
+        homes: None,
         splits: Sides::default(),
     });
     Command::Submit { job: JobId(job), request, redundancy: Redundancy::TwoMachines, plan }
