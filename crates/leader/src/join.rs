@@ -102,11 +102,15 @@ impl Join {
 
         let Some(view) = cluster.view(self.job) else { return };
         if std::mem::replace(&mut self.recuts, self.schedule.recuts()) < self.recuts {
+            self.watch.advance(cluster);
             self.headway = Headway::default();
         }
         let steps = self.schedule.steps_done(view);
         self.headway.note(steps, view.fleet.now(), &mut self.watch);
-        if self.watch.has_expired(cluster) && !self.headway.is_record(steps) {
+        // Links serve claims and copies in turn, so this join may only be waiting behind another.
+        let is_queued =
+            self.schedule.has_all_inputs() && self.watch.is_recent(cluster.gained_at, cluster);
+        if self.watch.has_expired(cluster) && !self.headway.is_record(steps) && !is_queued {
             self.watch.give_up(self.schedule.obstacles(view), cluster);
         }
     }
@@ -183,6 +187,7 @@ impl Join {
 
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
         if is_gain && self.gains <= ENTRIES_PER_SEGMENT_MAX * (segments + 10) {
+            cluster.gained_at = cluster.fleet.now();
             self.watch.advance(cluster);
             self.headway = Headway::default();
         }

@@ -113,6 +113,8 @@ struct Cluster {
     fleet: Fleet,
     outbox: Outbox,
     random: StdRng,
+    /// When any join last made progress that its ledger shows.
+    gained_at: Duration,
 }
 
 impl Leader {
@@ -137,6 +139,7 @@ impl Leader {
                 fleet: Fleet::default(),
                 outbox: Outbox::default(),
                 random,
+                gained_at: Duration::ZERO,
             },
         }
     }

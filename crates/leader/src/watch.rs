@@ -33,7 +33,11 @@ impl Watch {
     }
 
     pub fn has_expired(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > self.patience
+        !self.is_recent(self.advanced_at, cluster)
+    }
+
+    pub fn is_recent(&self, at: Duration, cluster: &Cluster) -> bool {
+        cluster.fleet.now() - at <= self.patience
     }
 
     /// Whether the job has stopped long enough to try something else, with patience left for that.

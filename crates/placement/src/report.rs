@@ -173,6 +173,10 @@ impl Schedule {
         self.recuts
     }
 
+    pub fn has_all_inputs(&self) -> bool {
+        self.senders.are_available()
+    }
+
     pub fn moves(&self) -> u64 {
         self.moves + self.senders.moves()
     }
