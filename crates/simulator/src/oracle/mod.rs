@@ -119,6 +119,7 @@ impl Facts {
         let covered_max = self.covered_max.entry(job).or_default();
         if covered > *covered_max || matches!(entry, Entry::Redo { .. }) {
             (*covered_max, self.progressed_at) = (covered, now);
+            self.copied.clear();
         }
         self.entered_at = now;
     }
