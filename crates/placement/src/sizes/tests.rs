@@ -1,4 +1,4 @@
-use lazyjoin_model::{SplitId, SplitTotals, Tally};
+use lazyjoin_model::{JobId, Part, Partitioning, Schema, Split, SplitId, SplitTotals, Tally};
 
 use super::*;
 
@@ -12,7 +12,15 @@ const HOT: u32 = 42;
 /// All is scanned, and the hot partition has these parts of each side.
 fn scanned(left: f64, right: f64) -> Sizes {
     let split_bytes = EXTENT.splits.map(|&count| vec![SPLIT_BYTES; count as usize]);
-    let mut sizes = Sizes::new(EXTENT, split_bytes, 24 * SPLIT_BYTES / 40);
+    let split = Split { file: 0, part: Part { index: 0, count: 1 } };
+    let plan = Plan {
+        inputs: Sides::from_fn(|_| JobId(0)),
+        result: Schema::default(),
+        partitioning: Partitioning::plain(0, EXTENT.partitions),
+        splits: EXTENT.splits.map(|&count| vec![split; count as usize]),
+        homes: None,
+    };
+    let mut sizes = Sizes::new(&plan, split_bytes, 24 * SPLIT_BYTES / 40);
     for (side, part) in [(Side::Left, left), (Side::Right, right)] {
         for index in 0..EXTENT.splits[side] {
             sizes.note(&Scanned {
@@ -20,6 +28,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
                 window: ALL,
                 totals: SplitTotals { shipped: Tally { rows: 1, hash_sum: 0 }, dropped_rows: 0 },
                 run_bytes: SPLIT_BYTES,
+                home_run_bytes: 0,
                 heavy: Vec::from_iter(
                     (part > 0.0).then_some((HOT, (part * SPLIT_BYTES as f64) as u64)),
                 ),
@@ -32,7 +41,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
 /// Carves until nothing is left, and so shows that the claims tile the join.
 fn carve_all(sizes: &Sizes, pass_over: f64) -> (Vec<Cover>, Region) {
     let (mut left, mut covers) = (Region::of(EXTENT.whole()), Vec::new());
-    while let Some(cover) = sizes.carve(&left, ALL, CLAIM_BYTES, pass_over) {
+    while let Some(cover) = sizes.carve(&left, EXTENT.whole(), CLAIM_BYTES, pass_over) {
         assert!(!cover.is_empty() && left.encloses(cover), "{cover:?} is not free");
         left.remove(cover);
         covers.push(cover);
