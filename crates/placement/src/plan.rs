@@ -24,7 +24,8 @@ const CLAIM_BYTES_MIN: u64 = 256 * KIB;
 /// The last claims are smaller by this much, so that all links finish together.
 const PARTITIONS_PER_CLAIM_MIN: u64 = 2;
 const PARTITIONS_MAX: u64 = 1 << 20;
-/// Assumed when no worker is in session to say.
+/// Assumed when no worker is in session to say. Too many partitions cost less than too few.
+const PARTITIONS_MIN_DEFAULT: u64 = 64;
 const JOIN_MEMORY_BYTES_DEFAULT: u64 = 16 * MIB;
 
 /// A small table's row that goes to every worker is also repeated in every worker's result. So
@@ -100,7 +101,8 @@ impl Draft<'_> {
         let decoded_bytes: u64 = files.map(|file| file.facts.decoded_bytes).sum();
         let to_fit = decoded_bytes / join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
         let claims = self.bytes() / claim_bytes(self.bytes(), self.workers() as usize);
-        (to_fit + 1).max(claims * PARTITIONS_PER_CLAIM_MIN).min(PARTITIONS_MAX)
+        let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
+        (to_fit + 1).max(claims * PARTITIONS_PER_CLAIM_MIN).clamp(least, PARTITIONS_MAX)
     }
 
     fn splits(&self, side: Side) -> Vec<Split> {
