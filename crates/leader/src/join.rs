@@ -33,8 +33,8 @@ pub(crate) struct Join {
     pub record: Record,
     pub watch: Watch,
     headway: Headway,
-    /// Work that is cut anew starts from nothing, through no fault of anyone.
-    recuts: u64,
+    /// At each, the count of steps starts afresh, through no fault of anyone.
+    milestones: u64,
     /// How often the ledger has gained.
     gains: usize,
 }
@@ -64,7 +64,7 @@ impl Join {
             record: Record::new(watch.started_at),
             watch,
             headway: Headway::default(),
-            recuts: 0,
+            milestones: 0,
             gains: 0,
         };
         join.open_everywhere(cluster);
@@ -101,7 +101,7 @@ impl Join {
         self.try_commit(cluster);
 
         let Some(view) = cluster.view(self.job) else { return };
-        if std::mem::replace(&mut self.recuts, self.schedule.recuts()) < self.recuts {
+        if std::mem::replace(&mut self.milestones, self.schedule.milestones()) < self.milestones {
             self.watch.advance(cluster);
             self.headway = Headway::default();
         }

@@ -168,9 +168,10 @@ impl Schedule {
         self.warnings.iter().cloned().collect()
     }
 
-    /// How often work was given up to be cut smaller, which can happen only so often.
-    pub fn recuts(&self) -> u64 {
-        self.recuts
+    /// Counts the progress that neither the ledger nor the steps show, and which can come only so
+    /// often: work given up to be cut smaller, and each further window scanned.
+    pub fn milestones(&self) -> u64 {
+        self.milestones
     }
 
     pub fn has_all_inputs(&self) -> bool {

@@ -44,7 +44,7 @@ pub struct Schedule {
     pub(crate) hot: Vec<u32>,
     pub(crate) next_serial: u64,
     pub(crate) moves: u64,
-    pub(crate) recuts: u64,
+    pub(crate) milestones: u64,
     pub(crate) warnings: BTreeSet<String>,
     /// Until the first review, workers are only saying what they hold.
     is_started: bool,
@@ -84,7 +84,7 @@ impl Schedule {
             hot: Vec::new(),
             next_serial: first_serial,
             moves: 0,
-            recuts: 0,
+            milestones: 0,
             warnings: BTreeSet::new(),
             is_started: false,
             announced_at: Duration::ZERO,
@@ -315,7 +315,7 @@ impl Schedule {
         let open = self.drop_claim(id, out);
         match fault {
             Fault::TooLarge { rows } => {
-                self.recuts += 1;
+                self.milestones += 1;
                 self.sizes.note_too_large(open.claim.cover, rows);
                 self.hot.extend(open.claim.cover.partitions.iter());
                 self.bind_all(view, out);

@@ -213,7 +213,7 @@ impl Schedule {
             open.is_fetching() && self.sizes.bytes(open.claim.cover) > OUTGROWN * expected
         });
         for id in Vec::from_iter(outgrown.map(|open| open.claim.id)) {
-            self.recuts += 1;
+            self.milestones += 1;
             self.revoke(id, "it has outgrown its estimate", out);
         }
     }

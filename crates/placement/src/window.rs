@@ -17,11 +17,13 @@ pub(crate) struct Window {
     pub span: Span,
     /// The widest that fits, once that has been judged.
     width: Option<u32>,
+    /// The end of the furthest window that has been scanned.
+    scanned_to: u32,
 }
 
 impl Window {
     pub fn new(span: Span) -> Window {
-        Window { span, width: None }
+        Window { span, width: None, scanned_to: 0 }
     }
 
     pub fn clip(&self, cover: Cover) -> Cover {
@@ -42,6 +44,10 @@ impl Schedule {
         self.window.width = Some(width);
 
         let span = self.window.span;
+        if self.senders.is_scanned() && span.end > self.window.scanned_to {
+            self.window.scanned_to = span.end;
+            self.milestones += 1;
+        }
         let fetching = || self.claims.counted().filter(|open| open.is_fetching());
         let is_used =
             fetching().next().is_some() || self.claims.unclaimed().covers_in(span).next().is_some();
@@ -58,7 +64,7 @@ impl Schedule {
         for id in Vec::from_iter(stranded.map(|open| open.claim.id)) {
             self.revoke(id, "the window has moved", out);
         }
-        self.recuts += u64::from(self.window.span.len() > width);
+        self.milestones += u64::from(self.window.span.len() > width);
         self.window.span = span;
         self.senders.restart();
         self.warn("--scratch is short, so the input is scanned several times".into());
