@@ -60,6 +60,10 @@ fn build_engine() -> Result<PathBuf> {
     let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--workspace", "--bin", "lazyjoin", "--profile", profile]);
+    if cfg!(debug_assertions) {
+        // Naming a test resolves features as `cargo test --workspace` does, so nothing is built twice.
+        cargo.args(["--test", "short"]);
+    }
     let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status().context("start cargo")?;
     ensure!(status.success(), "cannot build lazyjoin");
     Ok(std::env::current_exe()?.with_file_name("lazyjoin"))

@@ -1,0 +1,52 @@
+# The chaos run
+
+The audit had to judge the engine from its documents and its binary alone. `docs/audit.md` has the list of promises.
+
+## Rounds, and not one long stream of faults
+
+A checker must know when to demand success. With faults at random times, two workers are soon damaged at once, and then nothing can be demanded.
+So a cluster lives in rounds. Each starts whole, meets one storm, and is inspected. Half of the faults that can last do so until the clients finish.
+That mattered: findings 2, 4, 5 and 8 below needed a fault that was never healed.
+
+The checker does not trust the plan. It works out from the recorded faults what survived.
+
+## Faking disks and clocks
+
+A small tmpfs gives a full disk, and libfaketime a clock. Neither gives I/O errors, a hung disk or lost writes. One preloaded library gives all five,
+with no privileges, so I tried nothing else. It counts the calls that it fails, which shows that a fault reached the engine.
+
+Its first sync was instant, and it kept every name. Power losses then undid 0 or 1 files. Now a sync takes 4 ms and unsynced names are lost too.
+Ten power losses undid 0 to 4 files each. That is still few: this run is weak evidence about syncs.
+
+## Runs
+
+The machine was busy throughout, with a load of 60 to 100 on 32 cores. There are 54 kinds of fault.
+
+| Engine | Seed | Clusters at a time | Joins | Exports checked | Wall | CPU | Violations |
+|---|---|---|---|---|---|---|---|
+| ae68551 | 2 | 8 | 739 | 931 | 10 min 55 s | 36 min | 37 |
+| 681c53a | 4 | 10 | 611 | 768 | 7 min 35 s | 27 min | 6, one of them the checker's mistake |
+| 00c06dd | 5 | 10 | 610 | 754 | 6 min 27 s | 23 min | 2 |
+
+No export was wrong or partial, no outcome changed, and no node crashed. No worker passed 35 MiB, so these small joins say little about the memory bound.
+
+## What it found
+
+1. A load hung for ever if the leader changed during it.
+2. A leader whose port was cut, or that no worker reached, kept leading. Every job failed.
+3. A committed segment's copy was missing with no disk fault, after a one-way cut and a failover. Seen once, in a log.
+4. With one worker's data port cut, joins failed or stayed at 99%.
+5. A leader cut from just the two holders of a file kept leading. Seen in a small run at dccb0df.
+6. A load failed when one worker lost its disk, and claimed after 2.9 s that 60 s had passed.
+7. Scratch files that could not be deleted during I/O errors stayed for good.
+8. A load waited for a dead holder until its patience ran out.
+
+The last run showed only 7 and 8.
+
+## Checks that were wrong
+
+- **Too weak.** Copies were counted only after a storm, and after the export. Reading makes the cluster notice a missing copy and mend it, so
+  finding 3 passed the checker. Now the disks are searched before the export, and right after commits too.
+- **Too weak.** A join whose input was replaced meanwhile was excused any failure. That hid one of the failures of finding 2. Now the error must name that table.
+- **Wrong.** I demanded two sound copies of a result although one had its bits flipped after its sync and before the commit. Nothing promises that a commit
+  reads the copies again. A flip now counts from the submit. A wipe before the commit still excuses nothing, and the export must still succeed and be right.
