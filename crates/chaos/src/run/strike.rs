@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -17,6 +17,8 @@ use super::stage::{INPUT_HOLDERS, LINK_RATE, STRANGER, Stage, Twist, WORKERS};
 use super::storm::{Act, Strike, is_worker, name};
 use crate::history::{Entry, Fault, Request};
 
+/// Unlike its path, this survives a rebuild during the run.
+const THIS_PROGRAM: &str = "/proc/self/exe";
 const CLOCK_JUMPS_S: [i64; 6] = [-400 * 86_400, -3600, -45, 45, 86_400, 400 * 86_400];
 
 impl Stage<'_> {
@@ -135,8 +137,7 @@ impl Stage<'_> {
                 return Ok(format!("{cuts:?}"));
             }
             Act::Pester(mischief) => {
-                let mut stranger =
-                    self.network().command(cluster.host(STRANGER), env::current_exe()?);
+                let mut stranger = self.network().command(cluster.host(STRANGER), THIS_PROGRAM);
                 stranger
                     .args(["stranger", mischief.to_possible_value().expect("named").get_name()]);
                 stranger
