@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::Job;
-use lazyjoin_model::{FileFacts, JobId, Side, Sides, Summary, Table, TableFile, Work};
+use lazyjoin_model::{FileFacts, JobId, Redundancy, Side, Sides, Summary, Table, TableFile, Work};
 
 use super::Promise;
 use crate::data::{Content, Origin, Piece};
@@ -76,7 +76,10 @@ impl World {
                 || gear.disk.destroyed.get(&id).is_some_and(|&at| at >= finished_at)
         });
         let by_host = BTreeMap::from_iter(true_holders.map(|it| (it.spec.number, &it.spec.site)));
-        match job.redundancy.is_met(by_host.into_values()) {
+        let machines = BTreeSet::from_iter(by_host.values().map(|site| &site.machine));
+        let copies =
+            if job.redundancy == Redundancy::TwoWorkers { by_host.len() } else { machines.len() };
+        match copies >= 2 {
             true => Ok(()),
             false => Err((Promise::Durable, format!("{id} was committed without two copies"))),
         }
