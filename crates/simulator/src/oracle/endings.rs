@@ -33,6 +33,12 @@ impl World {
                     job.request.patience < AMPLE_PATIENCE && (facts.has_seen_faults || was_still);
                 obstacles.iter().any(is_named) && (is_hasty || !self.survives_enough(job))
             }
+            (Failure::UploadLost, Work::Load) => {
+                let mut uploaded = facts.written.keys().filter(|id| id.job == job.id);
+                let has =
+                    |host: &Host, id| host.gear.disk.store.get(id).is_some_and(|it| !it.is_damaged);
+                uploaded.any(|id| !self.hosts.iter().any(|host| has(host, id)))
+            }
             (Failure::Stuck { .. }, Work::Load) if facts.abandoned.contains(&job.id) => true,
             // These two have no second way to get at their files.
             (Failure::Stuck { .. }, Work::Load)
