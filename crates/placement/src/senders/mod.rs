@@ -30,6 +30,8 @@ pub(crate) struct Senders {
     scanned: (usize, f64),
     /// Splits whose sources have changed since they were last announced.
     changed: BTreeSet<usize>,
+    /// This and [`Sender::has_begun`] spare a new job a pass over all splits for every worker.
+    has_listed: bool,
     /// Total load over total weight: the load of a typical sender.
     fair_load: f64,
     scan_time: Option<Duration>,
@@ -64,6 +66,7 @@ struct Sender {
     queue: VecDeque<usize>,
     stealable: Vec<usize>,
     scans: u32,
+    has_begun: bool,
     scanned_bytes: f64,
 }
 
@@ -101,6 +104,7 @@ impl Senders {
             workers: ByWorker::default(),
             scanned: (0, 0.0),
             changed: BTreeSet::new(),
+            has_listed: false,
             fair_load: 0.0,
             scan_time: None,
             moves: 0,
@@ -150,6 +154,7 @@ impl Senders {
             let state = &mut self.splits[at];
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
+            self.workers[worker].has_begun = true;
             let TableFile { location, facts, .. } = state.file(view).clone();
             let scan = Scan { split: state.id, location, facts, part: state.split.part };
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
@@ -179,6 +184,7 @@ impl Senders {
                 self.scanned = (self.scanned.0 + 1, self.scanned.1 + state.bytes);
             }
             state.scanned_by.push(worker);
+            self.workers[worker].has_begun = true;
             self.workers[worker].scanned_bytes += state.bytes;
         }
         self.list_sources(at, view, shares);
@@ -207,6 +213,9 @@ impl Senders {
 
     /// Forgets all that the worker had, since it is about to say what it has.
     pub fn forget(&mut self, worker: WorkerId) {
+        if !self.workers[worker].has_begun {
+            return;
+        }
         self.workers[worker].scanned_bytes = 0.0;
         for at in 0..self.splits.len() {
             self.unscan(worker, at);
@@ -261,6 +270,7 @@ impl Senders {
         if sources != state.sources {
             state.sources = sources;
             self.changed.insert(at);
+            self.has_listed = true;
         }
     }
 
@@ -275,7 +285,8 @@ impl Senders {
 
     /// For a worker that has missed announcements.
     pub fn all_sources(&self) -> Order {
-        let listed = self.splits.iter().filter(|state| !state.sources.is_empty());
+        let splits = if self.has_listed { &self.splits[..] } else { &[] };
+        let listed = splits.iter().filter(|state| !state.sources.is_empty());
         Order::Job(self.job, JobOrder::Sources(listed.map(SplitState::as_sources).collect()))
     }
 
