@@ -101,6 +101,8 @@ def take_part(machine, run):
             wait([end], max(0, due - time.time()))
             samples.append(machine.counters())
             peak_bytes = max(peak_bytes, machine.peak_memory_bytes())
+    if machine.host in plan["victims"] and machine.options.device:
+        machine.shape(machine.options.mbit, machine.options.mbit)
     report = {"samples": samples, "peak_memory_bytes": peak_bytes, "cores": os.cpu_count(), "segments": {}}
     version = board.read(machine.client, f"{run}/version")
     if machine.is_worker and version:

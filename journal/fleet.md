@@ -23,3 +23,19 @@ Peak memory was 267 MiB.
 - The scan was bound by CPU. For its 14 s the inbound links were under a third full.
 - Healthy links were taken for slow ones. There were 2,540 moves, and 23.0 GB was scanned for 16.0 GB of input.
 - Two workers sent at 100% while they received at 20 to 45%. The others sent at about two thirds.
+
+## Twenty machines
+
+Two cores each, 100 Mbit/s, 500 MB each, `--memory 128MiB`, MTU 9000, at commit b83fed9. Stolen time was about a tenth of the machines' CPU time.
+
+| Night | Time | Over the limit | Over calm | Check |
+|---|---|---|---|---|
+| `calm` | 53.3 s | 0.71 | | exact |
+| `slow-both` | 56.2 s | 0.71 | 1.05 | exact |
+| `late` | 60.4 s, by the leader's log | | 1.13 | did not finish |
+
+Links were the limit: 94 to 100% full after the scan, with the engine on a quarter of the cores. Peak memory was 140 MiB.
+The two estimates of the same reference differed by 2%.
+
+In `late`, the leader declared the slowed worker down 11 s after its link was slowed. The job committed, but the check had not ended
+69 s later, when the machines were given up. The others had taken 15 s. The cause is not known.
