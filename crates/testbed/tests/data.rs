@@ -39,6 +39,7 @@ fn each_shape_matches_as_often_as_it_says() {
         (Keys::Nulls, 0.647),
         (Keys::FewMatches, 0.02),
         (Keys::HotBoth, 5.9),
+        (Keys::ManyToMany, 15.5),
     ] {
         let (data, _dir) = generate(keys, 1);
         let found = NaiveJoin::of(&data).unwrap().rows() as f64 / data.left.rows() as f64;

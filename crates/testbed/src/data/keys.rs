@@ -23,6 +23,8 @@ pub enum Keys {
     HotSmall,
     /// One key has 1% of the scans and 500 parcels, so the result is six times the scans.
     HotBoth,
+    /// Every key has 16 parcels and some hundreds of scans, so the result is 16 times the scans.
+    ManyToMany,
     /// A third of the scans have a null key.
     Nulls,
     /// Both tables are in key order.
@@ -39,6 +41,7 @@ pub enum Keys {
 
 const ZIPF_EXPONENT: f64 = 0.9;
 const HOT_BOTH_PARCELS: u64 = 500;
+const MANY_PARCELS: u64 = 16;
 const WIDE_HOT_ROWS: u64 = 24;
 const WIDE_HOT_BYTES: u64 = 1 << 20;
 const BLOB_PERIOD_ROWS: u64 = 30_000;
@@ -103,12 +106,14 @@ impl KeySpace {
             roll if roll < null + unknown => Some(self.parcels + dice.below(self.parcels)),
             roll if roll < null + unknown + hot => Some(HOT),
             _ if self.keys == Keys::Zipf => Some(self.zipf(dice)),
+            _ if self.keys == Keys::ManyToMany => Some(dice.below(self.many_keys())),
             _ => Some(1 + dice.below(self.parcels - 1)),
         }
     }
 
     pub fn of_parcel(&self, row: u64, dice: &mut Dice) -> u64 {
         let hot = match self.keys {
+            Keys::ManyToMany => return row % self.many_keys(),
             Keys::HotSmall => dice.chance(0.4),
             Keys::HotBoth => is_among(HOT_BOTH_PARCELS, row, self.parcels),
             Keys::WideHot => is_among(WIDE_HOT_ROWS, row, self.parcels),
@@ -145,6 +150,10 @@ impl KeySpace {
             }
         }
         str::from_utf8(text).expect("tracking strings are ASCII")
+    }
+
+    fn many_keys(&self) -> u64 {
+        self.parcels.div_ceil(MANY_PARCELS)
     }
 
     /// Inverts the continuous form of the distribution, then scatters the ranks over the parcels' files.
