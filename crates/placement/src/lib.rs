@@ -18,6 +18,7 @@ mod senders;
 mod shares;
 mod sizes;
 mod stragglers;
+mod streaming;
 mod upkeep;
 mod window;
 
