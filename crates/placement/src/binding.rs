@@ -41,9 +41,6 @@ impl Schedule {
     }
 
     pub(crate) fn bind(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
-        if crate::streaming::BATCHES.is_some() {
-            return self.bind_stream(worker, view, out);
-        }
         let receiver = &self.receivers[worker];
         // Before there is anything to pull, every receiver is hungry, the slow ones too.
         let is_telling = self.senders.scanned_fraction() > 0.0;

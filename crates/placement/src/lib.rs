@@ -18,7 +18,6 @@ mod senders;
 mod shares;
 mod sizes;
 mod stragglers;
-mod streaming;
 mod upkeep;
 mod window;
 

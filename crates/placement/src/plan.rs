@@ -83,15 +83,6 @@ impl Draft<'_> {
         let home_partitions = (whole * home_part / self.workers() as f64).ceil() as u32;
 
         let (side, mut splits) = (self.big_side(), Sides::from_fn(|side| self.splits(side)));
-        if crate::streaming::BATCHES.is_some() {
-            // Every batch should come from all senders alike.
-            let owners = self.share_out(side, &mut splits[side]);
-            let turns = owners.iter().flat_map(|&(_, own)| {
-                own.iter().map(move |at| ((at - own.start) * 4096 / own.len(), at as usize))
-            });
-            let turns = std::collections::BTreeSet::from_iter(turns);
-            splits[side] = turns.into_iter().map(|(_, at)| splits[side][at]).collect();
-        }
         let homes = (home_partitions > 0)
             .then(|| Homes { side, owners: self.share_out(side, &mut splits[side]) });
         let (partitions, popular) = (shuffled + home_partitions, popular.into());
@@ -105,9 +96,6 @@ impl Draft<'_> {
     }
 
     fn partitions_wanted(&self) -> u64 {
-        if crate::streaming::BATCHES.is_some() {
-            return self.workers() * crate::streaming::PARTITIONS_PER_WORKER;
-        }
         let join_memory_bytes = self.capacities().map(|it| it.join_memory_bytes).min();
         let files = self.tables.left.files.iter().chain(&self.tables.right.files);
         let decoded_bytes: u64 = files.map(|file| file.facts.decoded_bytes).sum();
@@ -194,7 +182,6 @@ impl Draft<'_> {
         // To tell which of its rows stand alone, one worker would need every key of the big side.
         !self.how.emits_alone(self.big_side().other())
             && self.policy == Policy::Lazy
-            && std::env::var_os("LAZYJOIN_NO_HOMES").is_none()
             && self.workers() > 1
             && self.share_bytes() >= HOME_SHARE_BYTES_MIN
             && room_bytes as f64 > self.bytes() as f64 * RUN_BYTES_PER_INPUT_BYTE

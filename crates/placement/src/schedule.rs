@@ -35,7 +35,6 @@ pub struct Schedule {
     pub(crate) claims: Claims,
     pub(crate) copies: Copies,
     pub(crate) homes: Homes,
-    pub(crate) streaming: crate::streaming::Streaming,
     pub(crate) receivers: ByWorker<Receiver>,
     pub(crate) outlook: Outlook,
     pub(crate) patience: Patience,
@@ -77,7 +76,6 @@ impl Schedule {
             claims: Claims::new(view.ledger.uncovered().clone()),
             copies: Copies::default(),
             homes: Homes::new(plan),
-            streaming: Default::default(),
             receivers: ByWorker::default(),
             outlook: Outlook::new(tables.left.bytes() + tables.right.bytes()),
             patience: Patience::default(),
@@ -97,7 +95,6 @@ impl Schedule {
     pub fn review(&mut self, view: View, out: &mut Vec<Step>) {
         self.is_started = true;
         self.slide_window(view, out);
-        self.pace_stream(view, out);
         self.senders.review(view, &self.shares, out);
         self.announce(view, out);
         self.foresee(view);
@@ -157,8 +154,6 @@ impl Schedule {
             JobEvent::Hungry => self.receivers[worker].hungry = true,
             JobEvent::Fetched(id) if is_ours(&self.claims, id) => {
                 self.advance(id, Stage::Joining, view);
-                let range = self.claims.get(id).map(|open| (worker, open.claim.cover.partitions));
-                self.streaming.resident.extend(range);
             }
             JobEvent::Written(id, written) if is_ours(&self.claims, id) => {
                 self.written(id, written, view, out);

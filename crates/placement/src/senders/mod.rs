@@ -20,8 +20,6 @@ use crate::{ByWorker, Shares, Step, View};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Senders {
-    /// Left splits from this one on must wait to be scanned.
-    pub horizon: u32,
     job: JobId,
     /// In the order of scanning: the smaller side first.
     splits: Vec<SplitState>,
@@ -99,7 +97,6 @@ impl Senders {
             }
         }
         Senders {
-            horizon: u32::MAX,
             job,
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
             splits,
@@ -136,9 +133,6 @@ impl Senders {
             self.workers[peer].doubted = true;
         }
         for (at, state) in self.splits.iter().enumerate() {
-            if state.id.side == Side::Left && state.id.index >= self.horizon {
-                continue;
-            }
             let Some(assignee) = state.assignee else { continue };
             for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
                 // A receiver that is cut off from the assignee needs a second source.

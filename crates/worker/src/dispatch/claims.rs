@@ -54,14 +54,9 @@ impl Dispatcher {
             return;
         }
         self.serial += 1;
-        let (resident, mut wanted) = (job.resident.get(&claim.cover.partitions), claim);
-        if resident.is_some() {
-            wanted.cover.splits.right.end = 0;
-        }
-        let blocks = resident.cloned().unwrap_or_default();
-        let stage = Stage::Fetching(blocks, Receipt::new(job.counters.clone()));
+        let stage = Stage::Fetching(Vec::new(), Receipt::new(job.counters.clone()));
         job.claims.insert(id, OpenClaim { claim, serial: self.serial, stage });
-        self.pulling.claim(wanted);
+        self.pulling.claim(claim);
     }
 
     pub(super) fn release(&mut self, id: SegmentId) {
@@ -141,10 +136,6 @@ impl Dispatcher {
                 return self.fail(id, fault);
             }
         };
-        if std::env::var_os("LAZYJOIN_STREAM").is_some() {
-            let right = blocks.iter().filter(|block| block.side == lazyjoin_model::Side::Right);
-            job.resident.entry(claim.cover.partitions).or_insert_with(|| right.cloned().collect());
-        }
         let owns = Sides::from_fn(|side| job.brief.extent.owns(claim.cover, side));
         let intake = Intake { blocks, owns, result_rows_max: claim.result_rows_max };
         let work = JoinWork { segment: id, serial, shape, intake }.run(self.node.clone());

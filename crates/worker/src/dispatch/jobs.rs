@@ -25,8 +25,6 @@ pub struct Job {
     pub scans: BTreeMap<SplitId, Task>,
     scanned: BTreeMap<SplitId, (Scanned, Served)>,
     pub claims: BTreeMap<SegmentId, OpenClaim>,
-    /// The right side of each range of partitions that the left side is streamed past.
-    pub resident: BTreeMap<Span, Vec<lazyjoin_rows::StoredBlock<crate::spool::Handle>>>,
 }
 
 impl Job {
@@ -58,7 +56,6 @@ impl Dispatcher {
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
             claims: BTreeMap::new(),
-            resident: BTreeMap::new(),
             brief,
         });
     }
