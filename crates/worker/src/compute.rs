@@ -16,6 +16,7 @@ use crate::disk::{read_fault, write_fault};
 use crate::node::Node;
 use crate::pool::{Lane, Pending};
 use crate::reading::{Reading, cancellation};
+use crate::recipes::Recipe;
 use crate::spool::Handle;
 use crate::store::Draft;
 use crate::traffic::Counters;
@@ -105,6 +106,9 @@ pub fn file_fault(error: FileError) -> Fault {
     }
 }
 
+/// A synced segment, and its blocks if a second holder should join them again.
+pub type JoinOutcome = Result<(Written, Option<Arc<Recipe>>), Fault>;
+
 pub struct JoinWork {
     pub segment: SegmentId,
     /// Joins start in this order.
@@ -115,12 +119,12 @@ pub struct JoinWork {
 
 impl JoinWork {
     /// The workspace is free for the next join while this one's segment is synced.
-    pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
+    pub async fn run(self, node: Arc<Node>) -> JoinOutcome {
         let (segment, blocks, shared) = (self.segment, self.intake.blocks.len(), node.clone());
         let block_bytes: u64 = self.intake.blocks.iter().map(|block| block.handle.bytes()).sum();
-        let queued = Instant::now();
+        let (queued, joined_blocks) = (Instant::now(), self.intake.clone());
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
-            (queued.elapsed(), self.write(&shared, cancelled))
+            (queued.elapsed(), self.write(&shared, shared.budget.workspace_bytes, cancelled))
         });
         let (waited, written) = joining.await;
         let (draft, Joined { facts, sums, intake }) = written?;
@@ -129,13 +133,18 @@ impl JoinWork {
         node.sums.insert(sums);
         let (rows, bytes, sync) = (facts.rows, facts.bytes, syncing.elapsed());
         tracing::debug!(%segment, blocks, block_bytes, rows, bytes, ?waited, ?took, ?sync, "join");
-        Ok(Written { facts, intake })
+        Ok((Written { facts, intake }, node.recipes.keep(segment, bytes, joined_blocks)))
     }
 
-    fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
+    pub fn write(
+        self,
+        node: &Node,
+        memory_bytes: u64,
+        cancelled: &AtomicBool,
+    ) -> Result<(Draft, Joined), Fault> {
         let draft = Draft::create(node.store.clone())?;
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
-        let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
+        let memory_bytes = memory_bytes as usize - WRITE_BUFFER_BYTES;
         let allowance = Allowance { memory_bytes, cancelled };
         let joined =
             lazyjoin_rows::join(&self.shape, self.intake, Handle::read, allowance, &mut out);

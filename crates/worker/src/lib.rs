@@ -23,6 +23,7 @@ pub mod pulling;
 mod questions;
 mod quota;
 mod reading;
+mod recipes;
 mod runs;
 mod scratch;
 mod serve;

@@ -1,18 +1,17 @@
 //! The dispatcher's tasks. Each lives only as long as the state that it works for.
 
 use lazyjoin_model::{JobId, SegmentId, SplitId};
-use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Written};
+use lazyjoin_protocol::session::Answer;
 use tokio::task::{AbortHandle, Id, JoinSet};
 
-use crate::compute::ScanOutcome;
+use crate::compute::{JoinOutcome, ScanOutcome};
 use crate::pulling::PullId;
 use crate::transfer::{Delivery, Setback};
 
 pub enum Done {
     Scan(JobId, SplitId, ScanOutcome),
     Pull(PullId, Result<Delivery, Setback>),
-    Join(SegmentId, Result<Written, Fault>),
+    Join(SegmentId, JoinOutcome),
     Copy(SegmentId, Result<(), Setback>),
     Answer(u64, Answer),
 }

@@ -4,6 +4,7 @@ mod copy;
 mod gauges;
 mod links;
 mod pull;
+mod rejoin;
 
 use lazyjoin_protocol::Fault;
 
