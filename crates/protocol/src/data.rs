@@ -17,9 +17,6 @@ pub enum DataRequest {
     Pull(Pull),
     /// Answered by the file's bytes and an end. The reader checks them against `facts` itself.
     Read { location: Location, facts: FileFacts },
-    /// Answered like a read of the segment. Or, if the worker has blocks that would do with less,
-    /// and joined them in no more than `memory_bytes_max`, by a [`Piece::Recipe`], those and an end.
-    Copy { segment: SegmentId, facts: FileFacts, memory_bytes_max: u64 },
     /// Followed by the file's bytes and an end from the client. Answered by an end once the file
     /// has the checksum in `facts` and is synced.
     Write { segment: SegmentId, facts: FileFacts },
@@ -39,18 +36,7 @@ pub struct Pull {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
-    Block {
-        side: Side,
-        keys_only: bool,
-        partition: u32,
-        rows: u32,
-        bytes: u32,
-    },
+    Block { side: Side, keys_only: bool, partition: u32, rows: u32, bytes: u32 },
     Bytes(Bytes),
     End(Result<(), Fault>),
-    /// How to join the blocks that follow, so that they make the segment byte for byte.
-    Recipe {
-        owns: Sides<bool>,
-        memory_bytes: u64,
-    },
 }

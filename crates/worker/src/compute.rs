@@ -16,7 +16,6 @@ use crate::disk::{read_fault, write_fault};
 use crate::node::Node;
 use crate::pool::{Lane, Pending};
 use crate::reading::{Reading, cancellation};
-use crate::recipes::Recipe;
 use crate::spool::Handle;
 use crate::store::Draft;
 use crate::traffic::Counters;
@@ -106,9 +105,6 @@ pub fn file_fault(error: FileError) -> Fault {
     }
 }
 
-/// A synced segment, and its blocks if a second holder should join them again.
-pub type JoinOutcome = Result<(Written, Option<Arc<Recipe>>), Fault>;
-
 pub struct JoinWork {
     pub segment: SegmentId,
     /// Joins start in this order.
@@ -119,12 +115,12 @@ pub struct JoinWork {
 
 impl JoinWork {
     /// The workspace is free for the next join while this one's segment is synced.
-    pub async fn run(self, node: Arc<Node>) -> JoinOutcome {
+    pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
         let (segment, blocks, shared) = (self.segment, self.intake.blocks.len(), node.clone());
         let block_bytes: u64 = self.intake.blocks.iter().map(|block| block.handle.bytes()).sum();
-        let (queued, joined_blocks) = (Instant::now(), self.intake.clone());
+        let queued = Instant::now();
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
-            (queued.elapsed(), self.write(&shared, shared.budget.workspace_bytes, cancelled))
+            (queued.elapsed(), self.write(&shared, cancelled))
         });
         let (waited, written) = joining.await;
         let (draft, Joined { facts, sums, intake }) = written?;
@@ -133,18 +129,13 @@ impl JoinWork {
         node.sums.insert(sums);
         let (rows, bytes, sync) = (facts.rows, facts.bytes, syncing.elapsed());
         tracing::debug!(%segment, blocks, block_bytes, rows, bytes, ?waited, ?took, ?sync, "join");
-        Ok((Written { facts, intake }, node.recipes.keep(segment, bytes, joined_blocks)))
+        Ok(Written { facts, intake })
     }
 
-    pub fn write(
-        self,
-        node: &Node,
-        memory_bytes: u64,
-        cancelled: &AtomicBool,
-    ) -> Result<(Draft, Joined), Fault> {
+    fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
         let draft = Draft::create(node.store.clone())?;
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
-        let memory_bytes = memory_bytes as usize - WRITE_BUFFER_BYTES;
+        let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let allowance = Allowance { memory_bytes, cancelled };
         let joined =
             lazyjoin_rows::join(&self.shape, self.intake, Handle::read, allowance, &mut out);

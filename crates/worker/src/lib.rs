@@ -23,7 +23,6 @@ pub mod pulling;
 mod questions;
 mod quota;
 mod reading;
-mod recipes;
 mod runs;
 mod scratch;
 mod serve;

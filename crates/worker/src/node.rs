@@ -14,7 +14,6 @@ use crate::input::Input;
 use crate::mark::Witness;
 use crate::pool::Pool;
 use crate::quota::Quota;
-use crate::recipes::Recipes;
 use crate::runs::Runs;
 use crate::scratch::Shelf;
 use crate::store::Store;
@@ -37,7 +36,6 @@ pub struct Node {
     pub sums: SumsCache,
     pub runs: Runs,
     pub blocks: Shelf,
-    pub recipes: Recipes,
     pub links: Links,
     pub damage: mpsc::UnboundedSender<Damage>,
 }
@@ -75,7 +73,6 @@ impl Node {
             sums: SumsCache::new(budget.sums_bytes),
             runs: Runs::new(&budget, disk.clone()),
             blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
-            recipes: Recipes::new(&budget),
             links: Links::new(security),
             disk,
             damage,

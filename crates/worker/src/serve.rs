@@ -16,7 +16,6 @@ use tokio::time::timeout;
 use crate::node::Node;
 use crate::pool::Lane;
 use crate::reading::{READ_BYTES, Reading};
-use crate::recipes::Recipe;
 use crate::runs::Encoder;
 use crate::transfer::{Arrival, IDLE_MAX};
 
@@ -70,16 +69,7 @@ impl Conversation {
             DataRequest::Pull(pull) if self.connection.role() == Role::Node => {
                 self.pull(pull).await?
             }
-            DataRequest::Copy { segment, facts, memory_bytes_max }
-                if self.connection.role() == Role::Node =>
-            {
-                let fits = self.node.budget.workspace_bytes <= memory_bytes_max;
-                match self.node.recipes.get(segment).filter(|_| fits) {
-                    Some(recipe) => self.recipe(recipe).await?,
-                    None => self.read(Location::Store(segment), facts).await?,
-                }
-            }
-            DataRequest::Pull(_) | DataRequest::Copy { .. } => Err(Fault::Forbidden),
+            DataRequest::Pull(_) => Err(Fault::Forbidden),
             DataRequest::Read { location, facts } => self.read(location, facts).await?,
             DataRequest::Write { segment, facts } => return self.write(segment, facts).await,
         };
@@ -98,28 +88,15 @@ impl Conversation {
             };
             // Buffers are short when many receivers are slow, and working ahead would not help them.
             next = batch.rest.take_if(|_| !batch.is_lean).map(Encoder::encode);
-            for mut block in batch.blocks.drain(..) {
-                let bytes = std::mem::take(&mut block.handle);
-                self.queue_block(&block, bytes.into()).await?;
+            for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
+                let (keys_only, bytes) = (content == Content::Keys, handle.len() as u32);
+                self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
+                self.queue_bytes(handle.into()).await?;
             }
             if next.is_some() || batch.rest.is_some() {
                 self.flush().await?;
             }
             next = next.or_else(|| batch.rest.map(Encoder::encode));
-        }
-        Ok(Ok(()))
-    }
-
-    async fn recipe(&mut self, recipe: Arc<Recipe>) -> Served {
-        let (owns, memory_bytes) = (recipe.intake.owns, self.node.budget.workspace_bytes);
-        self.connection.queue(&Piece::Recipe { owns, memory_bytes })?;
-        for block in &recipe.intake.blocks {
-            let (handle, _room) =
-                (block.handle.clone(), self.node.buffers.charge(block.handle.bytes()));
-            match self.node.disk.streams.run(move || handle.read()).await {
-                Ok(bytes) => self.queue_block(block, bytes).await?,
-                Err(error) => return Ok(Err(Fault::Disk(error.to_string()))),
-            }
         }
         Ok(Ok(()))
     }
@@ -169,22 +146,9 @@ impl Conversation {
                 (Piece::End(Ok(())), Some(file)) => return self.end(file.commit().await).await,
                 (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
                 (Piece::End(_), None) => return Ok(()),
-                (Piece::Block { .. } | Piece::Recipe { .. }, _) => {
-                    return Err(broken(std::io::ErrorKind::InvalidData));
-                }
+                (Piece::Block { .. }, _) => return Err(broken(std::io::ErrorKind::InvalidData)),
             }
         }
-    }
-
-    async fn queue_block<H>(
-        &mut self,
-        block: &StoredBlock<H>,
-        contents: Bytes,
-    ) -> Result<(), WireError> {
-        let StoredBlock { side, content, partition, rows, .. } = *block;
-        let (keys_only, bytes) = (content == Content::Keys, contents.len() as u32);
-        self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
-        self.queue_bytes(contents).await
     }
 
     async fn queue_bytes(&mut self, mut bytes: Bytes) -> Result<(), WireError> {

@@ -1,6 +1,5 @@
 //! The life of a claim: fetched, joined, written.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use lazyjoin_model::{SegmentId, Sides, WorkerId};
@@ -13,9 +12,8 @@ use tokio::task::Id;
 
 use super::Dispatcher;
 use super::tasks::{Done, Task};
-use crate::compute::{JoinOutcome, JoinWork};
+use crate::compute::JoinWork;
 use crate::pulling::{Action, Outcome, PullId};
-use crate::recipes::Recipe;
 use crate::spool::Handle;
 use crate::traffic::Receipt;
 use crate::transfer::{self, Delivery, Setback};
@@ -29,7 +27,7 @@ pub struct OpenClaim {
 pub enum Stage {
     Fetching(Vec<StoredBlock<Handle>>, Receipt),
     Joining(Task, Receipt),
-    Written { written: Written, _recipe: Option<Arc<Recipe>> },
+    Written(Written),
 }
 
 pub struct PullTask {
@@ -41,7 +39,7 @@ pub struct PullTask {
 
 impl OpenClaim {
     pub fn written(&self) -> Option<Written> {
-        if let Stage::Written { written, .. } = self.stage { Some(written) } else { None }
+        if let Stage::Written(written) = self.stage { Some(written) } else { None }
     }
 }
 
@@ -146,15 +144,15 @@ impl Dispatcher {
         self.emit(Event::Job(id.job, JobEvent::Fetched(id)));
     }
 
-    pub(super) fn finish_join(&mut self, task: Id, id: SegmentId, outcome: JoinOutcome) {
+    pub(super) fn finish_join(&mut self, task: Id, id: SegmentId, outcome: Result<Written, Fault>) {
         let is_awaited = |open: &&mut OpenClaim| matches!(&open.stage, Stage::Joining(joining, _) if joining.id() == task);
         let Some(open) = self.open_claim(id).filter(is_awaited) else { return };
-        let (written, _recipe) = match outcome {
-            Ok(joined) => joined,
+        let written = match outcome {
+            Ok(written) => written,
             Err(fault) => return self.fail(id, fault),
         };
         if let Stage::Joining(_, receipt) =
-            std::mem::replace(&mut open.stage, Stage::Written { written, _recipe })
+            std::mem::replace(&mut open.stage, Stage::Written(written))
         {
             receipt.settle();
         }

@@ -35,10 +35,8 @@ impl Dispatcher {
         let (meter, receipt) = (Meter::default(), Receipt::new(counters.unwrap_or_default()));
         let turn = self.copy_turns.clone().acquire_owned();
         let turn = turn.map(|turn| turn.expect("the semaphore is never closed"));
-        let shape = self.jobs.get(&segment.job).and_then(|job| job.shape.clone().ok());
         let (node, peer) = (self.node.clone(), self.peer(from));
-        let work =
-            transfer::copy(node, peer, (segment, facts), shape, turn, meter.clone(), receipt);
+        let work = transfer::copy(node, peer, (segment, facts), turn, meter.clone(), receipt);
         let task = self.tasks.spawn(work, move |outcome| Done::Copy(segment, outcome));
         self.copies.insert(segment, CopyTask { from, bytes: facts.bytes, meter, task });
     }

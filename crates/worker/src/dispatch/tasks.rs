@@ -1,17 +1,18 @@
 //! The dispatcher's tasks. Each lives only as long as the state that it works for.
 
 use lazyjoin_model::{JobId, SegmentId, SplitId};
-use lazyjoin_protocol::session::Answer;
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Answer, Written};
 use tokio::task::{AbortHandle, Id, JoinSet};
 
-use crate::compute::{JoinOutcome, ScanOutcome};
+use crate::compute::ScanOutcome;
 use crate::pulling::PullId;
 use crate::transfer::{Delivery, Setback};
 
 pub enum Done {
     Scan(JobId, SplitId, ScanOutcome),
     Pull(PullId, Result<Delivery, Setback>),
-    Join(SegmentId, JoinOutcome),
+    Join(SegmentId, Result<Written, Fault>),
     Copy(SegmentId, Result<(), Setback>),
     Answer(u64, Answer),
 }

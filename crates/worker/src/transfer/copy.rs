@@ -7,11 +7,10 @@ use std::time::Instant;
 use lazyjoin_model::{FileFacts, KIB, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, Piece};
-use lazyjoin_rows::{Checksummer, Shape};
+use lazyjoin_rows::Checksummer;
 use lazyjoin_wire::Meter;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::rejoin::Rejoin;
 use super::{Peer, Setback};
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -26,7 +25,6 @@ pub async fn copy(
     node: Arc<Node>,
     peer: Peer,
     (segment, facts): (SegmentId, FileFacts),
-    shape: Option<Shape>,
     turn: impl Future<Output = OwnedSemaphorePermit>,
     meter: Meter,
     mut receipt: Receipt,
@@ -45,21 +43,8 @@ pub async fn copy(
         Fault::Transfer(reason) => Setback::Broken(reason),
         fault => Setback::Local(fault),
     };
-    let memory_bytes_max = if shape.is_some() { node.budget.workspace_bytes } else { 0 };
-    let request = DataRequest::Copy { segment, facts, memory_bytes_max };
-    let mut exchange = node.links.ask(&peer, meter.clone(), &request).await?;
-    if let Some((shape, &Piece::Recipe { owns, memory_bytes })) = shape.zip(exchange.peek()) {
-        let rejoin = Rejoin { segment, facts, shape, owns, memory_bytes };
-        match rejoin.run(&node, exchange, &mut receipt).await {
-            Ok(()) => {
-                receipt.settle();
-                return Ok(());
-            }
-            Err(setback) => tracing::warn!(%segment, ?setback, "cannot join a segment again"),
-        }
-        let request = DataRequest::Read { location: Location::Store(segment), facts };
-        exchange = node.links.ask(&peer, meter, &request).await?;
-    }
+    let request = DataRequest::Read { location: Location::Store(segment), facts };
+    let mut exchange = node.links.ask(&peer, meter, &request).await?;
     let mut arrival = Arrival::new(node.clone(), segment, facts);
     while let Some(piece) = exchange.next().await? {
         let Piece::Bytes(bytes) = piece else {

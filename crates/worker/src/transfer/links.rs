@@ -125,11 +125,6 @@ impl Links {
 }
 
 impl Exchange<'_> {
-    /// The answer's first piece, until it has been taken.
-    pub fn peek(&self) -> Option<&Piece> {
-        self.first.as_ref()
-    }
-
     /// The next piece, or nothing once the answer has ended well.
     pub async fn next(&mut self) -> Result<Option<Piece>, Setback> {
         let connection = self.connection.as_mut().expect("nothing follows the end");

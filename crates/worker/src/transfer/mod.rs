@@ -4,7 +4,6 @@ mod copy;
 mod gauges;
 mod links;
 mod pull;
-mod rejoin;
 
 use lazyjoin_protocol::Fault;
 
