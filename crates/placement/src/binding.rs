@@ -43,12 +43,14 @@ impl Schedule {
     pub(crate) fn bind(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
         let receiver = &self.receivers[worker];
         // Before there is anything to pull, every receiver is hungry, the slow ones too.
+        let is_resting = view.fleet.now() < receiver.rests_until;
         let is_telling = self.senders.scanned_fraction() > 0.0;
         // Its home comes first, since only the shuffle can go anywhere and so even out the end.
         let is_due_home = self.homes.kept_bytes(worker) > 0.0
             && self.senders.has_scanned_all(worker)
             && self.claims.of(worker).any(|open| open.is_local);
         if !receiver.hungry
+            || is_resting
             || is_due_home
             || receiver.cut_off
             || !view.fleet.takes_work(worker)

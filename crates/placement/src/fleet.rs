@@ -73,6 +73,11 @@ impl Fleet {
         Duration::from_millis((self.workers.values.len() as u64).clamp(100, 1000))
     }
 
+    /// How often the links' rates are judged.
+    pub(crate) fn round(&self) -> Duration {
+        (self.pace() * 2).max(Duration::from_millis(400))
+    }
+
     pub fn tick(&mut self) {
         let (now, pace) = (self.now, self.pace());
         // If this coordinator was itself held up, the workers' messages are waiting to be read.
@@ -83,8 +88,7 @@ impl Fleet {
             worker.silent = now - worker.heard_at > SILENT_AFTER + pace * HEARTBEATS_MISSED;
             worker.vain_wait.take_if(|wait| worker.silent || now - wait.last_at > MUTE_FOR);
         }
-        let round = (pace * 2).max(Duration::from_millis(400));
-        self.links.advance(now, round, self.live().count());
+        self.links.advance(now, self.round(), self.live().count());
     }
 
     pub fn connect(&mut self, worker: WorkerId, capacity: Capacity) {

@@ -15,6 +15,7 @@ use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;
+use crate::shares::CRAWLING;
 
 /// A flow this far below what its other end could give it is held back by this end.
 const BLAME_BELOW: f64 = 0.6;
@@ -23,8 +24,9 @@ const BLAMED_WAIT_MIN: f64 = 0.7;
 /// A link this close to the typical rate counts as typical, so that noise moves nothing.
 const TYPICAL_ABOVE: f64 = 0.8;
 /// A limited link that keeps up with its load is tried with this much more.
-const PROBE_GAIN: f64 = 1.5;
-const PROBE_OVER_CARRIED_MAX: f64 = 2.5;
+const PROBE_GAIN: f64 = 1.12;
+/// One that crawls has so little load that it needs more than that to show anything.
+const PROBE_GAIN_CRAWLING: f64 = 1.6;
 /// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
 const IDLE_SPEED: f64 = 0.1;
 /// For each round.
@@ -66,6 +68,15 @@ struct Sample {
     is_backlogged: bool,
 }
 
+/// What all ends in one direction are held against.
+#[derive(Clone, Copy)]
+struct Round {
+    typical: f64,
+    /// What each flow of a healthy end got.
+    usual_pace: f64,
+    flows_min: f64,
+}
+
 impl Links {
     pub fn observe(&mut self, receiver: WorkerId, interval: Duration, flows: &[Flow]) {
         self.inbound[receiver].current.seconds += interval.as_secs_f64();
@@ -96,18 +107,20 @@ impl Links {
         for end in self.outbound.values_mut() {
             end.current.seconds = elapsed.as_secs_f64();
         }
-        for (direction, ends) in
-            [(Direction::Inbound, &mut self.inbound), (Direction::Outbound, &mut self.outbound)]
-        {
-            let usual_pace = near_best(ends.iter().filter_map(|(_, end)| end.current.pace()));
-            for (worker, end) in ends.iter_mut() {
-                let was_limited = end.limited;
-                end.close_round(self.typical.unwrap_or(0.0), usual_pace.unwrap_or(0.0), flows_min);
-                if was_limited || end.limited {
-                    let speed = end.bytes_per_second / self.typical.unwrap_or(1.0);
-                    tracing::debug!(%worker, ?direction, speed, end.flows, end.limited, "a slow link");
-                }
-            }
+        let typical = self.typical.unwrap_or(0.0);
+        let round_of = |ends: &ByWorker<End>| {
+            let paces = ends.iter().filter_map(|(_, end)| end.current.pace());
+            Round { typical, usual_pace: near_best(paces).unwrap_or(0.0), flows_min }
+        };
+        let (inward, outward) = (round_of(&self.inbound), round_of(&self.outbound));
+        for (worker, end) in self.inbound.iter_mut() {
+            end.close_round(inward, false);
+            end.log(worker, Direction::Inbound, typical);
+        }
+        for (worker, end) in self.outbound.iter_mut() {
+            // Requests and acknowledgements are stuck in that queue, so this link cannot be judged.
+            end.close_round(outward, self.inbound[worker].is_drowning(typical));
+            end.log(worker, Direction::Outbound, typical);
         }
         let ends = self.inbound.iter().chain(self.outbound.iter());
         self.typical = near_best(ends.map(|(_, end)| end.lately).filter(|&rate| rate > 0.0));
@@ -116,6 +129,10 @@ impl Links {
     pub fn forget(&mut self, worker: WorkerId) {
         self.inbound[worker] = End::default();
         self.outbound[worker] = End::default();
+    }
+
+    pub fn is_drowning(&self, worker: WorkerId) -> bool {
+        self.inbound[worker].is_drowning(self.typical())
     }
 
     pub fn typical(&self) -> f64 {
@@ -145,28 +162,43 @@ impl End {
         if self.limited { self.bytes_per_second } else { typical }
     }
 
-    /// `usual_pace` is what the flows of a healthy end got in this round.
-    fn close_round(&mut self, typical: f64, usual_pace: f64, flows_min: f64) {
+    fn is_drowning(&self, typical: f64) -> bool {
+        self.previous.is_backlogged && self.rate(typical) < typical * CRAWLING
+    }
+
+    fn log(&self, worker: WorkerId, direction: Direction, typical: f64) {
+        if self.limited {
+            let speed = self.bytes_per_second / typical;
+            tracing::debug!(%worker, ?direction, speed, self.flows, "a slow link");
+        }
+    }
+
+    fn close_round(&mut self, Round { typical, usual_pace, flows_min }: Round, is_excused: bool) {
         let (mut current, previous) = (self.current, self.previous);
         if current.seconds == 0.0 {
             return;
         }
         // When processors or some other link hold everyone back, this link is no slower than theirs.
-        current.is_backlogged = current.is_blamed()
-            && current.blamed_seconds >= flows_min * current.seconds
-            && (self.limited || current.pace().is_some_and(|pace| pace < usual_pace * BLAME_BELOW));
-        (self.previous, self.current) = (current, Sample::default());
+        let is_slower = |than: f64| current.pace().is_some_and(|pace| pace < usual_pace * than);
+        let is_held_back = match self.limited {
+            true => current.is_blamed() || is_slower(TYPICAL_ABOVE),
+            false => current.is_blamed() && is_slower(BLAME_BELOW),
+        };
         self.flows = current.waited_seconds / current.seconds;
+        current.is_backlogged = is_held_back && self.flows >= flows_min && !is_excused;
+        (self.previous, self.current) = (current, Sample::default());
 
         let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
         let rate = self.bytes_per_second;
         self.bytes_per_second = if current.is_backlogged && previous.is_backlogged {
             self.limited = true;
             carried
-        } else if self.limited && !current.is_blamed() {
-            let ceiling = (carried * PROBE_OVER_CARRIED_MAX).max(typical * IDLE_SPEED);
-            let probe = (rate.max(typical * IDLE_SPEED / 4.0) * PROBE_GAIN).min(ceiling);
-            rate.max(carried).max(probe)
+        } else if self.limited && !is_held_back {
+            let latest = carried.max(current.bytes / current.seconds / PROBE_GAIN);
+            let crawling = (latest * PROBE_GAIN_CRAWLING)
+                .clamp(typical * IDLE_SPEED, typical * CRAWLING * PROBE_GAIN);
+            rate.max(latest * PROBE_GAIN)
+                .max(crawling.min(rate.max(typical * IDLE_SPEED / 4.0) * PROBE_GAIN_CRAWLING))
         } else {
             rate.max(carried)
         };
@@ -174,7 +206,7 @@ impl End {
             let busy = current.bytes / current.waited_seconds.min(current.seconds);
             self.lately = (self.lately * LATELY_DECAY).max(busy).min(self.bytes_per_second);
         }
-        self.limited &= self.bytes_per_second < typical * TYPICAL_ABOVE;
+        self.limited &= carried < typical * TYPICAL_ABOVE;
     }
 }
 

@@ -59,6 +59,8 @@ pub(crate) struct Receiver {
     /// The claims that it has, and that it has finished, which is what a fixed share counts.
     pub bound_bytes: f64,
     pub wrote_at: Duration,
+    /// Its inbound link is left idle until then, for the sake of what it sends.
+    pub rests_until: Duration,
 }
 
 impl Schedule {

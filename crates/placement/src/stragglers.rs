@@ -16,6 +16,10 @@ const STUCK_MIN: Duration = Duration::from_secs(15);
 const OVERDUE_MIN_SECONDS: f64 = 1.0;
 /// A move must gain at least this, since it throws away what was done.
 const GAIN_MIN_SECONDS: f64 = 0.3;
+/// A worker with this part of an even share to send is needed as a sender.
+const DUTY_MIN: f64 = 0.6;
+const PROBE_ROUNDS: u32 = 2;
+const REST_PER_PROBE: u32 = 3;
 /// A claim that has outgrown both its estimate and an ordinary claim by this much is cut anew.
 const OUTGROWN: f64 = 3.0;
 
@@ -52,6 +56,7 @@ impl Schedule {
             self.review_standing(worker, are_sources_ready, view, out);
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
             if is_live && is_slow && can_hand_over && !self.shares.are_fixed() {
+                self.rest_inbound(worker, view, out);
                 self.shed_excess(worker, view, out);
             }
         }
@@ -104,6 +109,24 @@ impl Schedule {
         if is_stuck {
             self.patience.doubts += 1;
             out.push(Step::Strike(worker, "its claims do not advance".into()));
+        }
+    }
+
+    /// A full, crawling inbound link delays the requests and acknowledgements for all that its worker
+    /// sends. That is worth far more than what the link could receive, so it is only probed.
+    fn rest_inbound(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        let is_drowning = view.fleet.links().is_drowning(worker);
+        let must_send = self.senders.duty(worker) * view.fleet.live().count() as f64 > DUTY_MIN;
+        let pulling = || self.claims.of(worker).filter(|open| open.unfetched_bytes() > 0.0);
+        let probe = view.fleet.round() * PROBE_ROUNDS;
+        let is_probed = pulling().any(|open| view.fleet.now() > open.stage_since + probe);
+        let is_faster = |other| self.shares.speed_both_ways(view.fleet, other) >= SLOW;
+        if is_drowning && must_send && is_probed && view.fleet.willing().any(is_faster) {
+            self.receivers[worker].rests_until = view.fleet.now() + probe * REST_PER_PROBE;
+            for id in Vec::from_iter(pulling().map(|open| open.claim.id)) {
+                self.revoke(id, "its link must rest", out);
+                self.moves += 1;
+            }
         }
     }
 

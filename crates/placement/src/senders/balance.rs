@@ -16,6 +16,8 @@ use crate::{Shares, View, cheapest};
 const RESCAN_ABOVE: f64 = 1.5;
 /// And only to one that would then be this much better off, so that it does not come back.
 const RESCAN_GAIN: f64 = 0.85;
+/// A slow link is full before a fast one is, and then has no slack for its share of everything.
+const SLOW_LINK_DISCOUNT: f64 = 0.72;
 const STEAL_BELOW: f64 = 1.2;
 /// A split is taken from its owner only while this part of the owner's load is yet to be scanned.
 const STEAL_FROM_HOME_ABOVE: f64 = 0.3;
@@ -70,8 +72,12 @@ impl Senders {
         let mut total_weight = 0.0;
         for worker in view.fleet.live() {
             let speed = shares.speed(view.fleet, worker, Direction::Outbound);
-            let is_last_resort = speed < CRAWLING && !shares.are_fixed();
-            self.workers[worker].weight = if is_last_resort { speed / 100.0 } else { speed };
+            self.workers[worker].weight = match speed {
+                _ if shares.are_fixed() => speed,
+                ..CRAWLING => speed / 100.0,
+                ..1.0 => speed * SLOW_LINK_DISCOUNT,
+                _ => speed,
+            };
             total_weight += self.workers[worker].weight;
         }
         self.fair_load = (self.total_bytes / total_weight).max(1.0);
@@ -84,14 +90,25 @@ impl Senders {
         shares: &Shares,
     ) -> Option<WorkerId> {
         let assignee = state.assignee?;
+        let able: Vec<_> = able.filter(|&holder| holder != assignee).collect();
+        // An owner whose link has recovered still has the runs.
+        let is_back = |owner: &WorkerId| {
+            able.contains(owner)
+                && state.scanned_by.contains(owner)
+                && self.workers[*owner].weight >= 1.0
+        };
+        if let Some(owner) =
+            state.owner.filter(is_back).filter(|&it| self.strain(it, state.bytes) < STEAL_BELOW)
+        {
+            return Some(owner);
+        }
         let strain = self.strain(assignee, 0.0);
         let limit = match state.is_begun_by(assignee) || state.owner == Some(assignee) {
             false => strain * 0.99,
             true if strain > RESCAN_ABOVE && !shares.are_fixed() => strain * RESCAN_GAIN,
             true => return None,
         };
-        let others = able.filter(|&holder| holder != assignee);
-        cheapest(others, |&holder| self.strain(holder, state.bytes))
+        cheapest(able, |&holder| self.strain(holder, state.bytes))
             .filter(|&holder| self.strain(holder, state.bytes) < limit)
     }
 
