@@ -128,9 +128,14 @@ impl Schedule {
         let slack = 2.0 * self.seconds_afresh(self.outlook.claim_bytes, view);
         let deadline = self.outlook.seconds_left * BEHIND_ABOVE + slack;
         for at in 0..self.homes.homes.len() {
-            let Home { owner, is_kept, .. } = self.homes.homes[at];
+            let Home { owner, is_kept, unclaimed_bytes, .. } = self.homes.homes[at];
             let is_behind = self.seconds_for(owner, self.backlog(owner), view) > deadline;
-            self.homes.homes[at].is_open = !is_kept || is_behind;
+            // Others would have to pull its rows through the very link that is holding it up.
+            let is_slow = self.shares.speed(view.fleet, owner, Direction::Outbound) < 1.0;
+            if is_kept && is_behind && is_slow && unclaimed_bytes > 0.0 {
+                self.senders.relieve(owner);
+            }
+            self.homes.homes[at].is_open = !is_kept || (is_behind && !is_slow);
         }
     }
 

@@ -18,6 +18,7 @@ const RESCAN_ABOVE: f64 = 1.5;
 const RESCAN_GAIN: f64 = 0.85;
 /// A slow link is full before a fast one is, and then has no slack for its share of everything.
 const SLOW_LINK_DISCOUNT: f64 = 0.72;
+const RELIEF: f64 = 0.45;
 const STEAL_BELOW: f64 = 1.2;
 /// A split is taken from its owner only while this part of the owner's load is yet to be scanned.
 const STEAL_FROM_HOME_ABOVE: f64 = 0.3;
@@ -75,6 +76,7 @@ impl Senders {
             self.workers[worker].weight = match speed {
                 _ if shares.are_fixed() => speed,
                 ..CRAWLING => speed / 100.0,
+                ..1.0 if self.workers[worker].is_relieved => speed * RELIEF,
                 ..1.0 => speed * SLOW_LINK_DISCOUNT,
                 _ => speed,
             };

@@ -60,6 +60,8 @@ struct Sender {
     /// The bytes of the splits that are assigned to it.
     load: f64,
     weight: f64,
+    /// Whether it has been found to have too much for its slow link.
+    is_relieved: bool,
     /// Whether some receiver cannot reach it.
     doubted: bool,
     /// What it should scan, and then what it could scan for a holder that is behind.
@@ -317,6 +319,10 @@ impl Senders {
             &self.splits[self.first[side] + splits.start as usize..][..splits.len() as usize];
         states.iter().filter(|state| state.assignee == Some(worker)).count() as f64
             / states.len() as f64
+    }
+
+    pub fn relieve(&mut self, worker: WorkerId) {
+        self.workers[worker].is_relieved = true;
     }
 
     pub fn has_scanned_all(&self, worker: WorkerId) -> bool {

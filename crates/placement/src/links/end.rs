@@ -1,0 +1,140 @@
+//! The estimate for one direction of one worker's link, and how each round of samples changes it.
+
+use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::client::Direction;
+
+use super::BLAME_BELOW;
+use crate::shares::CRAWLING;
+
+const BLAMED_WAIT_MIN: f64 = 0.7;
+/// A link this close to the typical rate counts as typical, so that noise moves nothing.
+const TYPICAL_ABOVE: f64 = 0.8;
+/// How many rounds in a row make a link slow, if it was plainly held back and if only a little.
+const PLAIN_ROUNDS: u32 = 2;
+const MILD_ROUNDS: u32 = 5;
+/// A slow link that keeps up with its load is tried with this much more, and more again each time.
+const PROBE_GAIN: f64 = 1.12;
+/// One that crawls has so little load that it needs more than that to show anything.
+const PROBE_GAIN_CRAWLING: f64 = 1.6;
+/// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
+const IDLE_SPEED: f64 = 0.1;
+const LATELY_DECAY: f64 = 0.85;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct End {
+    /// The best rate seen since the last sample that was taken with a backlog.
+    pub bytes_per_second: f64,
+    /// Whether that is known to be all that it can do, and well short of typical.
+    limited: bool,
+    /// Unlike its best rate, this falls when something that all links share, such as a busy
+    /// processor, holds them all back.
+    pub lately: f64,
+    /// How many flows shared it, on average.
+    pub flows: f64,
+    /// For how many rounds in a row it has had a backlog and been plainly, or a little, held back.
+    plain_rounds: u32,
+    mild_rounds: u32,
+    /// For how many rounds in a row it has carried all that it was thought able to.
+    easy_rounds: i32,
+    /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
+    pub current: Sample,
+    previous: Sample,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub seconds: f64,
+    bytes: f64,
+    waited_seconds: f64,
+    blamed_seconds: f64,
+}
+
+/// What all ends in one direction are held against. A pace is the rate of one of an end's flows.
+#[derive(Clone, Copy)]
+pub(super) struct Round {
+    pub typical: f64,
+    pub good_pace: f64,
+    pub median_pace: f64,
+    pub flows_min: f64,
+}
+
+impl End {
+    pub fn rate(&self, typical: f64) -> f64 {
+        if self.limited { self.bytes_per_second } else { typical }
+    }
+
+    /// Whether it crawls, and was given more than it could carry in the last round.
+    pub fn is_drowning(&self, typical: f64) -> bool {
+        self.plain_rounds > 0 && self.rate(typical) < typical * CRAWLING
+    }
+
+    pub fn close_round(&mut self, round: Round, is_excused: bool) {
+        let (current, previous) = (self.current, self.previous);
+        if current.seconds == 0.0 {
+            return;
+        }
+        (self.previous, self.current) = (current, Sample::default());
+        self.flows = current.waited_seconds / current.seconds;
+        let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
+
+        // When processors or some other link hold everyone back, this link is no slower than theirs.
+        let is_slower = |than: f64| current.pace().is_some_and(|pace| pace < than);
+        let is_held_back = match self.limited {
+            true => current.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
+            false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
+        };
+        let is_lagging = is_slower(round.median_pace) && carried < round.typical * TYPICAL_ABOVE;
+        let has_backlog = self.flows >= round.flows_min && !is_excused;
+        let count =
+            |rounds: u32, goes_on: bool| if has_backlog && goes_on { rounds + 1 } else { 0 };
+        self.plain_rounds = count(self.plain_rounds, is_held_back);
+        self.mild_rounds = count(self.mild_rounds, is_lagging);
+        let keeps_up = current.bytes / current.seconds > self.bytes_per_second / PROBE_GAIN;
+        self.easy_rounds = if keeps_up && !is_held_back { self.easy_rounds + 1 } else { 0 };
+
+        if self.plain_rounds >= PLAIN_ROUNDS || self.mild_rounds >= MILD_ROUNDS {
+            (self.limited, self.bytes_per_second) = (true, carried);
+        } else if self.limited && !is_held_back {
+            self.probe(carried.max(current.bytes / current.seconds / PROBE_GAIN), round.typical);
+        } else {
+            self.bytes_per_second = self.bytes_per_second.max(carried);
+        }
+        self.limited &= carried < round.typical * TYPICAL_ABOVE;
+
+        let kept = if has_backlog { self.lately * LATELY_DECAY } else { self.lately };
+        let while_busy =
+            current.bytes / current.waited_seconds.clamp(1e-6, current.seconds.max(1e-6));
+        self.lately = kept.max(while_busy).min(self.bytes_per_second);
+    }
+
+    fn probe(&mut self, carried: f64, typical: f64) {
+        let (rate, idle) = (self.bytes_per_second, typical * IDLE_SPEED);
+        let earned = (carried * PROBE_GAIN_CRAWLING).clamp(idle, typical * CRAWLING * PROBE_GAIN);
+        let gain = PROBE_GAIN.powi(self.easy_rounds.clamp(1, 4));
+        let stepped = rate.max(idle / 4.0) * PROBE_GAIN_CRAWLING;
+        self.bytes_per_second = rate.max(carried * gain).max(earned.min(stepped));
+    }
+
+    pub fn log(&self, worker: WorkerId, direction: Direction, typical: f64) {
+        if self.limited {
+            let speed = self.bytes_per_second / typical;
+            tracing::debug!(%worker, ?direction, speed, self.flows, "a slow link");
+        }
+    }
+}
+
+impl Sample {
+    pub fn add(&mut self, bytes: f64, waited_seconds: f64, blamed: bool) {
+        self.bytes += bytes;
+        self.waited_seconds += waited_seconds;
+        self.blamed_seconds += if blamed { waited_seconds } else { 0.0 };
+    }
+
+    pub fn pace(&self) -> Option<f64> {
+        (self.waited_seconds > 0.0).then(|| self.bytes / self.waited_seconds)
+    }
+
+    fn is_blamed(&self) -> bool {
+        self.blamed_seconds > BLAMED_WAIT_MIN * self.waited_seconds
+    }
+}
