@@ -14,6 +14,10 @@ use crate::{ByWorker, Schedule, Step, View};
 const OWN_SPLITS_PART_MIN: f64 = 0.7;
 /// A worker may have one more claim of its home to write than this, or than it has threads.
 const UNWRITTEN_CLAIMS_MIN: u32 = 2;
+/// Before its scan ends, a worker has at most this many claims of its home open, and cuts a
+/// partition of it into at most this many pieces.
+const EARLY_CLAIMS_MAX: usize = 4;
+const EARLY_PIECES_MAX: u32 = 4;
 const BEHIND_ABOVE: f64 = 1.15;
 
 #[derive(Clone, Debug)]
@@ -144,7 +148,7 @@ impl Schedule {
         while let Some(&home) = self.homes.kept_by(worker).filter(|home| home.unclaimed_bytes > 0.0)
             && self.has_room_at_home(worker, view)
         {
-            let within = self.window.clip(home.cover);
+            let Some(within) = self.ready_part(home, view) else { return };
             let bytes = self.size_for(worker, home.unclaimed_bytes, view);
             let cover = self.sizes.carve(self.claims.unclaimed(), within, bytes, f64::INFINITY);
             let Some(cover) = cover.and_then(|cover| self.fit(worker, cover, view)) else { return };
@@ -152,11 +156,28 @@ impl Schedule {
         }
     }
 
+    /// A home is best claimed once all of it is scanned, since each piece repeats the small table's
+    /// rows. But if the scan is too slow to keep the links full, those are worth repeating.
+    fn ready_part(&self, Home { owner, cover, .. }: Home, view: View) -> Option<Cover> {
+        let (side, mut ready) = (self.homes.side, self.window.clip(cover));
+        if self.senders.has_scanned_all(owner) {
+            return Some(ready);
+        }
+        let early = self.claims.of(owner).filter(|open| open.is_local).count();
+        if !self.receivers[owner].hungry || early >= EARLY_CLAIMS_MAX {
+            return None;
+        }
+        let splits = view.ledger.extent().splits_read(cover, side);
+        ready.splits[side] = self.senders.scanned_prefix(side, splits);
+        let free = self.claims.unclaimed().covers_in(ready.partitions);
+        let is_worth_it = |it: &Cover| it.splits[side].len() * EARLY_PIECES_MAX >= splits.len();
+        free.map(|free| free.intersect(ready)).filter(|it| !it.is_empty()).find(is_worth_it)
+    }
+
     fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {
         let Some(capacity) = view.fleet.capacity(worker) else { return false };
         let unwritten = self.claims.of(worker).filter(|open| open.is_local && !open.is_written());
         view.fleet.takes_work(worker)
-            && self.senders.has_scanned_all(worker)
             && unwritten.count() as u32 <= capacity.scans.max(UNWRITTEN_CLAIMS_MIN)
             && self.has_room(worker, view)
     }

@@ -321,6 +321,14 @@ impl Senders {
             / states.len() as f64
     }
 
+    /// As many of these splits, from the first on, as are scanned.
+    pub fn scanned_prefix(&self, side: Side, splits: Span) -> Span {
+        let is_scanned = |&index: &u32| {
+            !self.splits[self.position(SplitId { side, index })].scanned_by.is_empty()
+        };
+        Span::new(splits.start, splits.start + splits.iter().take_while(is_scanned).count() as u32)
+    }
+
     pub fn relieve(&mut self, worker: WorkerId) {
         self.workers[worker].is_relieved = true;
     }
