@@ -90,7 +90,7 @@ class Machine:
             time.sleep(0.02)
 
     def shape(self, inbound_mbit, outbound_mbit):
-        """Limits the link both ways. A slowed link keeps the queue of a healthy one, as in the testbed."""
+        """Limits the link both ways. A slowed link's queue is as long as a healthy one's, as in the testbed."""
         device = self.options.device
         packet_bytes = int(Path(f"/sys/class/net/{device}/mtu").read_text()) + 14
         if not Path(f"/sys/class/net/{INBOUND_DEVICE}").exists():
@@ -100,7 +100,9 @@ class Machine:
         queue_bytes = max(int(self.options.mbit * 1e6 / 8 * 0.05), 64 * packet_bytes)
         for end, mbit in ((INBOUND_DEVICE, inbound_mbit), (device, outbound_mbit)):
             burst_bytes = max(int(mbit * 1e6 / 8 / 100), 2 * packet_bytes)
-            tool(f"tc qdisc replace dev {end} root handle 1: tbf rate {mbit}mbit burst {burst_bytes} limit {queue_bytes}")
+            # A queued packet that is larger than the new burst would block the link for ever. Another handle makes a new queue.
+            handle = 1 if mbit == self.options.mbit else 2
+            tool(f"tc qdisc replace dev {end} root handle {handle}: tbf rate {mbit}mbit burst {burst_bytes} limit {queue_bytes}")
 
     def unshape(self):
         if Path(f"/sys/class/net/{INBOUND_DEVICE}").exists():
