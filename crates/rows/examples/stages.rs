@@ -134,7 +134,7 @@ impl Bench<'_> {
                 runs.push(StoredRun { run: Arc::new(run), bytes: Arc::new(bytes) });
                 Ok(())
             };
-            let split = Split { id, path, part, sums: &file.sums };
+            let split = Split { id, path, part, sums: &file.sums, stow: &stow_in_memory() };
             shipped += scan(&self.shape, &self.partitioning, split, keep, self.allowance, sink)?
                 .totals
                 .shipped;
@@ -179,7 +179,7 @@ impl Bench<'_> {
                 }
                 None => Box::new(std::io::sink()),
             };
-            let joined = join(&self.shape, intake, |bytes| Ok(bytes.clone()), self.allowance, out)?;
+            let joined = join(&self.shape, intake, self.allowance, out)?;
             result_bytes += joined.facts.bytes;
             taken = Sides::from_fn(|side| taken[side] + joined.intake[side]);
         }

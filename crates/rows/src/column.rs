@@ -221,6 +221,14 @@ impl Batch {
         self.columns.iter().map(bytes).sum()
     }
 
+    pub fn row_bytes(&self, row: usize) -> usize {
+        let bytes = |values: &Values| match values.kind {
+            Kind::Bytes => length_of(values.words[row]),
+            _ => 0,
+        };
+        self.columns.iter().map(|column| SLOT_BYTES + bytes(&column.values)).sum()
+    }
+
     /// A size that no row exceeds.
     pub fn row_bytes_max(&self) -> usize {
         let longest = |values: &Values| match values.kind {

@@ -25,6 +25,7 @@ mod input;
 mod join;
 mod merge;
 mod output;
+mod overdraft;
 mod run;
 mod sample;
 mod scale;
@@ -37,8 +38,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use block::{Block, Content};
 pub use guard::expects_panic;
-pub use input::{Description, FileError, describe};
-pub use join::{Intake, JoinError, Joined, StoredBlock, join};
+pub use input::{Description, FileError, Stow, describe, describe_with, stow_in_memory};
+pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;
 pub use sample::sample;
@@ -53,7 +54,7 @@ pub const MEMORY_BYTES_MIN: usize = 6 << 20;
 /// What one call may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance<'a> {
-    /// Covers all that the call allocates, unless single rows or Parquet dictionaries come near it.
+    /// Covers all that the call allocates, unless single rows come near it.
     pub memory_bytes: usize,
     /// Once set, the call soon returns its `Cancelled` error.
     pub cancelled: &'a AtomicBool,

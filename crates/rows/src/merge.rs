@@ -9,6 +9,7 @@ use lazyjoin_model::{Side, Span};
 use crate::Shape;
 use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Label};
 use crate::column::{Batch, SLOT_BYTES, reserve};
+use crate::overdraft::{self, Account};
 use crate::run::Run;
 
 const READ_BYTES: u64 = 128 << 10;
@@ -92,6 +93,7 @@ impl Merge {
     /// Returns no blocks only at the end. A good target is 256 KiB to 1 MiB.
     pub fn next(&mut self, run_bytes_target: usize) -> Result<Vec<Block>, MergeError> {
         let target = run_bytes_target.clamp(1, 256 << 20);
+        let _account = Account::open(&overdraft::MERGES, Merge::memory_bytes(target));
         while !self.partitions.is_empty() {
             let mut span = self.next_span(target);
             let (gathered, stop) = loop {
@@ -151,7 +153,11 @@ impl Merge {
             }
             let mut buffered = 0..0;
             for granule in granules.clone() {
-                if gathered.rows.len() + size_of_val(&*gathered.cells) >= bytes_max {
+                // A long row is merged by itself, so that nothing keeps its copies alive.
+                let is_long = run.is_long_row(granule);
+                if gathered.rows.len() + size_of_val(&*gathered.cells) >= bytes_max
+                    || (is_long && (span.len() > 1 || !gathered.cells.is_empty()))
+                {
                     return Ok((gathered, Some(Position { run: position, granule })));
                 }
                 let (start, end) = (run.offset(granule), run.offset(granule + 1));
@@ -159,6 +165,7 @@ impl Merge {
                     let ends = (granule + 1..=granules.end).map(|next| run.offset(next));
                     buffered = start
                         ..ends.take_while(|end| end - start <= READ_BYTES).last().unwrap_or(end);
+                    overdraft::load((buffered.end - start) as usize);
                     buffer.resize((buffered.end - start) as usize, 0);
                     let read = bytes.read_exact_at(&mut buffer, start);
                     read.map_err(|source| MergeError::Read { run: position, source })?;
@@ -174,16 +181,20 @@ impl Merge {
                     let rows = start..gathered.rows.len() as u32;
                     gathered.cells.push(Cell { partition, run: position as u32, rows });
                 }
+                if is_long {
+                    return Ok((gathered, Some(Position { run: position, granule: granule + 1 })));
+                }
             }
         }
         Ok((gathered, None))
     }
 
-    fn encode(&self, Gathered { rows, mut cells }: Gathered) -> Vec<Block> {
+    fn encode(&self, Gathered { mut rows, mut cells }: Gathered) -> Vec<Block> {
         cells.sort_by_key(|cell| cell.partition);
         let kinds = self.shape.kinds(self.side, self.content);
         let (mut batch, mut encoder, mut blocks) =
             (Batch::new(kinds), block::Encoder::default(), Vec::new());
+        let last_partition = cells.last().map(|cell| cell.partition);
         for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
             let label =
                 Label { side: self.side, content: self.content, partition: cells[0].partition };
@@ -203,6 +214,9 @@ impl Merge {
                     (at, batch_bytes) = (next, batch_bytes + row_bytes);
                 }
             }
+            if Some(label.partition) == last_partition {
+ rows = Vec::new();
+ }
             blocks.push(encoder.encode(label, &batch, batch.rows()));
             batch.advance(batch.rows(), BLOCK_BYTES_MAX / 2);
         }

@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::column::Batch;
 use crate::hash::{key_hashes, mix, reduce, row_hashes};
 use crate::input::{FileError, Input};
+use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::run::{Run, RunBuilder};
-use crate::{Allowance, ChunkSums, Shape};
+use crate::{Allowance, ChunkSums, Shape, Stow};
 
 const HEAVY_MAX: usize = 64;
 
@@ -23,12 +24,13 @@ const HEAVY_MAX: usize = 64;
 const MEMORY_BYTES_MAX: usize = 512 << 20;
 
 /// A split, and where this machine keeps its file.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Split<'a> {
     pub id: SplitId,
     pub path: &'a Path,
     pub part: Part,
     pub sums: &'a ChunkSums,
+    pub stow: &'a Stow,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,10 +68,11 @@ pub fn scan(
     mut sink: impl FnMut(Run, Vec<u8>) -> io::Result<()>,
 ) -> Result<Scanned, ScanError> {
     let memory_bytes = allowance.memory_bytes.min(MEMORY_BYTES_MAX);
+    let _account = Account::open(&SCANS_AND_JOINS, memory_bytes);
     let batch_bytes = (memory_bytes / 24).min(2 << 20);
     let columns = shape.shipped(split.id.side);
     let input = Input::open(split.path, split.sums)?;
-    let mut reader = input.read(columns, split.part, memory_bytes / 3, batch_bytes)?;
+    let mut reader = input.read(columns, split.part, split.stow, memory_bytes / 3, batch_bytes)?;
 
     let keep = keep.intersect(Span::new(0, partitioning.partitions));
     let mut builder = RunBuilder::new(keep, (memory_bytes / 3072).clamp(2 << 10, 64 << 10));

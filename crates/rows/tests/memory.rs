@@ -141,7 +141,6 @@ fn every_stage_stays_within_its_allowance() {
                 join(
                     &job.shape,
                     intake.clone(),
-                    |it| Ok(it.to_vec().into()),
                     allowance,
                     std::io::sink(),
                 )

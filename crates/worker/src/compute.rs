@@ -1,6 +1,7 @@
 //! Scans and joins. Each has one workspace while it runs, and waits for nothing but the disk.
 
 use std::io::{self, BufWriter};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
@@ -9,7 +10,7 @@ use lazyjoin_model::{KeySample, Partitioning, SegmentId, Span};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
-    Allowance, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
+    Allowance, BlockHandle, Stow, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
 };
 
 use crate::disk::{read_fault, write_fault};
@@ -50,7 +51,8 @@ impl ScanWork {
     fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
         let ScanWork { scan, shape, partitioning, window, counters } = self;
         let (reading, sums) = open(node, &scan, cancelled)?;
-        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums };
+ let stow = stow(node, counters.clone());
+        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums, stow: &stow };
         let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
         let mut runs = Vec::new();
         let sink = |run, bytes| {
@@ -77,11 +79,17 @@ pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fau
         let shape =
             Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
         let (reading, sums) = open(&shared, &scan, cancelled)?;
-        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums };
+ let stow = stow(&shared, Counters::default());
+        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums, stow: &stow };
         let allowance = Allowance { memory_bytes: shared.budget.scan_bytes() as usize, cancelled };
         let limits = (SAMPLE_ROWS_MAX, keys_max as usize);
         lazyjoin_rows::sample(&shape, seed, split, limits, allowance).map_err(file_fault)
     })
+}
+
+pub fn stow(node: &Arc<Node>, counters: Counters) -> Stow {
+    let node = node.clone();
+    Rc::new(move |bytes| node.runs.set_aside(bytes, &counters))
 }
 
 fn open(
@@ -138,7 +146,7 @@ impl JoinWork {
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let allowance = Allowance { memory_bytes, cancelled };
         let joined =
-            lazyjoin_rows::join(&self.shape, self.intake, Handle::read, allowance, &mut out);
+            lazyjoin_rows::join(&self.shape, self.intake, allowance, &mut out);
         let joined = joined.map_err(|error| match error {
             JoinError::Write(error) => write_fault(error),
             JoinError::TooLarge { rows_estimate } => Fault::TooLarge { rows: rows_estimate },

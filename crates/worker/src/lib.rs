@@ -18,6 +18,7 @@ mod input;
 mod litter;
 mod mark;
 mod node;
+mod outgoing;
 mod pool;
 pub mod pulling;
 mod questions;

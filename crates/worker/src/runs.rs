@@ -12,6 +12,7 @@ use lazyjoin_rows::{Content, Merge, MergeError, ReadAt, Run, Shape, StoredBlock,
 use crate::budget::Budget;
 use crate::disk::Disk;
 use crate::node::{Damage, Node};
+use crate::outgoing::Outgoing;
 use crate::pool::{Pending, lock};
 use crate::quota::{Quota, Reservation};
 use crate::scratch::{Shelf, Stash};
@@ -51,6 +52,15 @@ impl Runs {
             .unwrap_or_else(|| self.shelf.memory.charge(index_bytes));
         let stash = self.shelf.hold(bytes).or_else(|bytes| self.shelf.spill(&bytes, counters))?;
         Ok(StoredRun { run: Arc::new(run), bytes: Arc::new(RunBytes { stash, _index }) })
+    }
+
+    /// Keeps bytes that are needed only for a while. If scratch is full they stay in memory, since
+    /// fewer partitions would not make them smaller.
+    pub fn set_aside(&self, bytes: Vec<u8>, counters: &Counters) -> Box<dyn ReadAt> {
+        match self.shelf.spill(&bytes, counters) {
+            Ok(stash) => Box::new(stash),
+            Err(_) => Box::new(bytes),
+        }
     }
 
     /// Serves a split's runs for as long as the result is kept.
@@ -98,8 +108,7 @@ struct Section {
 }
 
 pub struct Batch {
-    /// Each handle is the block's bytes.
-    pub blocks: Vec<StoredBlock<Vec<u8>>>,
+    pub blocks: Vec<StoredBlock<Outgoing>>,
     /// What encodes the rest, unless this batch is the last.
     pub rest: Option<Encoder>,
     /// Whether it was kept small because buffers are short.
@@ -150,12 +159,12 @@ impl Encoder {
             }
             for block in merged {
                 bytes += block.bytes.len();
-                let (partition, rows, handle) = (block.partition, block.rows, block.bytes);
+                let (partition, rows, handle) = (block.partition, block.rows, Outgoing::new(&self.node, block.bytes));
                 blocks.push(StoredBlock { side, content, partition, rows, handle });
             }
         }
         let is_lean = (room.bytes() as u64) < self.node.budget.merge_target_bytes;
-        room.resize(blocks.iter().map(|block| block.handle.capacity() as u64).sum());
+        room.resize(blocks.iter().map(|block| block.handle.memory_bytes()).sum());
         Ok(Batch {
             blocks,
             rest: (!self.sections.is_empty()).then_some(self),

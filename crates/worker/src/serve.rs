@@ -89,9 +89,16 @@ impl Conversation {
             // Buffers are short when many receivers are slow, and working ahead would not help them.
             next = batch.rest.take_if(|_| !batch.is_lean).map(Encoder::encode);
             for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
-                let (keys_only, bytes) = (content == Content::Keys, handle.len() as u32);
+                let (keys_only, bytes) = (content == Content::Keys, handle.bytes());
                 self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
-                self.queue_bytes(handle.into()).await?;
+                let mut parts = handle.parts(&self.node);
+                loop {
+                    match parts.next().await {
+                        Ok(Some(part)) => self.queue_bytes(part).await?,
+                        Ok(None) => break,
+                        Err(fault) => return Ok(Err(fault)),
+                    }
+                }
             }
             if next.is_some() || batch.rest.is_some() {
                 self.flush().await?;

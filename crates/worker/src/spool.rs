@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lazyjoin_model::KIB;
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{ReadAt, StoredBlock};
+use lazyjoin_rows::{BlockHandle, ReadAt, StoredBlock};
 
 use crate::node::Node;
 use crate::quota::Reservation;
@@ -114,13 +114,13 @@ fn with_handle<A, B>(block: &StoredBlock<A>, handle: B) -> StoredBlock<B> {
     StoredBlock { side, content, partition, rows, handle }
 }
 
-impl Handle {
-    pub fn bytes(&self) -> u64 {
+impl BlockHandle for Handle {
+    fn bytes(&self) -> u64 {
         self.bytes.into()
     }
 
     /// Blocks if the bytes are on scratch.
-    pub fn read(&self) -> io::Result<Bytes> {
+    fn read(&self) -> io::Result<Bytes> {
         let chunks = &self.spool.chunks;
         let mut block = vec![0; self.bytes as usize];
         let (mut rest, mut offset) = (&mut block[..], self.offset);

@@ -120,15 +120,25 @@ fn write_each(strings: &[&[u8]], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
 
 /// The size of the frame, or zero if the text follows as it is.
 fn write_text(text: &[u8], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
-    let compress = || zstd.compress(text).expect("zstd has room for any text");
-    let frame =
-        (text.len() >= ZSTD_BYTES_MIN).then(compress).filter(|frame| frame.len() < text.len());
-    if !text.is_empty() {
-        put_varint(frame.as_ref().map_or(0, Vec::len) as u64, out);
-        let bytes = frame.as_deref().unwrap_or(text);
-        reserve(out, bytes.len() + 64);
-        out.extend_from_slice(bytes);
+    if text.is_empty() {
+        return;
     }
+    let start = out.len();
+    reserve(out, zstd::zstd_safe::compress_bound(text.len()) + 64);
+    let mut frame_bytes = 0;
+    if text.len() >= ZSTD_BYTES_MIN {
+        let mut end = std::io::Cursor::new(&mut *out);
+        end.set_position(start as u64);
+        frame_bytes = zstd.compress_to_buffer(text, &mut end).expect("zstd has room for any text");
+    }
+    if !(1..text.len()).contains(&frame_bytes) {
+        out.truncate(start);
+        out.push(0);
+        return out.extend_from_slice(text);
+    }
+    put_varint(frame_bytes as u64, out);
+    let size_bytes = out.len() - start - frame_bytes;
+    out[start..].rotate_right(size_bytes);
 }
 
 fn read_each(
@@ -157,6 +167,7 @@ fn read_each(
         *length = place(*end, bytes);
         *end += bytes;
     }
+    crate::overdraft::load(total);
     reserve(data, total);
     data.resize(text.start + total, 0);
 

@@ -5,6 +5,7 @@ use super::{Result, corrupt};
 use crate::bits::{unpack, unzigzag};
 
 const BLOCK_VALUES_MAX: u64 = 1 << 20;
+const HELD_LENGTHS_MAX: usize = 128 << 10;
 
 pub struct Delta {
     miniblocks: usize,
@@ -17,6 +18,55 @@ pub struct Delta {
     widths: Vec<u8>,
     ready: Vec<u64>,
     given: usize,
+}
+
+/// A sequence of string lengths, all of which come before the strings.
+pub enum Lengths {
+    Held(std::vec::IntoIter<u32>),
+    Forked(Delta, Source),
+}
+
+impl Lengths {
+    /// Leaves `source` after them.
+    pub fn open(source: &mut Source, values_max: usize) -> Result<Lengths> {
+        let fork = if values_max > HELD_LENGTHS_MAX { source.fork(0, 2)? } else { None };
+        let (mut delta, mut held) = (Delta::open(source, values_max)?, Vec::new());
+        loop {
+            if fork.is_none() {
+                held.extend(delta.ready.iter().map(|&length| length as u32));
+            }
+            if delta.values_left == 0 {
+                break;
+            }
+            delta.next_miniblock(source)?;
+        }
+        Ok(match fork {
+            Some(mut fork) => Lengths::Forked(Delta::open(&mut fork, values_max)?, fork),
+            None => Lengths::Held(held.into_iter()),
+        })
+    }
+
+    #[inline]
+    pub fn next(&mut self) -> Result<usize> {
+        let length = match self {
+            Lengths::Held(held) => held.next().ok_or_else(|| corrupt("a page has too few lengths"))?,
+            Lengths::Forked(delta, source) => {
+                if delta.given == delta.ready.len() {
+                    delta.next_miniblock(source)?;
+                }
+                delta.given += 1;
+                delta.ready[delta.given - 1] as u32
+            }
+        };
+        Ok(length as usize)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Lengths::Held(held) => 8 * held.len(),
+            Lengths::Forked(_, source) => source.memory_bytes(),
+        }
+    }
 }
 
 impl Delta {
@@ -39,19 +89,6 @@ impl Delta {
             ready: if count == 0 { Vec::new() } else { vec![first] },
             given: 0,
         })
-    }
-
-    /// All of a sequence of lengths.
-    pub fn lengths(source: &mut Source, values_max: usize) -> Result<std::vec::IntoIter<u32>> {
-        let mut delta = Delta::open(source, values_max)?;
-        let mut lengths = Vec::new();
-        loop {
-            lengths.extend(delta.ready.iter().map(|&length| length as u32));
-            if delta.values_left == 0 {
-                return Ok(lengths.into_iter());
-            }
-            delta.next_miniblock(source)?;
-        }
     }
 
     pub fn read(&mut self, source: &mut Source, count: usize, out: &mut Vec<u64>) -> Result<()> {

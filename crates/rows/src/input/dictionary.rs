@@ -1,34 +1,38 @@
-//! The dictionary of a column chunk.
+//! The dictionary of a column chunk, which can be far larger than memory.
 //!
-//! Some writers put a thousand values in the dictionary before they look at its size, so one of
-//! blobs can be far larger than memory. Such a dictionary is read in step with its indexes, which
+//! One that does not fit is shelved. One of blobs is first read in step with its indexes, which
 //! mostly ascend, and from its start again when they do not.
 
+use super::shelf::{Loan, Shelved};
 use super::source::{Decompressor, Source, Stored};
 use super::values::read_plain;
 use super::{Result, corrupt};
 use crate::column::{Values, length_of, place};
 use crate::schema::Physical;
 
-const HELD_BYTES_MIN: usize = 2 << 20;
 const SHORT_BYTES_MAX: usize = 32;
-const BLOB_BYTES_MIN: usize = 1 << 10;
+const BLOB_BYTES_MIN: usize = 32 << 10;
 
-/// A dictionary is held after all once it has cost this many bytes for each that it gave.
-const WASTE_MAX: usize = 100;
+/// A dictionary of blobs is shelved after all once it has cost this many bytes for each that it gave.
+const WASTE_MAX: usize = 20;
+
+/// What a dictionary takes at least while it is shelved.
+const SHELVED_BYTES: usize = 1 << 10;
 
 pub struct Dictionary {
     physical: Physical,
     stored: Stored,
     len: usize,
-    /// The values from `first` on that are in memory: all of them, or one.
-    held: Values,
-    first: usize,
-    /// Whether all values are held and short, so that rows can share one copy of them all.
-    is_small: bool,
-    rest: Source,
-    read_bytes: usize,
-    given_bytes: usize,
+    keeping: Keeping,
+}
+
+enum Keeping {
+    /// If all values are short, rows can share one copy of them all.
+    Held { values: Values, are_short: bool, _loan: Loan },
+    /// `rest` begins with the value numbered `next`.
+    InStep { rest: Source, next: usize, read_bytes: usize, given_bytes: usize },
+    /// The page, and for strings where each begins and the last one ends. Both grow on demand.
+    Shelved { rest: Source, page: Shelved, bounds: Shelved },
 }
 
 impl Dictionary {
@@ -42,22 +46,24 @@ impl Dictionary {
         if len > stored.raw_bytes.saturating_mul(8).max(1) {
             return Err(corrupt("a dictionary is too short for its values"));
         }
-        let mut dictionary = Dictionary {
-            physical,
-            len,
-            held: Values::new(physical.kind()),
-            first: len,
-            is_small: false,
-            rest: Source::default(),
-            read_bytes: 0,
-            given_bytes: stored.raw_bytes,
-            stored,
+        let held_bytes = match physical {
+            Physical::Bytes => stored.raw_bytes + 4 * len,
+            Physical::Fixed(_) => stored.raw_bytes + 8 * len,
+            Physical::Boolean => 0,
+            _ => 8 * len,
         };
-        let bytes = dictionary.stored.raw_bytes;
-        if bytes <= share_bytes.max(HELD_BYTES_MIN) || bytes < len * BLOB_BYTES_MIN {
-            dictionary.hold_all(decompressor)?;
-        }
-        Ok(dictionary)
+        let loan = stored.shelf.borrow(held_bytes.saturating_sub(share_bytes.max(SHELVED_BYTES)));
+        let keeping = match loan {
+            Some(loan) => hold(&stored, len, physical, loan, decompressor)?,
+            None if stored.raw_bytes >= len * BLOB_BYTES_MIN => Keeping::InStep {
+                rest: Source::default(),
+                next: len,
+                read_bytes: 0,
+                given_bytes: stored.raw_bytes,
+            },
+            None => shelve(&stored, physical),
+        };
+        Ok(Dictionary { physical, stored, len, keeping })
     }
 
     /// Appends the values of `indexes` until `out` has `bytes_max`, and says how many.
@@ -70,21 +76,19 @@ impl Dictionary {
         if indexes.iter().max().is_some_and(|&index| index as usize >= self.len) {
             return Err(corrupt("an index lies outside its dictionary"));
         }
-        if self.held.len() == self.len && self.held.data.is_empty() {
-            out.words.extend(indexes.iter().map(|&index| self.held.words[index as usize]));
-            return Ok(indexes.len());
-        }
-        if self.is_small && self.held.data.len() <= 4 * indexes.len() {
-            let shift = place(out.data.len(), 0);
-            out.data.extend_from_slice(&self.held.data);
-            out.words.extend(indexes.iter().map(|&index| self.held.words[index as usize] + shift));
+        if let Keeping::Held { values, are_short, .. } = &self.keeping
+            && (values.data.is_empty() || (*are_short && values.data.len() <= 4 * indexes.len()))
+        {
+            let shift = if values.data.is_empty() { 0 } else { place(out.data.len(), 0) };
+            out.data.extend_from_slice(&values.data);
+            out.words.extend(indexes.iter().map(|&index| values.words[index as usize] + shift));
             return Ok(indexes.len());
         }
         for (done, &index) in indexes.iter().enumerate() {
-            if self.held.len() < self.len {
-                self.seek(index as usize)?;
+            match &self.keeping {
+                Keeping::Held { values, .. } => out.push_from(values, values.words[index as usize]),
+                _ => self.fetch(index as usize, out)?,
             }
-            out.push_from(&self.held, self.held.words[index as usize - self.first]);
             if out.data.len() >= bytes_max {
                 return Ok(done + 1);
             }
@@ -93,39 +97,126 @@ impl Dictionary {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.held.memory_bytes() + self.rest.memory_bytes()
-    }
-
-    fn hold_all(&mut self, decompressor: &mut Decompressor) -> Result<()> {
-        (self.held, self.rest, self.first) = (Values::new(self.held.kind), Source::default(), 0);
-        let mut source = Source::open(self.stored.clone(), HELD_BYTES_MIN, decompressor)?;
-        self.held.words.reserve_exact(self.len.min(source.remaining()));
-        if self.physical == Physical::Bytes {
-            self.held.data.reserve_exact(source.remaining().saturating_sub(4 * self.len));
+        match &self.keeping {
+            Keeping::Held { values, .. } => values.memory_bytes(),
+            Keeping::InStep { rest, .. } => rest.memory_bytes(),
+            Keeping::Shelved { rest, page, bounds } => {
+                rest.memory_bytes() + page.memory_bytes() + bounds.memory_bytes()
+            }
         }
-        read_plain(self.physical, &mut source, self.len, usize::MAX, &mut self.held)?;
-        self.is_small = self.held.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
-        Ok(())
     }
 
     #[cold]
-    fn seek(&mut self, index: usize) -> Result<()> {
-        if index < self.first {
-            if self.read_bytes / WASTE_MAX > self.given_bytes {
-                return self.hold_all(&mut Decompressor::default());
+    fn fetch(&mut self, index: usize, out: &mut Values) -> Result<()> {
+        let physical = self.physical;
+        match &mut self.keeping {
+            Keeping::Held { .. } => unreachable!("a held value needs no fetching"),
+            Keeping::InStep { rest, next, read_bytes, given_bytes } => {
+                if index < *next {
+                    if *read_bytes / WASTE_MAX > *given_bytes {
+                        self.keeping = shelve(&self.stored, physical);
+                        return self.fetch(index, out);
+                    }
+                    *rest = Source::default();
+                    *rest = Source::open(self.stored.clone(), 0, &mut Decompressor::default())?;
+                    *next = 0;
+                }
+                let (before, start) = (rest.remaining(), out.data.len());
+                for _ in *next..index {
+                    let length = physical.plain_bytes().map_or_else(|| rest.length(), Ok)?;
+                    rest.pass(length, |_| ())?;
+                }
+                read_plain(physical, rest, 1, usize::MAX, out)?;
+                *next = index + 1;
+                *read_bytes += before - rest.remaining();
+                *given_bytes += out.data.len() - start;
+                Ok(())
             }
-            self.rest = Source::default();
-            self.rest = Source::open(self.stored.clone(), 0, &mut Decompressor::default())?;
-            self.first = 0;
-            self.held.clear(usize::MAX);
+            Keeping::Shelved { rest, page, bounds } => {
+                let width = physical.plain_bytes();
+                let shelved = |page: &Shelved, bounds: &Shelved| match width {
+                    Some(width) => page.len() / width.max(1),
+                    None => bounds.len() / 4 - 1,
+                };
+                // A stream is kept open only if the reserve can pay for it.
+                while rest.remaining() > 0 && (shelved(page, bounds) <= index || !rest.is_paid_for())
+                {
+                    let length = width.map_or_else(|| rest.length(), Ok)?;
+                    rest.pass(length.max(width.map_or(0, |_| 1)), |bytes| page.append(bytes))?;
+                    if width.is_none() {
+                        bounds.append(&(page.len() as u32).to_le_bytes());
+                    }
+                    if rest.remaining() == 0 {
+                        *rest = Source::default();
+                        page.seal();
+                        bounds.seal();
+                    }
+                }
+                if shelved(page, bounds) <= index {
+                    return Err(corrupt("a dictionary is too short for its values"));
+                }
+                read_shelved(physical, page, bounds, index, out)
+            }
         }
-        while self.first + self.held.len() <= index {
-            self.first += self.held.len();
-            self.held.clear(usize::MAX);
-            read_plain(self.physical, &mut self.rest, 1, usize::MAX, &mut self.held)?;
-            self.read_bytes += self.held.data.len();
-        }
-        self.given_bytes += self.held.data.len();
-        Ok(())
     }
+}
+
+fn hold(
+    stored: &Stored,
+    len: usize,
+    physical: Physical,
+    _loan: Loan,
+    decompressor: &mut Decompressor,
+) -> Result<Keeping> {
+    const PASSING_BYTES: usize = 2 << 20;
+    let mut values = Values::new(physical.kind());
+    let mut source = match stored.raw_bytes {
+        ..=PASSING_BYTES => Source::from(decompressor.whole(stored)?),
+        _ => Source::streaming(stored.clone(), Loan::default()),
+    };
+    values.words.reserve_exact(len.min(source.remaining()));
+    if physical == Physical::Bytes {
+        values.data.reserve_exact(source.remaining().saturating_sub(4 * len));
+    }
+    read_plain(physical, &mut source, len, usize::MAX, &mut values)?;
+    let are_short = values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
+    Ok(Keeping::Held { values, are_short, _loan })
+}
+
+fn shelve(stored: &Stored, physical: Physical) -> Keeping {
+    let (page, mut bounds) = (stored.shelf.begin(), stored.shelf.begin());
+    if physical == Physical::Bytes {
+        bounds.append(&[0; 4]);
+    }
+    let loan = stored.shelf.borrow(stored.stream_bytes() + (1 << 20)).unwrap_or_default();
+    Keeping::Shelved { rest: Source::streaming(stored.clone(), loan), page, bounds }
+}
+
+fn read_shelved(
+    physical: Physical,
+    page: &Shelved,
+    bounds: &Shelved,
+    index: usize,
+    out: &mut Values,
+) -> Result<()> {
+    let (start, length) = match physical.plain_bytes() {
+        Some(width) => (index * width, width),
+        None => {
+            let mut pair = [0; 8];
+            bounds.read(&mut pair, 4 * index)?;
+            let pair = u64::from_le_bytes(pair);
+            (pair as u32 as usize, (pair >> 32) as usize - pair as u32 as usize)
+        }
+    };
+    if !matches!(physical, Physical::Bytes | Physical::Fixed(_)) {
+        let mut plain = vec![0; length];
+        page.read(&mut plain, start)?;
+        return read_plain(physical, &mut Source::from(plain), 1, usize::MAX, out).map(drop);
+    }
+    crate::overdraft::load(length);
+    let at = out.data.len();
+    out.words.push(place(at, length));
+    crate::column::reserve(&mut out.data, length);
+    out.data.resize(at + length, 0);
+    page.read(&mut out.data[at..], start)
 }

@@ -6,6 +6,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::convert::Conversion;
 use super::page::Pages;
+use super::shelf::Shelf;
 use super::source::Decompressor;
 use super::verified::VerifiedFile;
 use super::{Result, corrupt};
@@ -39,12 +40,13 @@ impl LeafReader {
     pub fn new(
         plan: &Rc<LeafPlan>,
         file: &Rc<VerifiedFile>,
+        shelf: &Shelf,
         chunk: &ColumnChunkMetaData,
         share_bytes: usize,
     ) -> Result<LeafReader> {
         Ok(LeafReader {
             plan: plan.clone(),
-            pages: Pages::new(file, chunk, &plan.stored, share_bytes)?,
+            pages: Pages::new(file, shelf, chunk, &plan.stored, share_bytes)?,
             levels: Default::default(),
             next: 0,
             defined: plan.stored.definition_max().into(),
@@ -137,6 +139,7 @@ impl LeafReader {
                     break;
                 }
             }
+            crate::overdraft::load(out.values.data.len() - start);
             out.values.words.push(place(start, out.values.data.len() - start));
             out.nulls.push(false);
         }

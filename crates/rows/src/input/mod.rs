@@ -11,6 +11,7 @@ mod hybrid;
 mod leaf;
 mod lz;
 mod page;
+mod shelf;
 mod source;
 mod values;
 mod verified;
@@ -28,15 +29,21 @@ use parquet::file::metadata::{
 };
 
 use crate::column::{Batch, Kind, ROW_BYTES_MAX, SLOT_BYTES};
+use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::schema::{self, Field, Leaf};
 use crate::shape::Shipped;
 use crate::sums::{Checksummer, ChunkSums};
 use convert::Conversion;
 use leaf::{LeafPlan, LeafReader};
+use shelf::Shelf;
+pub use shelf::{Stow, stow_in_memory};
 use source::Decompressor;
 use verified::VerifiedFile;
 
 const BATCH_ROWS_MAX: usize = 2048;
+
+/// Enough that the files of common writers need no shelf unless they have very many columns.
+const RESERVE_BYTES_MIN: usize = 6 << 20;
 
 /// What [`describe`] learns of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,8 +71,14 @@ fn corrupt(why: impl ToString) -> FileError {
     FileError::Corrupt(why.to_string())
 }
 
-/// Checksums a whole Parquet file, and decodes its footer and its first rows, in a few MiB.
+/// Checksums a whole Parquet file, and decodes its footer and its first rows.
 pub fn describe(path: &Path) -> Result<Description> {
+    describe_with(path, &stow_in_memory())
+}
+
+/// As [`describe`], for a caller that has somewhere to stow pages.
+pub fn describe_with(path: &Path, stow: &Stow) -> Result<Description> {
+    let _account = Account::open(&SCANS_AND_JOINS, crate::MEMORY_BYTES_MIN);
     let mut checksummer = Checksummer::new();
     let (mut file, mut buffer) = (File::open(path)?, vec![0; 128 << 10]);
     while let count @ 1.. = file.read(&mut buffer)? {
@@ -87,7 +100,7 @@ pub fn describe(path: &Path) -> Result<Description> {
         factor: i256::ONE,
     };
     let columns: Vec<_> = input.fields.iter().map(whole).collect();
-    let mut reader = input.read(&columns, Part { index: 0, count: 1 }, 1 << 20, 256 << 10)?;
+    let mut reader = input.read(&columns, Part { index: 0, count: 1 }, stow, 1 << 20, 256 << 10)?;
     let row_bytes = reader.next()?.map_or(0.0, |(batch, _)| {
         let per_row = |bytes: usize, rows: usize| SLOT_BYTES as f64 + bytes as f64 / rows as f64;
         batch.columns.iter().map(|it| per_row(it.values.string_bytes(), it.len())).sum()
@@ -151,6 +164,7 @@ impl Input {
         self,
         columns: &[Shipped],
         part: Part,
+        stow: &Stow,
         page_bytes: usize,
         batch_bytes: usize,
     ) -> Result<Reader> {
@@ -174,6 +188,7 @@ impl Input {
             groups: groups.into_iter(),
             leaves: Vec::new(),
             decompressor: Decompressor::default(),
+            shelf: Shelf::new(stow.clone(), page_bytes.max(RESERVE_BYTES_MIN)),
             batch: Batch::new(&kinds),
             given: 0..0,
             group_rows: 0,
@@ -220,6 +235,7 @@ pub(crate) struct Reader {
     groups: std::vec::IntoIter<usize>,
     leaves: Vec<LeafReader>,
     decompressor: Decompressor,
+    shelf: Shelf,
     /// Columns fill by bytes, so some run ahead of the rows that were given out.
     batch: Batch,
     /// The rows of the current row group that were given out last.
@@ -284,7 +300,8 @@ impl Reader {
         for (plan, size) in self.plans.iter().zip(sizes) {
             // Shares by size make every column, if any, pass over its pages equally often.
             let share_bytes = (self.page_bytes as f64 * size / total) as usize;
-            self.leaves.push(LeafReader::new(plan, &self.input.file, chunk(plan)?, share_bytes)?);
+            let (file, shelf) = (&self.input.file, &self.shelf);
+ self.leaves.push(LeafReader::new(plan, file, shelf, chunk(plan)?, share_bytes)?);
         }
         (self.given, self.group_rows) = (0..0, group.num_rows() as usize);
         Ok(true)

@@ -8,6 +8,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use super::dictionary::Dictionary;
 use super::header::{self, PageKind};
 use super::hybrid::Hybrid;
+use super::shelf::Shelf;
 use super::source::{Decompressor, Source, Stored};
 use super::values::{RLE, ValueReader};
 use super::verified::{Stretch, VerifiedFile, unwrap_error};
@@ -18,6 +19,7 @@ use crate::schema::{Leaf, Physical};
 
 pub struct Pages {
     file: Rc<VerifiedFile>,
+    shelf: Shelf,
     codec: Codec,
     physical: Physical,
     /// For repetition, then definition.
@@ -40,6 +42,7 @@ struct Page {
 impl Pages {
     pub fn new(
         file: &Rc<VerifiedFile>,
+        shelf: &Shelf,
         chunk: &ColumnChunkMetaData,
         leaf: &Leaf,
         share_bytes: usize,
@@ -54,6 +57,7 @@ impl Pages {
         };
         Ok(Pages {
             file: file.clone(),
+            shelf: shelf.clone(),
             codec: chunk.compression_codec(),
             physical: leaf.physical,
             levels_max: [leaf.repetition_max().into(), leaf.definition_max().into()],
@@ -133,6 +137,7 @@ impl Pages {
             range,
             codec: self.codec,
             raw_bytes: header.raw_bytes,
+            shelf: self.shelf.clone(),
         };
         if header.crc.is_some() && header.crc != Some(stored.crc()?) {
             return Err(corrupt("a page fails its checksum"));

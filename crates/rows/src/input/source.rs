@@ -3,6 +3,7 @@
 //! A page that fits its share is decompressed whole. A larger one is streamed. An open zstd or
 //! Brotli stream holds a window of megabytes, so unless the page dwarfs that, the stream is closed
 //! after each share and started again for the next: CPU is spent where memory is short.
+//! If none of that fits, the page is shelved.
 
 use std::io::{self, BufRead, ErrorKind, Read};
 use std::ops::Range;
@@ -11,6 +12,7 @@ use std::rc::Rc;
 use parquet::basic::CompressionCodec as Codec;
 
 use super::lz::{Format, LzStream};
+use super::shelf::{Loan, Shelf, Shelved};
 use super::verified::{Stretch, VerifiedFile, unwrap_error};
 use super::{Result, corrupt};
 use crate::column::reserve;
@@ -18,6 +20,7 @@ use crate::column::reserve;
 /// Below this, a page takes less than any stream.
 const WHOLE_BYTES_MIN: usize = 64 << 10;
 const STEP_BYTES: usize = 64 << 10;
+const SHELF_STEP_BYTES_MIN: usize = 1 << 10;
 const STREAM_PIECES: u64 = 4;
 const PASSES_MAX: usize = 12;
 
@@ -31,6 +34,7 @@ pub struct Stored {
     pub range: Range<u64>,
     pub codec: Codec,
     pub raw_bytes: usize,
+    pub shelf: Shelf,
 }
 
 /// Decompresses whole pages, for all columns of a file.
@@ -45,14 +49,18 @@ pub struct Source {
     at: usize,
     /// The rest of a page that is not all in `buffer`.
     rest: Option<Box<Rest>>,
+    loan: Option<Loan>,
 }
 
 struct Rest {
-    stored: Stored,
-    fetched_bytes: usize,
+    origin: Origin,
+    unfetched: Range<usize>,
     step_bytes: usize,
-    stream: Option<Box<dyn Read>>,
-    keep_open: bool,
+}
+
+enum Origin {
+    File { stored: Stored, stream: Option<Box<dyn Read>>, keep_open: bool },
+    Shelf(Rc<Shelved>),
 }
 
 impl Stored {
@@ -87,7 +95,30 @@ impl Stored {
         })
     }
 
-    fn stream_bytes(&self) -> usize {
+    /// Fills `out` from `offset`, where `stream` stands if there is one, and returns the stream.
+    fn fetch(
+        &self,
+        stream: Option<Box<dyn Read>>,
+        out: &mut [u8],
+        offset: usize,
+    ) -> io::Result<Box<dyn Read>> {
+        let mut stream = match stream {
+            Some(stream) => stream,
+            None => {
+                let mut stream = self.stream()?;
+                io::copy(&mut stream.by_ref().take(offset as u64), &mut io::sink())?;
+                stream
+            }
+        };
+        stream.read_exact(out)?;
+        // Reading on to the end makes the codec check its own checksum.
+        if offset + out.len() == self.raw_bytes && stream.read(&mut [0])? > 0 {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        Ok(stream)
+    }
+
+    pub fn stream_bytes(&self) -> usize {
         match self.codec {
             Codec::ZSTD | Codec::BROTLI => WIDE_STREAM_BYTES.min(self.raw_bytes + (320 << 10)),
             _ => LzStream::MEMORY_BYTES + (48 << 10),
@@ -98,7 +129,7 @@ impl Stored {
 impl Decompressor {
     pub const MEMORY_BYTES: usize = 256 << 10;
 
-    fn whole(&mut self, stored: &Stored) -> Result<Vec<u8>> {
+    pub fn whole(&mut self, stored: &Stored) -> Result<Vec<u8>> {
         let size = stored.raw_bytes;
         let input = || stored.file.read(stored.range.clone());
         let bytes = match stored.codec {
@@ -153,21 +184,78 @@ impl Source {
     pub fn open(stored: Stored, share_bytes: usize, whole: &mut Decompressor) -> Result<Source> {
         let wide = matches!(stored.codec, Codec::ZSTD | Codec::BROTLI);
         let whole_bytes = if wide { WHOLE_BYTES_MIN } else { stored.stream_bytes() };
+        let borrow = |bytes: usize| stored.shelf.borrow(bytes.saturating_sub(share_bytes));
         if stored.raw_bytes <= share_bytes.max(whole_bytes) {
-            return whole.whole(&stored).map(Source::from);
+            let bytes = whole.whole(&stored)?;
+            return match borrow(bytes.len().saturating_sub(SHELF_STEP_BYTES_MIN)) {
+                Some(loan) => Ok(Source { loan: Some(loan), ..Source::from(bytes) }),
+                None => Source::from(bytes).shelve(&stored.shelf, share_bytes),
+            };
         }
         let keep_open = !wide
             || share_bytes >= stored.stream_bytes() + STEP_BYTES
             || stored.raw_bytes > (PASSES_MAX * share_bytes).max(stored.stream_bytes());
         let passes = stored.raw_bytes.div_ceil(share_bytes.max(WHOLE_BYTES_MIN));
         let step_bytes = if keep_open { STEP_BYTES } else { stored.raw_bytes.div_ceil(passes) };
-        let rest = Rest { stored, fetched_bytes: 0, step_bytes, stream: None, keep_open };
-        Ok(Source { buffer: Vec::new(), at: 0, rest: Some(Box::new(rest)) })
+        match borrow(step_bytes + if keep_open { stored.stream_bytes() } else { 0 }) {
+            Some(loan) => Ok(Source::of_file(stored, step_bytes, keep_open, loan)),
+            None => {
+                let shelf = stored.shelf.clone();
+                Source::streaming(stored, Loan::default()).shelve(&shelf, share_bytes)
+            }
+        }
+    }
+
+    /// Keeps one stream open from the page's start to its end.
+    pub fn streaming(stored: Stored, loan: Loan) -> Source {
+        Source::of_file(stored, STEP_BYTES, true, loan)
+    }
+
+    fn of_file(stored: Stored, step_bytes: usize, keep_open: bool, loan: Loan) -> Source {
+        let unfetched = 0..stored.raw_bytes;
+        let origin = Origin::File { stored, stream: None, keep_open };
+        let rest = Some(Box::new(Rest { origin, unfetched, step_bytes }));
+        Source { rest, loan: Some(loan), ..Source::default() }
+    }
+
+    fn of_shelf(shelved: Rc<Shelved>, unfetched: Range<usize>, step_bytes: usize) -> Source {
+        let step_bytes = step_bytes.clamp(SHELF_STEP_BYTES_MIN, STEP_BYTES);
+        let rest = Rest { origin: Origin::Shelf(shelved), unfetched, step_bytes };
+        Source { rest: Some(Box::new(rest)), ..Source::default() }
+    }
+
+    fn shelve(mut self, shelf: &Shelf, step_bytes: usize) -> Result<Source> {
+        let (mut shelved, bytes) = (shelf.begin(), self.remaining());
+        self.pass(bytes, |bytes| shelved.append(bytes))?;
+        shelved.seal();
+        Ok(Source::of_shelf(Rc::new(shelved), 0..bytes, step_bytes))
+    }
+
+    /// A reader of its own for what lies `skipped` bytes ahead, as one of `forks`. There is none
+    /// for a page that is in memory. Any other is shelved first.
+    pub fn fork(&mut self, skipped: usize, forks: usize) -> Result<Option<Source>> {
+        let Some(Rest { origin, unfetched, step_bytes }) = self.rest.as_deref() else {
+            return Ok(None);
+        };
+        match origin {
+            Origin::File { stored, .. } => {
+                let (shelf, step_bytes) = (stored.shelf.clone(), *step_bytes);
+                *self = std::mem::take(self).shelve(&shelf, step_bytes)?;
+                self.fork(skipped, forks)
+            }
+            Origin::Shelf(shelved) => {
+                let ahead = unfetched.end - self.remaining() + skipped..unfetched.end;
+                Ok(Some(Source::of_shelf(shelved.clone(), ahead, step_bytes / forks)))
+            }
+        }
+    }
+
+    pub fn is_paid_for(&self) -> bool {
+        self.loan.as_ref().is_some_and(|loan| !loan.is_empty())
     }
 
     pub fn remaining(&self) -> usize {
-        let unfetched = self.rest.as_ref().map_or(0, |it| it.stored.raw_bytes - it.fetched_bytes);
-        self.buffer.len() - self.at + unfetched
+        self.buffer.len() - self.at + self.rest.as_ref().map_or(0, |rest| rest.unfetched.len())
     }
 
     #[inline]
@@ -181,13 +269,22 @@ impl Source {
 
     /// Like [`Source::take`], but a long value is never held twice.
     #[inline]
-    pub fn append_to(&mut self, mut count: usize, out: &mut Vec<u8>) -> Result<()> {
+    pub fn append_to(&mut self, count: usize, out: &mut Vec<u8>) -> Result<()> {
+        if count > STEP_BYTES {
+            crate::overdraft::load(count);
+        }
         reserve(out, count.min(self.remaining()));
+        self.pass(count, |bytes| out.extend_from_slice(bytes))
+    }
+
+    /// Shows `count` bytes to `visit`, a step at a time.
+    #[inline]
+    pub fn pass(&mut self, mut count: usize, mut visit: impl FnMut(&[u8])) -> Result<()> {
         while count > STEP_BYTES {
-            out.extend_from_slice(self.take(STEP_BYTES)?);
+            visit(self.take(STEP_BYTES)?);
             count -= STEP_BYTES;
         }
-        out.extend_from_slice(self.take(count)?);
+        visit(self.take(count)?);
         Ok(())
     }
 
@@ -215,14 +312,21 @@ impl Source {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let open = self.rest.as_ref().filter(|rest| rest.keep_open);
-        self.buffer.capacity() + open.map_or(0, |rest| rest.stored.stream_bytes())
+        self.buffer.capacity() + self.stream_bytes(true)
     }
 
     /// What fetching more of the page takes for a moment.
     pub fn passing_bytes(&self) -> usize {
-        let closed = self.rest.as_ref().filter(|rest| !rest.keep_open);
-        closed.map_or(0, |rest| rest.stored.stream_bytes())
+        self.stream_bytes(false)
+    }
+
+    fn stream_bytes(&self, kept_open: bool) -> usize {
+        match self.rest.as_ref().map(|rest| &rest.origin) {
+            Some(Origin::File { stored, keep_open, .. }) if *keep_open == kept_open => {
+                stored.stream_bytes()
+            }
+            _ => 0,
+        }
     }
 
     #[cold]
@@ -236,42 +340,28 @@ impl Source {
         let target = count.max(held + rest.step_bytes).min(remaining);
         self.buffer.reserve_exact(target - held);
         self.buffer.resize(target, 0);
-        match rest.fetch(&mut self.buffer[held..]) {
+        let (out, offset) = (&mut self.buffer[held..], rest.unfetched.start);
+        rest.unfetched.start += out.len();
+        let (stored, stream, keep_open) = match &mut rest.origin {
+            Origin::Shelf(shelved) => return shelved.read(out, offset),
+            Origin::File { stored, stream, keep_open } => (stored, stream, *keep_open),
+        };
+        match stored.fetch(stream.take(), out, offset) {
+            Ok(open) => *stream = keep_open.then_some(open),
             Err(error) if error.kind() == ErrorKind::Unsupported => {
-                let page = Decompressor::default().whole(&rest.stored)?;
+                let page = Decompressor::default().whole(stored)?;
                 self.buffer.truncate(held);
-                self.buffer.extend_from_slice(&page[rest.fetched_bytes..]);
+                self.buffer.extend_from_slice(&page[offset..]);
                 self.rest = None;
-                Ok(())
             }
-            outcome => outcome.map_err(unwrap_error),
+            Err(error) => return Err(unwrap_error(error)),
         }
+        Ok(())
     }
 }
 
 impl From<Vec<u8>> for Source {
     fn from(buffer: Vec<u8>) -> Source {
-        Source { buffer, at: 0, rest: None }
-    }
-}
-
-impl Rest {
-    fn fetch(&mut self, out: &mut [u8]) -> io::Result<()> {
-        let mut stream = match self.stream.take() {
-            Some(stream) => stream,
-            None => {
-                let mut stream = self.stored.stream()?;
-                io::copy(&mut stream.by_ref().take(self.fetched_bytes as u64), &mut io::sink())?;
-                stream
-            }
-        };
-        stream.read_exact(out)?;
-        // Reading on to the end makes the codec check its own checksum.
-        if self.fetched_bytes + out.len() == self.stored.raw_bytes && stream.read(&mut [0])? > 0 {
-            return Err(ErrorKind::InvalidData.into());
-        }
-        self.fetched_bytes += out.len();
-        self.stream = self.keep_open.then_some(stream);
-        Ok(())
+        Source { buffer, ..Source::default() }
     }
 }

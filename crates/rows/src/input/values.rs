@@ -1,8 +1,6 @@
 //! The values of a data page, in each of Parquet's encodings.
 
-use std::vec::IntoIter;
-
-use super::delta::Delta;
+use super::delta::{Delta, Lengths};
 use super::dictionary::Dictionary;
 use super::hybrid::Hybrid;
 use super::source::Source;
@@ -39,10 +37,12 @@ enum Decoder {
     Delta(Delta),
     /// Each string may begin like the one before.
     Strings {
-        prefixes: Option<IntoIter<u32>>,
-        suffixes: IntoIter<u32>,
+        prefixes: Option<Lengths>,
+        suffixes: Lengths,
         previous: Vec<u8>,
     },
+    /// The first byte of every value, then the second, and so on.
+    Lanes(Vec<Source>),
 }
 
 impl ValueReader {
@@ -97,13 +97,21 @@ impl ValueReader {
                     out.words[start..].iter_mut().for_each(|word| *word = *word as i32 as u64);
                 }
             }
+            Decoder::Lanes(lanes) => {
+                let (width, count) = (lanes.len(), count.min(bytes_max.div_ceil(lanes.len()).max(1)));
+                let mut plain = vec![0; count * width];
+                for (lane, source) in lanes.iter_mut().enumerate() {
+                    weave(source.take(count)?, lane, width, &mut plain);
+                }
+                return read_plain(self.physical, &mut Source::from(plain), count, usize::MAX, out);
+            }
             Decoder::Strings { prefixes, suffixes, previous } => {
                 return until_full(count, bytes_max, out, |data| {
                     let bad = || corrupt("a page has bad string lengths");
-                    let (start, suffix) = (data.len(), suffixes.next().ok_or_else(bad)? as usize);
+                    let (start, suffix) = (data.len(), suffixes.next()?);
                     if let Some(prefixes) = prefixes {
-                        let prefix = prefixes.next().filter(|&it| it as usize <= previous.len());
-                        previous.truncate(prefix.ok_or_else(bad)? as usize);
+                        let prefix = Some(prefixes.next()?).filter(|&it| it <= previous.len());
+                        previous.truncate(prefix.ok_or_else(bad)?);
                         source.append_to(suffix, previous)?;
                         data.extend_from_slice(previous);
                     } else {
@@ -125,8 +133,9 @@ impl ValueReader {
                 Decoder::Bits { bytes, .. } => bytes.capacity(),
                 Decoder::Indexes { ready, .. } => 4 * ready.capacity(),
                 Decoder::Strings { suffixes, previous, .. } => {
-                    16 * suffixes.len() + previous.capacity()
+                    2 * suffixes.memory_bytes() + previous.capacity()
                 }
+ Decoder::Lanes(lanes) => lanes.iter().map(Source::memory_bytes).sum(),
                 _ => 0,
             }
     }
@@ -145,9 +154,9 @@ impl ValueReader {
             (5, Int32 | Int64) => Decoder::Delta(Delta::open(source, values_max)?),
             (6 | 7, Bytes | Fixed(_)) => Decoder::Strings {
                 prefixes: (encoding == 7)
-                    .then(|| Delta::lengths(source, values_max))
+                    .then(|| Lengths::open(source, values_max))
                     .transpose()?,
-                suffixes: Delta::lengths(source, values_max)?,
+                suffixes: Lengths::open(source, values_max)?,
                 previous: Vec::new(),
             },
             (9, Int32 | Float) => self.unsplit(4)?,
@@ -157,20 +166,30 @@ impl ValueReader {
         })
     }
 
-    /// Turns a BYTE_STREAM_SPLIT page into a plain one.
+    /// Turns a BYTE_STREAM_SPLIT page into a plain one, if it is in memory.
     fn unsplit(&mut self, width: usize) -> Result<Decoder> {
         if !self.source.remaining().is_multiple_of(width) {
             return Err(corrupt("a page has the wrong size"));
         }
         let count = self.source.remaining() / width;
+        if count > 0 {
+            let lanes = (0..width).map(|lane| self.source.fork(lane * count, width));
+            if let Some(lanes) = lanes.collect::<Result<_>>()? {
+                self.source = Source::default();
+                return Ok(Decoder::Lanes(lanes));
+            }
+        }
         let mut plain = vec![0; count * width];
         for lane in 0..width {
-            let bytes = self.source.take(count)?;
-            plain.chunks_exact_mut(width).zip(bytes).for_each(|(value, &byte)| value[lane] = byte);
+            weave(self.source.take(count)?, lane, width, &mut plain);
         }
         self.source = Source::from(plain);
         Ok(Decoder::Plain)
     }
+}
+
+fn weave(bytes: &[u8], lane: usize, width: usize, plain: &mut [u8]) {
+    plain.chunks_exact_mut(width).zip(bytes).for_each(|(value, &byte)| value[lane] = byte);
 }
 
 /// As [`ValueReader::read`]. Booleans must be read all at once.

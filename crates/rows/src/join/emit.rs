@@ -92,7 +92,16 @@ impl<'a, 'w> Emitter<'a, 'w> {
             (0..keys).map(|at| (self.outer, at)).chain(Side::BOTH.into_iter().flat_map(payload));
         let sources =
             columns.map(|(side, at)| Some((&self.batches[side]?.columns[at], &*self.rows[side])));
-        self.writer.append(sources, self.rows.left.len())?;
+        // Such a pair would end the row group anyway, since one of its rows is new.
+        let overflows = |side| match (self.batches[side], &*self.rows[side]) {
+            (Some(batch), &[row]) => self.writer.overflows(batch.row_bytes(row as usize)),
+            _ => false,
+        };
+        if Side::BOTH.into_iter().all(overflows) {
+            self.writer.append_group(sources)?;
+        } else {
+            self.writer.append(sources, self.rows.left.len())?;
+        }
         self.rows.left.clear();
         self.rows.right.clear();
         Ok(())

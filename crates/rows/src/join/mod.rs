@@ -11,6 +11,7 @@ use bytes::Bytes;
 use lazyjoin_model::{FileFacts, Side, Sides, Tally};
 
 use crate::output::SegmentWriter;
+use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::{Allowance, ChunkSums, Content, Shape};
 use blocks::Blocks;
 use sweep::Joiner;
@@ -33,6 +34,22 @@ pub struct StoredBlock<H> {
     pub rows: u32,
     /// Whatever the receiver needs to find the block's bytes.
     pub handle: H,
+}
+
+/// Finds the bytes of a stored block.
+pub trait BlockHandle {
+    fn bytes(&self) -> u64;
+    fn read(&self) -> io::Result<Bytes>;
+}
+
+impl BlockHandle for Bytes {
+    fn bytes(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read(&self) -> io::Result<Bytes> {
+        Ok(self.clone())
+    }
 }
 
 /// The input of one join.
@@ -74,17 +91,20 @@ pub enum JoinError {
 /// Joins stored blocks, partition by partition, and writes one Parquet file to `out`.
 ///
 /// A block is read more than once if its partition does not fit in the allowance.
-pub fn join<H>(
+pub fn join<H: BlockHandle>(
     shape: &Shape,
     intake: Intake<H>,
-    mut read: impl FnMut(&H) -> io::Result<Bytes>,
     allowance: Allowance<'_>,
     mut out: impl Write + Send,
 ) -> Result<Joined, JoinError> {
     let Intake { blocks: mut stored, owns, result_rows_max } = intake;
+    let _account = Account::open(&SCANS_AND_JOINS, allowance.memory_bytes);
     stored.sort_by_key(|block| (block.partition, block.side, block.content));
     let listed = stored.iter().map(|it| (it.partition, it.side, it.content, it.rows));
-    let mut read = |index: usize| read(&stored[index].handle);
+    let mut read = |index: usize| {
+ crate::overdraft::load(stored[index].handle.bytes() as usize);
+ stored[index].handle.read()
+};
     let blocks = Blocks::new(shape, listed, &mut read, allowance);
 
     let usable_bytes = allowance.memory_bytes.saturating_sub(RESERVED_BYTES);

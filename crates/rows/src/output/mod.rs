@@ -116,13 +116,38 @@ impl<'a> SegmentWriter<'a> {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<(FileFacts, ChunkSums), JoinError> {
+    /// Whether a row of so many bytes is more than a row group can hold.
+    pub fn overflows(&self, row_bytes: usize) -> bool {
+        row_bytes > self.group_bytes_max
+    }
+
+    /// Writes one row as a row group, a column at a time, so that only one of its values is copied
+    /// at once.
+    pub fn append_group<'c>(
+        &mut self,
+        sources: impl Iterator<Item = Option<(&'c Column, &'c [u32])>>,
+    ) -> Result<(), JoinError> {
+        self.end_group()?;
+        let mut written = Vec::new();
+        for (chunk, source) in self.chunks.iter_mut().zip(sources) {
+            chunk.stage(source, 1)?;
+            self.decoded_bytes += chunk.plain_bytes() as u64;
+            chunk.write_page(&mut self.compressor, true, 0).map_err(unwritable)?;
+            written.push(chunk.write_chunk(&mut self.compressor, &mut self.sink)?);
+        }
+        self.footer.push_group(1, &written);
+        Ok(())
+    }
+
+    fn end_group(&mut self) -> Result<(), JoinError> {
         if self.staged_rows > 0 {
             self.write_pages(true)?;
         }
-        if self.group_rows > 0 {
-            self.write_group()?;
-        }
+        if self.group_rows > 0 { self.write_group() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<(FileFacts, ChunkSums), JoinError> {
+        self.end_group()?;
         let (rows, parts_max) = (self.footer.rows, self.footer.groups.max(1) as u32);
         for piece in self.footer.finish().map_err(unwritable)? {
             self.sink.write(&piece)?;

@@ -3,7 +3,7 @@
 use lazyjoin_model::Span;
 
 use super::codec::Encoder;
-use super::{CHECKSUM_BYTES, Granule, Run, checksum};
+use super::{CHECKSUM_BYTES, Granule, LONG_ROW_BYTES, Run, checksum};
 use crate::bits::put_varint;
 use crate::column::{Batch, reserve};
 
@@ -87,10 +87,14 @@ impl RunBuilder {
         let mut rest = order.as_slice();
         while let Some(&first) = rest.first() {
             let (start, mut previous) = (bytes.len(), partition(first));
-            while let Some(&head) = rest.first().filter(|_| bytes.len() - start < granule_bytes) {
+            let may_join = |next: u32| next == first || row(next).len() < LONG_ROW_BYTES;
+            while let Some(&head) = rest.first()
+                && bytes.len() - start < granule_bytes
+                && may_join(head)
+            {
                 let (room, mut length) = (granule_bytes - (bytes.len() - start), 0);
                 let fits = |&&next: &&u32| {
-                    let fits = length < room && partition(next) == partition(head);
+                    let fits = length < room && partition(next) == partition(head) && may_join(next);
                     length += if fits { row(next).len() } else { 0 };
                     fits
                 };
@@ -114,7 +118,7 @@ impl RunBuilder {
     fn run_bytes_max(&self) -> usize {
         let cells = self.partitions.len().min(self.keep.len() as usize);
         let bytes = self.encoded.len() + CELL_BYTES_MAX * cells;
-        bytes + (bytes / GRANULE_BYTES_MIN + 1) * 2 * (CELL_BYTES_MAX + CHECKSUM_BYTES)
+        bytes + (bytes / GRANULE_BYTES_MIN + 2) * 2 * (CELL_BYTES_MAX + CHECKSUM_BYTES)
     }
 
     /// The rows by partition, and within a partition as they came.

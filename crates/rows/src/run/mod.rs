@@ -3,6 +3,7 @@
 //! ```text
 //!   run      = granule*
 //!   granule  = cell* checksum        closed by the row that takes it past a few KiB
+//!                                    (a long row has one to itself)
 //!   cell     = partition, length, row*      the partition as a step from the cell before
 //! ```
 //!
@@ -22,6 +23,7 @@ pub(crate) use builder::RunBuilder;
 use codec::Codec;
 
 const CHECKSUM_BYTES: usize = 8;
+const LONG_ROW_BYTES: usize = 128 << 10;
 
 /// The part of a run that stays in memory, wherever its bytes are.
 #[derive(Debug)]
@@ -76,7 +78,14 @@ impl Run {
             return 0..0;
         }
         let before = |partition| self.granules.partition_point(|it| it.first_partition < partition);
-        before(partitions.start).saturating_sub(1)..before(partitions.end)
+        let first = before(partitions.start);
+        let straddling = first.checked_sub(1).filter(|&granule| !self.is_long_row(granule));
+        straddling.unwrap_or(first)..before(partitions.end)
+    }
+
+    /// Whether the granule is so large that it must be a single row.
+    pub(crate) fn is_long_row(&self, granule: usize) -> bool {
+        self.offset(granule + 1) - self.offset(granule) > 2 * LONG_ROW_BYTES as u64
     }
 
     /// Where a granule starts, or the last one ends.

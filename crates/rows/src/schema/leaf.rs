@@ -108,6 +108,16 @@ impl Leaf {
 }
 
 impl Physical {
+    /// What a value takes in the plain encoding, if that is a constant number of bytes.
+    pub fn plain_bytes(self) -> Option<usize> {
+        match self {
+            Physical::Int32 | Physical::Float => Some(4),
+            Physical::Int64 | Physical::Double => Some(8),
+            Physical::Fixed(length) => Some(length),
+            Physical::Boolean | Physical::Bytes => None,
+        }
+    }
+
     pub fn kind(self) -> Kind {
         match self {
             Physical::Boolean | Physical::Int32 | Physical::Int64 => Kind::Integer,

@@ -75,7 +75,12 @@ pub fn decimal_storage(precision: i32) -> (Storage, i32) {
         ..=9 => (Storage::INT32, -1),
         10..=18 => (Storage::INT64, -1),
         19..=38 => (Storage::FIXED_LEN_BYTE_ARRAY, 16),
-        _ => (Storage::FIXED_LEN_BYTE_ARRAY, 32),
+        // DuckDB reads these as doubles, rounded in a way that depends on their width. So they keep
+        // the width that common writers give them.
+        _ => {
+            let bits = f64::from(precision) * std::f64::consts::LOG2_10 + 1.0;
+            (Storage::FIXED_LEN_BYTE_ARRAY, ((bits / 8.0).ceil() as i32).min(32))
+        }
     }
 }
 

@@ -152,7 +152,7 @@ fn a_full_disk_and_a_cancellation_keep_their_meaning() {
 
     let intake = job.intake(job.extent().whole()).unwrap();
     let join = |allowance| {
-        join(&job.shape, intake.clone(), |it| Ok(it.clone()), allowance, &mut [0; 100][..])
+        join(&job.shape, intake.clone(), allowance, &mut [0; 100][..])
     };
     assert!(matches!(join(roomy), Err(JoinError::Write(it)) if it.kind() == ErrorKind::WriteZero));
     assert!(matches!(join(cancelled), Err(JoinError::Cancelled)));

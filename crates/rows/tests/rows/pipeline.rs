@@ -66,6 +66,7 @@ pub struct Job {
     pub splits: Sides<Vec<(PathBuf, ChunkSums, Part)>>,
     pub memory_bytes: usize,
     pub merge_bytes: usize,
+    pub stow: Stow,
 }
 
 impl Job {
@@ -93,6 +94,7 @@ impl Job {
             splits,
             memory_bytes: MEMORY_BYTES_MIN,
             merge_bytes: 256 << 10,
+ stow: stow_in_memory(),
         })
     }
 
@@ -103,7 +105,7 @@ impl Job {
 
     pub fn split(&self, side: Side, index: u32) -> Split<'_> {
         let (path, sums, part) = &self.splits[side][index as usize];
-        Split { id: SplitId { side, index }, path, part: *part, sums }
+        Split { id: SplitId { side, index }, path, part: *part, sums, stow: &self.stow }
     }
 
     pub fn scan(
@@ -150,7 +152,7 @@ impl Job {
 
     pub fn join(&self, intake: Intake<Bytes>) -> Result<(Joined, Vec<u8>), JoinError> {
         let (mut file, allowance) = (Vec::new(), allowance(self.memory_bytes));
-        let joined = join(&self.shape, intake, |bytes| Ok(bytes.clone()), allowance, &mut file)?;
+        let joined = join(&self.shape, intake, allowance, &mut file)?;
         // Arrow's reader forgives a missing dictionary if only nulls refer to it, and DuckDB's does not.
         let footer =
             ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(file.clone())).unwrap();

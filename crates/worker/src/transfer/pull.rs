@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lazyjoin_protocol::data::{DataRequest, Piece, Pull};
-use lazyjoin_rows::{Content, StoredBlock};
+use lazyjoin_rows::{BlockHandle, Content, StoredBlock};
 use lazyjoin_wire::Meter;
 
 use super::{Peer, Setback};
@@ -88,14 +88,11 @@ async fn encode_here(
         let mut batch = encoding.await.map_err(Setback::Refused)?;
         next = batch.rest.take().map(Encoder::encode);
         for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
-            spool.begin(StoredBlock {
-                side,
-                content,
-                partition,
-                rows,
-                handle: handle.len() as u32,
-            });
-            spool.append(&handle).await.map_err(Setback::Local)?;
+            spool.begin(StoredBlock { side, content, partition, rows, handle: handle.bytes() });
+            let mut parts = handle.parts(node);
+            while let Some(part) = parts.next().await.map_err(Setback::Refused)? {
+                spool.append(&part).await.map_err(Setback::Local)?;
+            }
         }
     }
     Ok(())
