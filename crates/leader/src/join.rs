@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lazyjoin_catalog::{Command, Denial};
 use lazyjoin_ledger::{Entry, Mismatch, Rejection};
-use lazyjoin_model::{Failure, JobId, Policy, SegmentId, Work, WorkerId};
+use lazyjoin_model::{Failure, How, JobId, Policy, SegmentId, Side, Work, WorkerId};
 use lazyjoin_placement::{Schedule, Step, View};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Progress;
@@ -45,12 +45,18 @@ impl Join {
         let (Work::Join(request), Some(join)) = (&running.request.work, &running.join) else {
             unreachable!("the job is a join")
         };
+        let tables = cluster.view(job).expect("it is running").tables;
         let brief = Arc::new(Brief {
             job,
             spec: request.spec.clone(),
-            schemas: cluster.view(job).expect("it is running").tables.map(|t| t.schema.clone()),
+            schemas: tables.map(|t| t.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
+            big_side: if tables.left.bytes() < tables.right.bytes() {
+                Side::Right
+            } else {
+                Side::Left
+            },
         });
         let segments = cluster.view(job).expect("it is running").ledger.segments().len();
         let (home, popular) = (brief.partitioning.home(), brief.partitioning.popular.len());
@@ -58,8 +64,8 @@ impl Join {
         let mut join = Join {
             job,
             policy,
+            schedule: new_schedule(job, brief.spec.how, policy, cluster),
             brief,
-            schedule: new_schedule(job, policy, cluster),
             committer: Committer::default(),
             record: Record::new(watch.started_at),
             watch,
@@ -202,19 +208,19 @@ impl Join {
         let redo = Entry::Redo { serial_min: REDO_SERIAL_MIN };
         cluster.log.apply_surely(Command::Enter(self.job, redo));
         cluster.outbox.broadcast(Order::Close(self.job));
-        self.schedule = new_schedule(self.job, self.policy, cluster);
+        self.schedule = new_schedule(self.job, self.brief.spec.how, self.policy, cluster);
         self.committer = Committer::default();
         (self.headway, self.gains) = (Headway::default(), 0);
         self.open_everywhere(cluster);
     }
 }
 
-fn new_schedule(job: JobId, policy: Policy, cluster: &mut Cluster) -> Schedule {
+fn new_schedule(job: JobId, how: How, policy: Policy, cluster: &mut Cluster) -> Schedule {
     let block = cluster.random.random_range(0..REDO_SERIAL_MIN / SERIALS_PER_SCHEDULE - 1);
     let join = cluster.catalog().jobs().join(job).expect("the join is running");
     let floor = if join.ledger.was_redone() { REDO_SERIAL_MIN } else { 0 };
     let view = cluster.view(job).expect("the join is running");
-    Schedule::new(job, &join.plan, policy, floor + block * SERIALS_PER_SCHEDULE, view)
+    Schedule::new(job, &join.plan, how, policy, floor + block * SERIALS_PER_SCHEDULE, view)
 }
 
 impl Cluster {

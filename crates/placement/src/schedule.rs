@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
-    Failure, JobId, Location, Plan, Policy, SegmentId, Sides, SplitId, Table, WorkerId,
+    Failure, How, JobId, Location, Plan, Policy, SegmentId, Sides, SplitId, Table, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -65,7 +65,14 @@ pub(crate) struct Receiver {
 
 impl Schedule {
     /// Claims are numbered from `first_serial`, and must not meet numbers used before.
-    pub fn new(job: JobId, plan: &Plan, policy: Policy, first_serial: u64, view: View) -> Schedule {
+    pub fn new(
+        job: JobId,
+        plan: &Plan,
+        how: How,
+        policy: Policy,
+        first_serial: u64,
+        view: View,
+    ) -> Schedule {
         let tables: Sides<&Table> = view.tables;
         let bytes = Sides::from_fn(|side| {
             plan.splits[side].iter().map(|&split| split_bytes(tables[side], split)).collect()
@@ -82,7 +89,7 @@ impl Schedule {
             outlook: Outlook::new(tables.left.bytes() + tables.right.bytes()),
             patience: Patience::default(),
             upkeep: Upkeep::default(),
-            window: Window::new(plan.extent().whole().partitions),
+            window: Window::new(plan.extent(), how),
             hot: Vec::new(),
             next_serial: first_serial,
             moves: 0,
@@ -122,7 +129,7 @@ impl Schedule {
         for id in Vec::from_iter(self.claims.of(worker).map(|open| open.claim.id)) {
             self.drop_claim(id, out);
         }
-        self.order(worker, JobOrder::Window(self.window.span), out);
+        self.order(worker, JobOrder::Window(self.window.span()), out);
         out.push(Step::Order(worker, self.senders.all_sources()));
 
         let Some(holdings) = holdings else { return };
@@ -130,8 +137,7 @@ impl Schedule {
             self.scanned(worker, scanned, view, out);
         }
         for (claim, written) in holdings.claims {
-            let is_in_reach =
-                written.is_some() || self.window.span.encloses(claim.cover.partitions);
+            let is_in_reach = written.is_some() || self.window.cover.encloses(claim.cover);
             let is_known = self.claims.get(claim.id).is_some();
             if is_known || !is_in_reach || view.ledger.admits(claim.id, claim.cover).is_err() {
                 self.order(worker, JobOrder::Release(claim.id), out);
@@ -231,8 +237,8 @@ impl Schedule {
             out.push(Step::Enter(Entry::Totals(scanned.split, scanned.totals)));
         }
         self.sizes.note(scanned);
-        if scanned.window == self.window.span {
-            self.senders.scanned(worker, scanned.split, view, &self.shares);
+        if scanned.window == self.window.span() {
+            self.senders.scanned(worker, scanned.split, view, &self.shares, out);
         }
     }
 
@@ -283,7 +289,7 @@ impl Schedule {
             }
             Fault::ScratchFull | Fault::DiskFull => {
                 let can_go_elsewhere = self.senders.has_other_holder(worker, split, view);
-                if (fault == Fault::DiskFull && can_go_elsewhere) || !self.window.narrow() {
+                if (fault == Fault::DiskFull && can_go_elsewhere) || !self.narrow_window() {
                     out.push(Step::Strike(worker, fault.to_string()));
                 }
             }

@@ -173,8 +173,8 @@ impl Schedule {
     /// With few transfers left, no link has the backlog by which it could be found slow. But most
     /// workers are idle, so whatever is overdue can be raced for nothing.
     fn race_the_last(&mut self, are_sources_ready: bool, view: View, out: &mut Vec<Step>) {
-        let is_end = self.claims.unclaimed().covers_in(self.window.span).next().is_none()
-            && self.claims.counted_len() <= view.fleet.live().count() / 2;
+        let is_end =
+            self.is_window_claimed() && self.claims.counted_len() <= view.fleet.live().count() / 2;
         if !is_end {
             return;
         }

@@ -1,9 +1,10 @@
 //! Fits a join into less scratch than a worker's share.
 //!
 //! Scans keep the rows of a *window* of partitions. When those are all fetched, the window slides
-//! on and everything is scanned again. With enough scratch, the window is the whole join.
+//! on and everything is scanned again. With enough scratch, the window is the whole join. A hot
+//! partition may be too large by itself, and then the window takes only some of its splits.
 
-use lazyjoin_model::{Cover, Span};
+use lazyjoin_model::{Cover, Extent, How, Sides, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
 use crate::{Schedule, Step, View};
@@ -14,70 +15,121 @@ pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
-    pub span: Span,
-    /// The widest that fits, once that has been judged.
-    width: Option<u32>,
+    pub cover: Cover,
+    how: How,
+    /// How much of the input's Parquet fits, once that has been judged.
+    room_bytes: Option<f64>,
+    /// Whether `cover` must give way to a smaller one.
+    is_too_large: bool,
     /// The end of the furthest window that has been scanned.
     scanned_to: u32,
 }
 
 impl Window {
-    pub fn new(span: Span) -> Window {
-        Window { span, width: None, scanned_to: 0 }
+    pub fn new(extent: Extent, how: How) -> Window {
+        Window { cover: extent.whole(), how, room_bytes: None, is_too_large: false, scanned_to: 0 }
+    }
+
+    pub fn span(&self) -> Span {
+        self.cover.partitions
     }
 
     pub fn clip(&self, cover: Cover) -> Cover {
-        Cover { partitions: cover.partitions.intersect(self.span), ..cover }
+        cover.intersect(self.cover)
     }
 
-    /// A sender's scratch is full. Returns whether a narrower window is possible.
-    pub fn narrow(&mut self) -> bool {
-        self.width = Some(self.span.len().div_ceil(2));
-        self.span.len() > 1
+    /// The splits whose rows or keys a claim over `cover` pulls.
+    fn splits_pulled(&self, cover: Cover, extent: Extent) -> Sides<Span> {
+        Sides::from_fn(|side| {
+            let all_keys = extent.owns(cover, side.other()) && self.how.emits_alone(side.other());
+            extent.splits_read(if all_keys { extent.whole() } else { cover }, side)
+        })
     }
 }
 
 impl Schedule {
-    pub(crate) fn slide_window(&mut self, view: View, out: &mut Vec<Step>) {
-        let partitions = view.ledger.extent().partitions;
-        let Some(width) = self.window.width.or_else(|| self.width_that_fits(view)) else { return };
-        self.window.width = Some(width);
+    /// A sender's scratch is full. Returns whether a smaller window is possible.
+    pub(crate) fn narrow_window(&mut self) -> bool {
+        let (cover, bytes) = (self.window.cover, self.sizes.bytes(self.window.cover));
+        // A hot partition that has come to light explains it, and then the room was judged well.
+        if !self.window.is_too_large && self.window.room_bytes.is_none_or(|room| bytes < 1.5 * room)
+        {
+            self.window.room_bytes = Some(bytes / 2.0);
+        }
+        self.window.is_too_large =
+            cover.partitions.len() > 1 || self.sizes.fit(cover, 0.0) != cover;
+        self.window.is_too_large
+    }
 
-        let span = self.window.span;
+    pub(crate) fn is_window_claimed(&self) -> bool {
+        let mut unclaimed = self.claims.unclaimed().covers_in(self.window.span());
+        !unclaimed.any(|cover| cover.overlaps(self.window.cover))
+    }
+
+    pub(crate) fn slide_window(&mut self, view: View, out: &mut Vec<Step>) {
+        if self.window.room_bytes.is_none() {
+            self.window.room_bytes = room_bytes(view);
+            let is_short = |room| room < self.outlook.input_bytes;
+            self.window.is_too_large = self.window.room_bytes.is_some_and(is_short);
+        }
+        let Some(room_bytes) = self.window.room_bytes else { return };
+        let span = self.window.span();
         if self.senders.is_scanned() && span.end > self.window.scanned_to {
             self.window.scanned_to = span.end;
             self.milestones += 1;
         }
         let fetching = || self.claims.counted().filter(|open| open.is_fetching());
-        let is_used =
-            fetching().next().is_some() || self.claims.unclaimed().covers_in(span).next().is_some();
-        if is_used && span.len() <= width {
+        let is_used = fetching().next().is_some() || !self.is_window_claimed();
+        if is_used && !self.window.is_too_large {
             return;
         }
         let unclaimed = self.claims.unclaimed().covers().take(1);
         let wanted = unclaimed.chain(fetching().map(|open| open.claim.cover));
-        let Some(start) = wanted.map(|cover| cover.partitions.start).min() else { return };
-        let span = Span::new(start, (start + width).min(partitions));
+        let Some(first) = wanted.min_by_key(|cover| cover.partitions.start) else { return };
+        let extent = view.ledger.extent();
+        let cover = self.window_from(first, room_bytes, extent);
+        let was_too_large = std::mem::take(&mut self.window.is_too_large);
+        if cover == self.window.cover {
+            return;
+        }
 
         let stranded = (self.claims.all())
-            .filter(|open| open.is_fetching() && !span.encloses(open.claim.cover.partitions));
+            .filter(|open| open.is_fetching() && !cover.encloses(open.claim.cover));
         for id in Vec::from_iter(stranded.map(|open| open.claim.id)) {
             self.revoke(id, "the window has moved", out);
         }
-        self.milestones += u64::from(self.window.span.len() > width);
-        self.window.span = span;
-        self.senders.restart();
+        self.milestones += u64::from(was_too_large);
+        self.window.cover = cover;
+        if cover.partitions != span {
+            self.senders.restart();
+            out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(cover.partitions))));
+        }
+        self.senders.confine(self.window.splits_pulled(cover, extent), out);
         self.warn("--scratch is short, so the input is scanned several times".into());
-        out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(span))));
     }
 
-    fn width_that_fits(&self, view: View) -> Option<u32> {
-        let capacities = view.fleet.live().filter_map(|worker| view.fleet.capacity(worker));
-        let mut room: Vec<_> = capacities.map(|capacity| capacity.run_bytes_max).collect();
-        room.sort_unstable();
-        // One worker with little room sheds its splits. It is the usual worker that counts.
-        let room_bytes = *room.get(room.len() / 2)? as f64 * room.len() as f64;
-        let passes = (self.outlook.input_bytes * RUN_BYTES_PER_INPUT_BYTE / room_bytes).ceil();
-        Some(view.ledger.extent().partitions.div_ceil((passes as u32).max(1)))
+    /// The largest window that fits, of those that begin with some of `first`.
+    fn window_from(&self, first: Cover, room_bytes: f64, extent: Extent) -> Cover {
+        let start = first.partitions.start;
+        let up_to = |end| Cover { partitions: Span::new(start, end), ..extent.whole() };
+        let (mut fitting, mut too_far) = (start, extent.partitions + 1);
+        while fitting + 1 < too_far {
+            match fitting.midpoint(too_far) {
+                end if self.sizes.bytes(up_to(end)) <= room_bytes => fitting = end,
+                end => too_far = end,
+            }
+        }
+        match fitting > start {
+            true => up_to(fitting),
+            false => self.sizes.fit(first.intersect(up_to(start + 1)), room_bytes),
+        }
     }
+}
+
+fn room_bytes(view: View) -> Option<f64> {
+    let capacities = view.fleet.live().filter_map(|worker| view.fleet.capacity(worker));
+    let mut room: Vec<_> = capacities.map(|capacity| capacity.run_bytes_max).collect();
+    room.sort_unstable();
+    // One worker with little room sheds its splits. It is the usual worker that counts.
+    Some(*room.get(room.len() / 2)? as f64 * room.len() as f64 / RUN_BYTES_PER_INPUT_BYTE)
 }

@@ -3,7 +3,7 @@
 //! A connection carries one request at a time, and may then be used for another.
 
 use bytes::Bytes;
-use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, Side, Sides, Span};
+use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, Side, Sides, Span, Tally};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
@@ -32,11 +32,21 @@ pub struct Pull {
     pub rows: Sides<Vec<u32>>,
     /// The splits whose keys alone are wanted.
     pub keys: Sides<Vec<u32>>,
+    /// Rows of this side are not wanted if this filter rules out their keys.
+    pub filter: Option<(Side, Bytes)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
-    Block { side: Side, keys_only: bool, partition: u32, rows: u32, bytes: u32 },
+    Block {
+        side: Side,
+        keys_only: bool,
+        partition: u32,
+        rows: u32,
+        bytes: u32,
+    },
     Bytes(Bytes),
     End(Result<(), Fault>),
+    /// Rows that a pull's filter ruled out. They count as taken in.
+    Dropped(Tally),
 }

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use lazyjoin_model::{
     Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, KeySample,
-    Location, Mark, Part, Partitioning, Schema, SegmentId, Sides, Site, Span, SplitId, SplitTotals,
-    Tally, Traffic, WorkerId,
+    Location, Mark, Part, Partitioning, Schema, SegmentId, Side, Sides, Site, Span, SplitId,
+    SplitTotals, Tally, Traffic, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,8 @@ pub struct Brief {
     pub schemas: Sides<Schema>,
     pub partitioning: Partitioning,
     pub extent: Extent,
+    /// The side whose rows are worth filtering by the keys of the other.
+    pub big_side: Side,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

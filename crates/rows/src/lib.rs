@@ -18,6 +18,7 @@ mod bits;
 mod block;
 mod column;
 mod distinct;
+mod filter;
 mod groups;
 mod guard;
 mod hash;
@@ -37,6 +38,7 @@ mod sums;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use block::{Block, Content};
+pub use filter::KeyFilter;
 pub use guard::expects_panic;
 pub use input::{Description, FileError, Stow, describe, describe_with, stow_in_memory};
 pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};

@@ -4,13 +4,14 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lazyjoin_model::{Side, Span};
+use lazyjoin_model::{Side, Span, Tally};
 
-use crate::Shape;
 use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Label};
 use crate::column::{Batch, SLOT_BYTES, reserve};
+use crate::hash::row_hashes;
 use crate::overdraft::{self, Account};
 use crate::run::Run;
+use crate::{KeyFilter, Shape};
 
 const READ_BYTES: u64 = 128 << 10;
 
@@ -51,6 +52,8 @@ pub struct Merge {
     partitions: Span,
     /// Where the first of `partitions` continues, if it was too large for one call.
     resume: Option<Position>,
+    filter: Option<Arc<KeyFilter>>,
+    dropped: Tally,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,7 +84,26 @@ impl Merge {
         partitions: Span,
         content: Content,
     ) -> Merge {
-        Merge { shape: shape.clone(), side, content, runs, partitions, resume: None }
+        Merge {
+            shape: shape.clone(),
+            side,
+            content,
+            runs,
+            partitions,
+            resume: None,
+            filter: None,
+            dropped: Tally::default(),
+        }
+    }
+
+    /// Leaves out the rows that `filter` rules out.
+    pub fn through(self, filter: Option<Arc<KeyFilter>>) -> Merge {
+        Merge { filter, ..self }
+    }
+
+    /// The rows that have been left out so far.
+    pub fn dropped(&self) -> Tally {
+        self.dropped
     }
 
     /// The most memory that a call to [`Merge::next`] takes, unless single rows are larger.
@@ -108,7 +130,11 @@ impl Merge {
                 self.partitions.start = span.end;
             }
             if !gathered.cells.is_empty() {
-                return Ok(self.encode(gathered));
+                let (blocks, dropped) = self.encode(gathered);
+                self.dropped += dropped;
+                if !blocks.is_empty() {
+                    return Ok(blocks);
+                }
             }
         }
         Ok(Vec::new())
@@ -189,11 +215,17 @@ impl Merge {
         Ok((gathered, None))
     }
 
-    fn encode(&self, Gathered { mut rows, mut cells }: Gathered) -> Vec<Block> {
+    fn encode(&self, Gathered { mut rows, mut cells }: Gathered) -> (Vec<Block>, Tally) {
         cells.sort_by_key(|cell| cell.partition);
         let kinds = self.shape.kinds(self.side, self.content);
         let (mut batch, mut encoder, mut blocks) =
             (Batch::new(kinds), block::Encoder::default(), Vec::new());
+        let mut dropped = Tally::default();
+        let mut emit = |label, batch: &Batch, rows| match self.sift(batch, rows, &mut dropped) {
+            None => blocks.push(encoder.encode(label, batch, rows)),
+            Some(kept) if kept.rows() == 0 => {}
+            Some(kept) => blocks.push(encoder.encode(label, &kept, kept.rows())),
+        };
         let last_partition = cells.last().map(|cell| cell.partition);
         for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
             let label =
@@ -207,7 +239,7 @@ impl Merge {
                     let row_bytes = SLOT_BYTES * kinds.len() + string_bytes;
                     if batch_bytes > 0 && batch_bytes + row_bytes > BLOCK_BYTES_MAX {
                         let before = batch.rows() - 1;
-                        blocks.push(encoder.encode(label, &batch, before));
+                        emit(label, &batch, before);
                         batch.advance(before, 0);
                         batch_bytes = 0;
                     }
@@ -215,11 +247,31 @@ impl Merge {
                 }
             }
             if Some(label.partition) == last_partition {
- rows = Vec::new();
- }
-            blocks.push(encoder.encode(label, &batch, batch.rows()));
+                rows = Vec::new();
+            }
+            emit(label, &batch, batch.rows());
             batch.advance(batch.rows(), BLOCK_BYTES_MAX / 2);
         }
-        blocks
+        (blocks, dropped)
+    }
+
+    /// Those of the first `rows` rows that pass the filter, unless that is all of them.
+    fn sift(&self, batch: &Batch, rows: usize, dropped: &mut Tally) -> Option<Batch> {
+        let admitted = self.filter.as_ref()?.admits(&batch.columns[..self.shape.keys()], rows);
+        if !admitted.contains(&false) {
+            return None;
+        }
+        let mut kept = Batch::new(self.shape.kinds(self.side, self.content));
+        for (row, hash_sum) in row_hashes(&batch.columns, 0..rows).into_iter().enumerate() {
+            if admitted[row] {
+                kept.columns
+                    .iter_mut()
+                    .zip(&batch.columns)
+                    .for_each(|(to, from)| to.push_from(from, row));
+            } else {
+                *dropped += Tally { rows: 1, hash_sum };
+            }
+        }
+        Some(kept)
     }
 }

@@ -21,7 +21,8 @@ pub fn sample(
     let rows_max = rows_max.min(memory_bytes / 32);
     let columns = &shape.shipped(split.id.side)[..shape.keys()];
     let input = Input::open(split.path, split.sums)?;
-    let mut reader = input.read(columns, split.part, split.stow, memory_bytes / 3, memory_bytes / 24)?;
+    let mut reader =
+        input.read(columns, split.part, split.stow, memory_bytes / 3, memory_bytes / 24)?;
 
     let (mut sample, mut keys) = (KeySample::default(), Vec::new());
     while (sample.rows as usize) < rows_max

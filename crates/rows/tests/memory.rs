@@ -137,14 +137,7 @@ fn every_stage_stays_within_its_allowance() {
                 })
             };
             check("scan", memory_bytes, peak_bytes(|| drop(scan().unwrap())));
-            let join = || {
-                join(
-                    &job.shape,
-                    intake.clone(),
-                    allowance,
-                    std::io::sink(),
-                )
-            };
+            let join = || join(&job.shape, intake.clone(), allowance, std::io::sink());
             check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
         }
         for target in [128 << 10, 1 << 20] {

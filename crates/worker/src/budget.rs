@@ -7,6 +7,7 @@
 //! | merges     | one for each pool thread  | pieces queue                        |
 //! | buffers    | a quota                   | transfers go on in small pieces     |
 //! | runs       | a quota, and then scratch | the scan fails with `ScratchFull`   |
+//! | indexes    | a quota, and then runs'   | the same                            |
 //! | blocks     | a quota, and then scratch | the claim fails with `ScratchFull`  |
 
 use lazyjoin_model::{KIB, MIB};
@@ -20,6 +21,8 @@ pub const MEMORY_BYTES_MIN: u64 = 16 * MIB;
 const SLACK_BYTES: u64 = 20 * MIB;
 /// Below this, one more thread gains less than the smaller runs and row groups lose.
 const WORKSPACE_BYTES_MIN: u64 = 9 * MIB;
+/// Indexes that outgrow their share and that of runs may take this much more of the 64 MiB.
+const INDEX_EXCESS_BYTES_MAX: u64 = 10 * MIB;
 /// Larger runs are no faster to merge.
 const SCAN_BYTES_MAX: u64 = 256 * MIB;
 
@@ -73,6 +76,10 @@ impl Budget {
             // claim that passes through it if it holds blocks.
             blocks: Room { memory_bytes: cache / 2, scratch_bytes: scratch_bytes / 4 },
         }
+    }
+
+    pub fn index_bytes_max(&self) -> u64 {
+        self.index_bytes + self.runs.memory_bytes + INDEX_EXCESS_BYTES_MAX
     }
 
     pub fn scan_bytes(&self) -> u64 {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use lazyjoin_model::{KeySample, Partitioning, SegmentId, Span};
+use lazyjoin_model::{KeySample, Partitioning, SegmentId, Sides, Span, Tally};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
-    Allowance, BlockHandle, Stow, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape, Split, StoredRun,
+    Allowance, BlockHandle, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape,
+    Split, StoredRun, Stow,
 };
 
 use crate::disk::{read_fault, write_fault};
@@ -51,8 +52,14 @@ impl ScanWork {
     fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
         let ScanWork { scan, shape, partitioning, window, counters } = self;
         let (reading, sums) = open(node, &scan, cancelled)?;
- let stow = stow(node, counters.clone());
-        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums, stow: &stow };
+        let stow = stow(node, counters.clone());
+        let split = Split {
+            id: scan.split,
+            path: &reading.path,
+            part: scan.part,
+            sums: &sums,
+            stow: &stow,
+        };
         let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
         let mut runs = Vec::new();
         let sink = |run, bytes| {
@@ -79,8 +86,14 @@ pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fau
         let shape =
             Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
         let (reading, sums) = open(&shared, &scan, cancelled)?;
- let stow = stow(&shared, Counters::default());
-        let split = Split { id: scan.split, path: &reading.path, part: scan.part, sums: &sums, stow: &stow };
+        let stow = stow(&shared, Counters::default());
+        let split = Split {
+            id: scan.split,
+            path: &reading.path,
+            part: scan.part,
+            sums: &sums,
+            stow: &stow,
+        };
         let allowance = Allowance { memory_bytes: shared.budget.scan_bytes() as usize, cancelled };
         let limits = (SAMPLE_ROWS_MAX, keys_max as usize);
         lazyjoin_rows::sample(&shape, seed, split, limits, allowance).map_err(file_fault)
@@ -119,6 +132,8 @@ pub struct JoinWork {
     pub serial: u64,
     pub shape: Shape,
     pub intake: Intake<Handle>,
+    /// Rows that a filter kept at their senders. They count as taken in.
+    pub ruled_out: Sides<Tally>,
 }
 
 impl JoinWork {
@@ -126,7 +141,7 @@ impl JoinWork {
     pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
         let (segment, blocks, shared) = (self.segment, self.intake.blocks.len(), node.clone());
         let block_bytes: u64 = self.intake.blocks.iter().map(|block| block.handle.bytes()).sum();
-        let queued = Instant::now();
+        let (ruled_out, queued) = (self.ruled_out, Instant::now());
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
             (queued.elapsed(), self.write(&shared, cancelled))
         });
@@ -137,7 +152,7 @@ impl JoinWork {
         node.sums.insert(sums);
         let (rows, bytes, sync) = (facts.rows, facts.bytes, syncing.elapsed());
         tracing::debug!(%segment, blocks, block_bytes, rows, bytes, ?waited, ?took, ?sync, "join");
-        Ok(Written { facts, intake })
+        Ok(Written { facts, intake: Sides::from_fn(|side| intake[side] + ruled_out[side]) })
     }
 
     fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
@@ -145,8 +160,7 @@ impl JoinWork {
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let allowance = Allowance { memory_bytes, cancelled };
-        let joined =
-            lazyjoin_rows::join(&self.shape, self.intake, allowance, &mut out);
+        let joined = lazyjoin_rows::join(&self.shape, self.intake, allowance, &mut out);
         let joined = joined.map_err(|error| match error {
             JoinError::Write(error) => write_fault(error),
             JoinError::TooLarge { rows_estimate } => Fault::TooLarge { rows: rows_estimate },

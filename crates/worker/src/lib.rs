@@ -14,6 +14,7 @@ mod compute;
 mod config;
 mod disk;
 mod dispatch;
+mod filtering;
 mod input;
 mod litter;
 mod mark;

@@ -8,7 +8,7 @@ use lazyjoin_model::{FileFacts, Schema};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, Question};
 
-use crate::compute::{file_fault, stow, sample};
+use crate::compute::{file_fault, sample, stow};
 use crate::disk::read_fault;
 use crate::node::Node;
 use crate::store;
@@ -58,8 +58,11 @@ async fn describe(node: &Arc<Node>, folder: String) -> Result<Described, (String
 }
 
 fn describe_file(node: &Arc<Node>, relative: &str) -> Result<(FileFacts, Schema), Fault> {
-    let description =
-        lazyjoin_rows::describe_with(&node.input.resolve(relative)?, &stow(node, Default::default())).map_err(file_fault)?;
+    let description = lazyjoin_rows::describe_with(
+        &node.input.resolve(relative)?,
+        &stow(node, Default::default()),
+    )
+    .map_err(file_fault)?;
     node.sums.insert(description.sums);
     Ok((description.facts, description.schema))
 }

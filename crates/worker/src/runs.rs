@@ -4,10 +4,13 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use lazyjoin_model::{JobId, Side, Span, SplitId};
+use bytes::Bytes;
+use lazyjoin_model::{JobId, Side, Span, SplitId, Tally};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
-use lazyjoin_rows::{Content, Merge, MergeError, ReadAt, Run, Shape, StoredBlock, StoredRun};
+use lazyjoin_rows::{
+    Content, KeyFilter, Merge, MergeError, ReadAt, Run, Shape, StoredBlock, StoredRun,
+};
 
 use crate::budget::Budget;
 use crate::disk::Disk;
@@ -18,9 +21,13 @@ use crate::quota::{Quota, Reservation};
 use crate::scratch::{Shelf, Stash};
 use crate::traffic::Counters;
 
+const SHORT_RUN_BYTES: usize = 256 << 10;
+
 pub struct Runs {
     shelf: Shelf,
+    /// Their own share, and the most that they may take with what they borrow.
     indexes: Quota,
+    indexes_max: Quota,
     served: Mutex<HashMap<(JobId, SplitId), Arc<SplitRuns>>>,
 }
 
@@ -34,24 +41,33 @@ pub struct SplitRuns {
 
 struct RunBytes {
     stash: Stash,
-    _index: Reservation,
+    _index: [Reservation; 2],
 }
 
 impl Runs {
     pub fn new(budget: &Budget, disk: Arc<Disk>) -> Runs {
         let shelf = Shelf::new("runs", budget.runs, disk);
-        Runs { shelf, indexes: Quota::new(budget.index_bytes), served: Mutex::default() }
+        let [indexes, indexes_max] = [budget.index_bytes, budget.index_bytes_max()].map(Quota::new);
+        Runs { shelf, indexes, indexes_max, served: Mutex::default() }
     }
 
     /// Blocks if the bytes must go to scratch.
     pub fn stow(&self, run: Run, bytes: Vec<u8>, counters: &Counters) -> Result<StoredRun, Fault> {
         let index_bytes = run.memory_bytes() as u64;
-        let _index = self
+        let counted = match bytes.len() {
+            // A narrower window would not make such runs fewer.
+            ..SHORT_RUN_BYTES => self.indexes_max.charge(index_bytes),
+            _ => self.indexes_max.reserve(index_bytes).ok_or(Fault::ScratchFull)?,
+        };
+        let share = self
             .indexes
             .reserve(index_bytes)
             .unwrap_or_else(|| self.shelf.memory.charge(index_bytes));
         let stash = self.shelf.hold(bytes).or_else(|bytes| self.shelf.spill(&bytes, counters))?;
-        Ok(StoredRun { run: Arc::new(run), bytes: Arc::new(RunBytes { stash, _index }) })
+        Ok(StoredRun {
+            run: Arc::new(run),
+            bytes: Arc::new(RunBytes { stash, _index: [counted, share] }),
+        })
     }
 
     /// Keeps bytes that are needed only for a while. If scratch is full they stay in memory, since
@@ -104,11 +120,14 @@ pub struct Encoder {
 struct Section {
     side: Side,
     content: Content,
+    filter: Option<Arc<KeyFilter>>,
     splits: Vec<(u32, Arc<SplitRuns>)>,
 }
 
 pub struct Batch {
     pub blocks: Vec<StoredBlock<Outgoing>>,
+    /// The rows that the filter ruled out, in the sections that ended in this batch.
+    pub dropped: Tally,
     /// What encodes the rest, unless this batch is the last.
     pub rest: Option<Encoder>,
     /// Whether it was kept small because buffers are short.
@@ -118,6 +137,10 @@ pub struct Batch {
 
 impl Encoder {
     pub fn new(node: Arc<Node>, pull: &Pull) -> Result<Encoder, Fault> {
+        let open = |(side, bytes): &(Side, Bytes)| {
+            KeyFilter::from_bytes(bytes).map(|it| (*side, Arc::new(it))).ok_or(Fault::Forbidden)
+        };
+        let mut filter = pull.filter.as_ref().map(open).transpose()?;
         let served = lock(&node.runs.served);
         let mut sections = VecDeque::new();
         for side in Side::BOTH {
@@ -130,7 +153,10 @@ impl Encoder {
                 let mut splits = splits.ok_or(Fault::Missing)?;
                 splits.sort_by_key(|&(index, _)| index);
                 if !splits.is_empty() && !pull.partitions.is_empty() {
-                    sections.push_back(Section { side, content, splits });
+                    let filter = filter
+                        .take_if(|it| it.0 == side && content == Content::Rows)
+                        .map(|it| it.1);
+                    sections.push_back(Section { side, content, filter, splits });
                 }
             }
         }
@@ -145,7 +171,7 @@ impl Encoder {
 
     fn batch(mut self) -> Result<Batch, Fault> {
         let mut room = self.node.buffers.buffer(self.node.budget.merge_target_bytes);
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        let (mut blocks, mut bytes, mut dropped) = (Vec::new(), 0, Tally::default());
         // Going on while the batch is small finishes a small pull in one turn on the pool.
         while bytes < room.bytes() / 8
             && let Some(section) = self.sections.front()
@@ -154,12 +180,13 @@ impl Encoder {
             let merged = merge.next(room.bytes()).map_err(|error| self.blame(section, error))?;
             let (side, content) = (section.side, section.content);
             if merged.is_empty() {
-                self.merge = None;
+                dropped += self.merge.take().expect("it has just been used").dropped();
                 self.sections.pop_front();
             }
             for block in merged {
                 bytes += block.bytes.len();
-                let (partition, rows, handle) = (block.partition, block.rows, Outgoing::new(&self.node, block.bytes));
+                let (partition, rows, handle) =
+                    (block.partition, block.rows, Outgoing::new(&self.node, block.bytes));
                 blocks.push(StoredBlock { side, content, partition, rows, handle });
             }
         }
@@ -167,6 +194,7 @@ impl Encoder {
         room.resize(blocks.iter().map(|block| block.handle.memory_bytes()).sum());
         Ok(Batch {
             blocks,
+            dropped,
             rest: (!self.sections.is_empty()).then_some(self),
             is_lean,
             _room: room,
@@ -189,5 +217,6 @@ impl Section {
     fn merge(&self, partitions: Span) -> Merge {
         let runs = self.splits.iter().flat_map(|(_, split)| split.runs.iter().cloned()).collect();
         Merge::new(&self.splits[0].1.shape, self.side, runs, partitions, self.content)
+            .through(self.filter.clone())
     }
 }

@@ -100,6 +100,9 @@ impl Conversation {
                     }
                 }
             }
+            if batch.dropped.rows > 0 {
+                self.connection.queue(&Piece::Dropped(batch.dropped))?;
+            }
             if next.is_some() || batch.rest.is_some() {
                 self.flush().await?;
             }
@@ -153,7 +156,9 @@ impl Conversation {
                 (Piece::End(Ok(())), Some(file)) => return self.end(file.commit().await).await,
                 (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
                 (Piece::End(_), None) => return Ok(()),
-                (Piece::Block { .. }, _) => return Err(broken(std::io::ErrorKind::InvalidData)),
+                (Piece::Block { .. } | Piece::Dropped(_), _) => {
+                    return Err(broken(std::io::ErrorKind::InvalidData));
+                }
             }
         }
     }

@@ -17,6 +17,7 @@ use crate::traffic::Counters;
 const CHUNK_BYTES: u64 = 128 * KIB;
 
 /// Where a block's bytes are.
+#[derive(Clone)]
 pub struct Handle {
     spool: Arc<Spool>,
     offset: u64,

@@ -26,6 +26,8 @@ pub(crate) struct Senders {
     first: Sides<usize>,
     workers: ByWorker<Sender>,
     total_bytes: f64,
+    /// The splits to scan: all, unless scratch is short.
+    scope: Sides<Span>,
     /// The splits that some worker has scanned, and their bytes.
     scanned: (usize, f64),
     /// Splits whose sources have changed since they were last announced.
@@ -101,6 +103,7 @@ impl Senders {
         Senders {
             job,
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
+            scope: plan.extent().splits.map(|&count| Span::new(0, count)),
             splits,
             first,
             workers: ByWorker::default(),
@@ -135,7 +138,9 @@ impl Senders {
             self.workers[peer].doubted = true;
         }
         for (at, state) in self.splits.iter().enumerate() {
-            let Some(assignee) = state.assignee else { continue };
+            let Some(assignee) = state.assignee.filter(|_| state.is_in(self.scope)) else {
+                continue;
+            };
             for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
                 // A receiver that is cut off from the assignee needs a second source.
                 if holder == assignee || self.workers[assignee].doubted {
@@ -174,8 +179,18 @@ impl Senders {
         if shares.are_fixed() { None } else { self.steal(worker) }
     }
 
-    pub fn scanned(&mut self, worker: WorkerId, id: SplitId, view: View, shares: &Shares) {
+    pub fn scanned(
+        &mut self,
+        worker: WorkerId,
+        id: SplitId,
+        view: View,
+        shares: &Shares,
+        out: &mut Vec<Step>,
+    ) {
         let at = self.position(id);
+        if !self.splits[at].is_in(self.scope) {
+            return out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Forget(id))));
+        }
         if let Some(ordered_at) = self.end_scan(worker, at) {
             let took = view.fleet.now() - ordered_at;
             self.scan_time = Some(self.scan_time.map_or(took, |mean| (mean * 7 + took) / 8));
@@ -237,6 +252,20 @@ impl Senders {
         self.changed.clear();
     }
 
+    /// Has the runs and scans of all other splits dropped, and orders no more of them.
+    pub fn confine(&mut self, scope: Sides<Span>, out: &mut Vec<Step>) {
+        self.scope = scope;
+        for at in 0..self.splits.len() {
+            let state = &self.splits[at];
+            let workers = state.scans.iter().map(|scan| scan.0).chain(state.scanned_by.clone());
+            let forget = Order::Job(self.job, JobOrder::Forget(state.id));
+            for worker in Vec::from_iter(workers.filter(|_| !state.is_in(scope))) {
+                self.unscan(worker, at);
+                out.push(Step::Order(worker, forget.clone()));
+            }
+        }
+    }
+
     fn unscan(&mut self, worker: WorkerId, at: usize) {
         self.end_scan(worker, at);
         let state = &mut self.splits[at];
@@ -293,7 +322,7 @@ impl Senders {
     }
 
     pub fn is_scanned(&self) -> bool {
-        self.scanned.0 == self.splits.len()
+        self.scanned.0 == (self.scope.left.len() + self.scope.right.len()) as usize
     }
 
     pub fn scanned_fraction(&self) -> f64 {
@@ -346,6 +375,7 @@ impl Senders {
     pub fn are_ready(&self) -> bool {
         self.splits
             .iter()
+            .filter(|state| state.is_in(self.scope))
             .all(|state| state.assignee.is_some_and(|w| state.scanned_by.contains(&w)))
     }
 
@@ -382,6 +412,10 @@ impl SplitState {
 
     fn holders(&self, view: View) -> impl Iterator<Item = WorkerId> {
         self.file(view).holders.iter().copied().filter(|holder| !self.barred.contains(holder))
+    }
+
+    fn is_in(&self, scope: Sides<Span>) -> bool {
+        scope[self.id.side].contains(self.id.index)
     }
 
     fn is_begun(&self) -> bool {

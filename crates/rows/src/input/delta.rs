@@ -49,7 +49,9 @@ impl Lengths {
     #[inline]
     pub fn next(&mut self) -> Result<usize> {
         let length = match self {
-            Lengths::Held(held) => held.next().ok_or_else(|| corrupt("a page has too few lengths"))?,
+            Lengths::Held(held) => {
+                held.next().ok_or_else(|| corrupt("a page has too few lengths"))?
+            }
             Lengths::Forked(delta, source) => {
                 if delta.given == delta.ready.len() {
                     delta.next_miniblock(source)?;

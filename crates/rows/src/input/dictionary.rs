@@ -139,7 +139,8 @@ impl Dictionary {
                     None => bounds.len() / 4 - 1,
                 };
                 // A stream is kept open only if the reserve can pay for it.
-                while rest.remaining() > 0 && (shelved(page, bounds) <= index || !rest.is_paid_for())
+                while rest.remaining() > 0
+                    && (shelved(page, bounds) <= index || !rest.is_paid_for())
                 {
                     let length = width.map_or_else(|| rest.length(), Ok)?;
                     rest.pass(length.max(width.map_or(0, |_| 1)), |bytes| page.append(bytes))?;

@@ -301,7 +301,7 @@ impl Reader {
             // Shares by size make every column, if any, pass over its pages equally often.
             let share_bytes = (self.page_bytes as f64 * size / total) as usize;
             let (file, shelf) = (&self.input.file, &self.shelf);
- self.leaves.push(LeafReader::new(plan, file, shelf, chunk(plan)?, share_bytes)?);
+            self.leaves.push(LeafReader::new(plan, file, shelf, chunk(plan)?, share_bytes)?);
         }
         (self.given, self.group_rows) = (0..0, group.num_rows() as usize);
         Ok(true)

@@ -98,7 +98,8 @@ impl ValueReader {
                 }
             }
             Decoder::Lanes(lanes) => {
-                let (width, count) = (lanes.len(), count.min(bytes_max.div_ceil(lanes.len()).max(1)));
+                let (width, count) =
+                    (lanes.len(), count.min(bytes_max.div_ceil(lanes.len()).max(1)));
                 let mut plain = vec![0; count * width];
                 for (lane, source) in lanes.iter_mut().enumerate() {
                     weave(source.take(count)?, lane, width, &mut plain);
@@ -135,7 +136,7 @@ impl ValueReader {
                 Decoder::Strings { suffixes, previous, .. } => {
                     2 * suffixes.memory_bytes() + previous.capacity()
                 }
- Decoder::Lanes(lanes) => lanes.iter().map(Source::memory_bytes).sum(),
+                Decoder::Lanes(lanes) => lanes.iter().map(Source::memory_bytes).sum(),
                 _ => 0,
             }
     }
@@ -153,9 +154,7 @@ impl ValueReader {
             (RLE, Boolean) => source.length().and(Hybrid::new(1)).map(Decoder::Booleans)?,
             (5, Int32 | Int64) => Decoder::Delta(Delta::open(source, values_max)?),
             (6 | 7, Bytes | Fixed(_)) => Decoder::Strings {
-                prefixes: (encoding == 7)
-                    .then(|| Lengths::open(source, values_max))
-                    .transpose()?,
+                prefixes: (encoding == 7).then(|| Lengths::open(source, values_max)).transpose()?,
                 suffixes: Lengths::open(source, values_max)?,
                 previous: Vec::new(),
             },

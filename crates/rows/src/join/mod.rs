@@ -102,9 +102,9 @@ pub fn join<H: BlockHandle>(
     stored.sort_by_key(|block| (block.partition, block.side, block.content));
     let listed = stored.iter().map(|it| (it.partition, it.side, it.content, it.rows));
     let mut read = |index: usize| {
- crate::overdraft::load(stored[index].handle.bytes() as usize);
- stored[index].handle.read()
-};
+        crate::overdraft::load(stored[index].handle.bytes() as usize);
+        stored[index].handle.read()
+    };
     let blocks = Blocks::new(shape, listed, &mut read, allowance);
 
     let usable_bytes = allowance.memory_bytes.saturating_sub(RESERVED_BYTES);

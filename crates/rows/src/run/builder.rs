@@ -94,7 +94,8 @@ impl RunBuilder {
             {
                 let (room, mut length) = (granule_bytes - (bytes.len() - start), 0);
                 let fits = |&&next: &&u32| {
-                    let fits = length < room && partition(next) == partition(head) && may_join(next);
+                    let fits =
+                        length < room && partition(next) == partition(head) && may_join(next);
                     length += if fits { row(next).len() } else { 0 };
                     fits
                 };

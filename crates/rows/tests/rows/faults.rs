@@ -151,9 +151,7 @@ fn a_full_disk_and_a_cancellation_keep_their_meaning() {
     assert!(matches!(scan(cancelled), Err(ScanError::Cancelled)));
 
     let intake = job.intake(job.extent().whole()).unwrap();
-    let join = |allowance| {
-        join(&job.shape, intake.clone(), allowance, &mut [0; 100][..])
-    };
+    let join = |allowance| join(&job.shape, intake.clone(), allowance, &mut [0; 100][..]);
     assert!(matches!(join(roomy), Err(JoinError::Write(it)) if it.kind() == ErrorKind::WriteZero));
     assert!(matches!(join(cancelled), Err(JoinError::Cancelled)));
 }

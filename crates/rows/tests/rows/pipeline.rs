@@ -94,7 +94,7 @@ impl Job {
             splits,
             memory_bytes: MEMORY_BYTES_MIN,
             merge_bytes: 256 << 10,
- stow: stow_in_memory(),
+            stow: stow_in_memory(),
         })
     }
 

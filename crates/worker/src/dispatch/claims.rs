@@ -2,15 +2,16 @@
 
 use std::time::Instant;
 
-use lazyjoin_model::{SegmentId, Sides, WorkerId};
+use lazyjoin_model::{SegmentId, Sides, Tally, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Event, JobEvent, Written};
-use lazyjoin_rows::{Intake, StoredBlock};
+use lazyjoin_rows::{Content, Intake, StoredBlock};
 use lazyjoin_wire::Meter;
 use tokio::task::Id;
 
 use super::Dispatcher;
+use super::filters::Filter;
 use super::tasks::{Done, Task};
 use crate::compute::JoinWork;
 use crate::pulling::{Action, Outcome, PullId};
@@ -22,6 +23,9 @@ pub struct OpenClaim {
     pub claim: Claim,
     serial: u64,
     pub stage: Stage,
+    pub filter: Filter,
+    /// The big side's rows that senders ruled out by the filter.
+    dropped: Tally,
 }
 
 pub enum Stage {
@@ -55,8 +59,10 @@ impl Dispatcher {
         }
         self.serial += 1;
         let stage = Stage::Fetching(Vec::new(), Receipt::new(job.counters.clone()));
-        job.claims.insert(id, OpenClaim { claim, serial: self.serial, stage });
+        let (filter, dropped) = Default::default();
+        job.claims.insert(id, OpenClaim { claim, serial: self.serial, stage, filter, dropped });
         self.pulling.claim(claim);
+        self.review_filters(id.job);
     }
 
     pub(super) fn release(&mut self, id: SegmentId) {
@@ -91,9 +97,15 @@ impl Dispatcher {
         }
     }
 
-    fn start_pull(&mut self, id: PullId, claim: SegmentId, from: WorkerId, pull: Pull) {
+    fn start_pull(&mut self, id: PullId, claim: SegmentId, from: WorkerId, mut pull: Pull) {
+        let job = &self.jobs[&claim.job];
+        if let Filter::Ready { bytes, .. } = &job.claims[&claim].filter
+            && !pull.rows[job.brief.big_side].is_empty()
+        {
+            pull.filter = Some((job.brief.big_side, bytes.clone()));
+        }
         let peer = (Some(from) != self.me).then(|| self.peer(from));
-        let (meter, counters) = (Meter::default(), self.jobs[&claim.job].counters.clone());
+        let (meter, counters) = (Meter::default(), job.counters.clone());
         let work = transfer::pull(self.node.clone(), peer, pull, meter.clone(), counters);
         let _task = self.tasks.spawn(work, move |outcome| Done::Pull(id, outcome));
         self.pulls.insert(id, PullTask { claim, from, meter, _task });
@@ -106,11 +118,17 @@ impl Dispatcher {
         }
         let outcome = match outcome {
             Ok(delivery) => {
-                let Some(OpenClaim { stage: Stage::Fetching(blocks, receipt), .. }) =
-                    self.open_claim(claim)
+                let job = self.jobs.get_mut(&claim.job).expect("a pull's job is open");
+                let Some(OpenClaim { stage: Stage::Fetching(blocks, receipt), dropped, .. }) =
+                    job.claims.get_mut(&claim)
                 else {
                     unreachable!("a pull ended for {claim}, which is not being fetched");
                 };
+                if let Some(more) = delivery.dropped {
+                    let kept = delivery.blocks.iter().filter(|it| it.content == Content::Rows);
+                    job.filtering.note_pull(more.rows, kept.map(|it| u64::from(it.rows)).sum());
+                    *dropped += more;
+                }
                 blocks.extend(delivery.blocks);
                 receipt.absorb(delivery.receipt);
                 Outcome::Whole { bytes: delivery.bytes }
@@ -120,11 +138,13 @@ impl Dispatcher {
             Err(Setback::Local(fault)) => return self.fail(claim, fault),
         };
         self.pulling.finish(id, outcome, Instant::now());
+        self.review_filters(claim.job);
     }
 
     fn start_join(&mut self, id: SegmentId) {
-        let Some(OpenClaim { claim, serial, stage: Stage::Fetching(blocks, receipt) }) =
-            self.take_claim(id)
+        let Some(OpenClaim {
+            claim, serial, stage: Stage::Fetching(blocks, receipt), dropped, ..
+        }) = self.take_claim(id)
         else {
             unreachable!("{id} was fetched twice");
         };
@@ -138,9 +158,13 @@ impl Dispatcher {
         };
         let owns = Sides::from_fn(|side| job.brief.extent.owns(claim.cover, side));
         let intake = Intake { blocks, owns, result_rows_max: claim.result_rows_max };
-        let work = JoinWork { segment: id, serial, shape, intake }.run(self.node.clone());
+        let mut ruled_out = Sides::<Tally>::default();
+        ruled_out[job.brief.big_side] = dropped;
+        let work =
+            JoinWork { segment: id, serial, shape, intake, ruled_out }.run(self.node.clone());
         let task = self.tasks.spawn(work, move |outcome| Done::Join(id, outcome));
-        job.claims.insert(id, OpenClaim { claim, serial, stage: Stage::Joining(task, receipt) });
+        let (stage, filter) = (Stage::Joining(task, receipt), Filter::Unwanted);
+        job.claims.insert(id, OpenClaim { claim, serial, stage, filter, dropped });
         self.emit(Event::Job(id.job, JobEvent::Fetched(id)));
     }
 
@@ -166,7 +190,7 @@ impl Dispatcher {
         self.emit(Event::Job(id.job, JobEvent::ClaimFailed(id, fault)));
     }
 
-    fn open_claim(&mut self, id: SegmentId) -> Option<&mut OpenClaim> {
+    pub(super) fn open_claim(&mut self, id: SegmentId) -> Option<&mut OpenClaim> {
         self.jobs.get_mut(&id.job)?.claims.get_mut(&id)
     }
 

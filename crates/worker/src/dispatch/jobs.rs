@@ -13,6 +13,7 @@ use super::Dispatcher;
 use super::claims::{OpenClaim, Stage};
 use super::tasks::{Done, Task};
 use crate::compute::{ScanOutcome, ScanWork};
+use crate::filtering::Filtering;
 use crate::runs::{Runs, Served, SplitRuns};
 use crate::traffic::Counters;
 
@@ -21,6 +22,7 @@ pub struct Job {
     /// If this worker cannot make the join that the leader could, every scan and claim says so.
     pub shape: Result<Shape, Fault>,
     pub counters: Counters,
+    pub filtering: Filtering,
     window: Span,
     pub scans: BTreeMap<SplitId, Task>,
     scanned: BTreeMap<SplitId, (Scanned, Served)>,
@@ -52,6 +54,7 @@ impl Dispatcher {
             shape: Shape::new(&brief.schemas, &brief.spec)
                 .map_err(|error| Fault::Unreadable(error.to_string())),
             counters: Counters::default(),
+            filtering: Filtering::default(),
             window: Span::new(0, brief.extent.partitions),
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
@@ -82,7 +85,10 @@ impl Dispatcher {
                 job.scans.remove(&split);
                 job.scanned.remove(&split);
             }
-            JobOrder::Sources(sources) => self.pulling.set_sources(id, &sources),
+            JobOrder::Sources(sources) => {
+                self.pulling.set_sources(id, &sources);
+                self.review_filters(id);
+            }
             JobOrder::Claim(claim) => self.claim(claim),
             JobOrder::Release(claim) => self.release(claim),
         }

@@ -3,6 +3,7 @@
 
 mod claims;
 mod copies;
+mod filters;
 mod jobs;
 mod tasks;
 
@@ -169,6 +170,7 @@ impl Dispatcher {
         match done {
             Done::Scan(job, split, outcome) => self.finish_scan(task, job, split, outcome),
             Done::Pull(pull, outcome) => self.finish_pull(pull, outcome),
+            Done::Filter(claim, bytes) => self.finish_filter(claim, bytes),
             Done::Join(claim, outcome) => self.finish_join(task, claim, outcome),
             Done::Copy(segment, outcome) => self.finish_copy(task, segment, outcome),
             Done::Answer(number, answer) => {

@@ -1,5 +1,6 @@
 //! The dispatcher's tasks. Each lives only as long as the state that it works for.
 
+use bytes::Bytes;
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Written};
@@ -12,6 +13,7 @@ use crate::transfer::{Delivery, Setback};
 pub enum Done {
     Scan(JobId, SplitId, ScanOutcome),
     Pull(PullId, Result<Delivery, Setback>),
+    Filter(SegmentId, Option<Bytes>),
     Join(SegmentId, Result<Written, Fault>),
     Copy(SegmentId, Result<(), Setback>),
     Answer(u64, Answer),

@@ -13,7 +13,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{Extent, How, JobId, SegmentId, SplitId, WorkerId};
+use lazyjoin_model::{Extent, How, JobId, SegmentId, Side, SplitId, WorkerId};
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Sources};
 
@@ -154,6 +154,36 @@ impl Pulling {
             self.actions.push_back(Action::Fetched(claim.id));
         }
         self.claims.push(needs);
+    }
+
+    /// Starts no more of the claim's pulls of `side` until [`Pulling::let_go`]. Does nothing, and
+    /// says so, if none are left to start.
+    pub fn hold_back(&mut self, id: SegmentId, side: Side) -> bool {
+        let is_waiting = find(&mut self.claims, id).is_waiting_for(side);
+        if is_waiting {
+            self.set_held(id, Some(side));
+        }
+        is_waiting
+    }
+
+    pub fn let_go(&mut self, id: SegmentId) {
+        self.set_held(id, None);
+    }
+
+    fn set_held(&mut self, id: SegmentId, side: Option<Side>) {
+        self.heed_reach();
+        let needs = find(&mut self.claims, id);
+        needs.held = side;
+        needs.route_all(&self.jobs[&id.job].routes, &self.reach);
+    }
+
+    pub fn has_all_of(&self, id: SegmentId, side: Side) -> bool {
+        self.claims.iter().any(|needs| needs.claim.id == id && needs.has_all_of(side))
+    }
+
+    /// How many other workers are the first source of some split.
+    pub fn remote_senders(&self, job: JobId) -> usize {
+        self.jobs.get(&job).map_or(0, |job| job.routes.senders_besides(self.me))
     }
 
     /// The claim needs no more pulls, and its blocks are gone.

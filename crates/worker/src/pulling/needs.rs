@@ -60,6 +60,10 @@ impl Routes {
         Some(Route { from, kib: *kib })
     }
 
+    pub fn senders_besides(&self, me: WorkerId) -> usize {
+        self.firsts.len() - usize::from(self.firsts.contains_key(&me))
+    }
+
     pub fn senders(&self) -> impl Iterator<Item = WorkerId> {
         self.firsts.keys().copied()
     }
@@ -83,8 +87,10 @@ pub struct Needs {
     batches: BTreeMap<(u64, WorkerId), Batch>,
     order_seed: u64,
     pub wanted_count: u32,
-    had_count: u32,
-    sourceless_count: u32,
+    lacking_count: Sides<u32>,
+    sourceless_count: Sides<u32>,
+    /// A side whose splits are weighed but not batched. [`Needs::route_all`] must follow a change.
+    pub held: Option<Side>,
     batched_weight: u64,
     /// Of the splits in pulls or had, and of the latter alone.
     taken_weight: u64,
@@ -100,16 +106,17 @@ impl Needs {
             let all_keys = extent.owns(claim.cover, side.other()) && how.emits_alone(side.other());
             (0..extent.splits[side]).map(|index| all_keys || read[side].contains(index)).collect()
         });
-        let wanted = waiting.left.iter().chain(&waiting.right).filter(|&&wanted| wanted);
+        let wanted = waiting.map(|splits| splits.iter().filter(|&&wanted| wanted).count() as u32);
         Needs {
             claim,
             read,
-            wanted_count: wanted.count() as u32,
+            wanted_count: wanted.left + wanted.right,
             waiting,
             batches: BTreeMap::new(),
             order_seed: me.0.into(),
-            had_count: 0,
-            sourceless_count: 0,
+            lacking_count: wanted,
+            sourceless_count: Sides::default(),
+            held: None,
             batched_weight: 0,
             taken_weight: 0,
             had_weight: 0,
@@ -119,7 +126,7 @@ impl Needs {
 
     pub fn route_all(&mut self, routes: &Routes, reach: &Reach) {
         self.batches.clear();
-        (self.sourceless_count, self.batched_weight) = (0, 0);
+        (self.sourceless_count, self.batched_weight) = Default::default();
         for side in Side::BOTH {
             for index in 0..self.waiting[side].len() as u32 {
                 if self.waiting[side][index as usize] {
@@ -155,7 +162,13 @@ impl Needs {
             let list = if self.read[side].contains(index) { &mut rows } else { &mut keys };
             list[side].push(index);
         }
-        Pull { job: self.claim.id.job, partitions: self.claim.cover.partitions, rows, keys }
+        Pull {
+            job: self.claim.id.job,
+            partitions: self.claim.cover.partitions,
+            rows,
+            keys,
+            filter: None,
+        }
     }
 
     pub fn put_back(&mut self, batch: Batch, routes: &Routes, reach: &Reach) {
@@ -167,18 +180,28 @@ impl Needs {
     }
 
     pub fn receive(&mut self, batch: Batch, bytes: u64) {
-        self.had_count += batch.splits.len() as u32;
+        batch.splits.iter().for_each(|split| self.lacking_count[split.side] -= 1);
         self.had_weight += batch.weight;
         self.had_bytes += bytes;
     }
 
     pub fn is_fetched(&self) -> bool {
-        self.had_count == self.wanted_count
+        Side::BOTH.into_iter().all(|side| self.has_all_of(side))
+    }
+
+    pub fn has_all_of(&self, side: Side) -> bool {
+        self.lacking_count[side] == 0
+    }
+
+    pub fn is_waiting_for(&self, side: Side) -> bool {
+        !self.has_all_of(side) && self.waiting[side].contains(&true)
     }
 
     /// Whether its batches may still grow, because some of its splits have no source yet.
     pub fn is_growing(&self) -> bool {
-        self.sourceless_count > 0
+        Side::BOTH
+            .into_iter()
+            .any(|side| self.held != Some(side) && self.sourceless_count[side] > 0)
     }
 
     /// The room that its blocks will take.
@@ -203,7 +226,8 @@ impl Needs {
     /// Takes the splits without a source to be like the others.
     fn total_weight(&self) -> f64 {
         let known = (self.batched_weight + self.taken_weight).max(1) as f64;
-        let known_count = (self.wanted_count - self.sourceless_count).max(1);
+        let known_count =
+            (self.wanted_count - self.sourceless_count.left - self.sourceless_count.right).max(1);
         known * f64::from(self.wanted_count) / f64::from(known_count)
     }
 
@@ -216,22 +240,32 @@ impl Needs {
     }
 
     fn add(&mut self, split: SplitId, route: Option<Route>) {
-        let Some(Route { from, kib }) = route else { return self.sourceless_count += 1 };
+        let Some(Route { from, kib }) = route else {
+            return self.sourceless_count[split.side] += 1;
+        };
         let weight = self.weight(split, kib);
+        self.batched_weight += weight;
+        if self.held == Some(split.side) {
+            return;
+        }
         let empty = || Batch { from, splits: Vec::new(), weight: 0 };
         let batch = self.batches.entry(self.key(from)).or_insert_with(empty);
         batch.splits.push(split);
         batch.weight += weight;
-        self.batched_weight += weight;
     }
 
     fn remove(&mut self, split: SplitId, route: Option<Route>) {
-        let Some(Route { from, kib }) = route else { return self.sourceless_count -= 1 };
+        let Some(Route { from, kib }) = route else {
+            return self.sourceless_count[split.side] -= 1;
+        };
         let (key, weight) = (self.key(from), self.weight(split, kib));
+        self.batched_weight -= weight;
+        if self.held == Some(split.side) {
+            return;
+        }
         let batch = self.batches.get_mut(&key).expect("a waiting split is batched by its route");
         batch.splits.retain(|&other| other != split);
         batch.weight -= weight;
-        self.batched_weight -= weight;
         if batch.splits.is_empty() {
             self.batches.remove(&key);
         }

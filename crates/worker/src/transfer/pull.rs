@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use lazyjoin_model::Tally;
 use lazyjoin_protocol::data::{DataRequest, Piece, Pull};
 use lazyjoin_rows::{BlockHandle, Content, StoredBlock};
 use lazyjoin_wire::Meter;
@@ -16,6 +17,8 @@ use crate::traffic::{Counters, Receipt};
 pub struct Delivery {
     pub blocks: Vec<StoredBlock<Handle>>,
     pub bytes: u64,
+    /// The rows that the pull's filter ruled out, if it had one.
+    pub dropped: Option<Tally>,
     pub receipt: Receipt,
 }
 
@@ -32,16 +35,20 @@ pub async fn pull(
     let mut spool = SpoolWriter::new(&node, &counters);
     let mut receipt = Receipt::new(counters.clone());
     let mut first_byte = None;
+    let mut dropped = pull.filter.as_ref().map(|_| Tally::default());
     match &peer {
         Some(peer) => {
             let request = DataRequest::Pull(pull.clone());
             let mut exchange = node.links.ask(peer, meter, &request).await?;
             first_byte = Some(began.elapsed());
             while let Some(piece) = exchange.next().await? {
-                take_piece(piece, &pull, &mut spool, &mut receipt).await?;
+                match (piece, &mut dropped) {
+                    (Piece::Dropped(tally), Some(dropped)) => *dropped += tally,
+                    (piece, _) => take_piece(piece, &pull, &mut spool, &mut receipt).await?,
+                }
             }
         }
-        None => encode_here(&node, &pull, &mut spool).await?,
+        None => encode_here(&node, &pull, &mut spool, &mut dropped).await?,
     }
     if spool.lacking() > 0 {
         return Err(Setback::Broken("the answer ended inside a block".into()));
@@ -51,7 +58,7 @@ pub async fn pull(
     let (from, took) = (peer.map(|peer| peer.id.0), began.elapsed());
     let (splits, count) = (splits[0] + splits[1], blocks.len());
     tracing::debug!(from, ?partitions, splits, blocks = count, bytes, ?first_byte, ?took, "pull");
-    Ok(Delivery { blocks, bytes, receipt })
+    Ok(Delivery { blocks, bytes, dropped, receipt })
 }
 
 async fn take_piece(
@@ -82,11 +89,13 @@ async fn encode_here(
     node: &Arc<Node>,
     pull: &Pull,
     spool: &mut SpoolWriter<'_>,
+    dropped: &mut Option<Tally>,
 ) -> Result<(), Setback> {
     let mut next = Some(Encoder::new(node.clone(), pull).map_err(Setback::Refused)?.encode());
     while let Some(encoding) = next {
         let mut batch = encoding.await.map_err(Setback::Refused)?;
         next = batch.rest.take().map(Encoder::encode);
+        *dropped = dropped.map(|earlier| earlier + batch.dropped);
         for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
             spool.begin(StoredBlock { side, content, partition, rows, handle: handle.bytes() });
             let mut parts = handle.parts(node);

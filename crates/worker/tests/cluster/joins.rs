@@ -96,7 +96,13 @@ async fn receivers_that_never_read_hold_up_no_other() {
     job.scan_all(&mut sender).await;
     let rows = Sides { left: vec![0, 1, 2, 3], right: vec![] };
     let partitions = job.brief.extent.whole().partitions;
-    let request = DataRequest::Pull(Pull { job: JOB, partitions, rows, keys: Sides::default() });
+    let request = DataRequest::Pull(Pull {
+        job: JOB,
+        partitions,
+        rows,
+        keys: Sides::default(),
+        filter: None,
+    });
     let mut deaf = Vec::new();
     for _ in 0..50 {
         let mut connection =
@@ -159,7 +165,8 @@ async fn scratch_is_enforced_and_a_window_makes_do_with_it() {
     assert_eq!(pairs, job.expected());
 
     let rows = Sides { left: vec![0], right: vec![] };
-    let outside = Pull { job: JOB, partitions: Span::single(0), rows, keys: Sides::default() };
+    let outside =
+        Pull { job: JOB, partitions: Span::single(0), rows, keys: Sides::default(), filter: None };
     let mut connection = stage.security.connect(&worker.address, Purpose::Data).await.unwrap();
     connection.send(&DataRequest::Pull(outside)).await.unwrap();
     assert_eq!(connection.recv::<Piece>().await.unwrap(), Piece::End(Err(Fault::Missing)));

@@ -62,7 +62,7 @@ async fn answer(connection: &mut Connection) -> Result<Vec<u8>, Fault> {
         match soon(connection.recv()).await.unwrap() {
             Piece::Bytes(piece) => bytes.extend(piece),
             Piece::End(outcome) => return outcome.map(|()| bytes),
-            Piece::Block { .. } => panic!("a block came in place of a file"),
+            Piece::Block { .. } | Piece::Dropped(_) => panic!("a block came in place of a file"),
         }
     }
 }
@@ -177,7 +177,7 @@ async fn the_data_port_refuses_bad_bytes_bad_paths_and_lesser_roles() {
     assert_eq!(sample.write(&mut reader).await, Err(Fault::Forbidden));
 
     let (rows, keys) = Default::default();
-    let pull = Pull { job: JOB, partitions: Span::single(0), rows, keys };
+    let pull = Pull { job: JOB, partitions: Span::single(0), rows, keys, filter: None };
     client.send(&DataRequest::Pull(pull)).await.unwrap();
     assert_eq!(answer(&mut client).await, Err(Fault::Forbidden));
     sample.bytes[1000] ^= 1;

@@ -59,6 +59,7 @@ impl Job {
                 schemas,
                 partitioning: Partitioning::plain(1, extent.partitions),
                 extent,
+                big_side: Side::Left,
             }),
             scans,
             rows,

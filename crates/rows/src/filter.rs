@@ -1,0 +1,68 @@
+//! A Bloom filter of one side's keys, by which a sender drops rows of the other that match nothing.
+//!
+//! It never rules out a key that it was built from. Its bytes are a seed and then the bits.
+
+use bytes::Bytes;
+use fastbloom::BloomFilter;
+
+use crate::block::{Decoder, Label};
+use crate::column::{Batch, Column};
+use crate::hash::key_hashes;
+use crate::overdraft::{self, Account};
+use crate::{BlockHandle, JoinError, Merge, Shape, StoredBlock};
+
+/// These let through about one stranger in a hundred.
+const BITS_PER_KEY: u64 = 10;
+const HASHES: u32 = 6;
+
+pub struct KeyFilter {
+    seed: u64,
+    bits: BloomFilter,
+}
+
+impl KeyFilter {
+    /// The size of a filter of so many rows.
+    pub fn bytes_for(rows: u64) -> u64 {
+        8 + 8 * (rows * BITS_PER_KEY).div_ceil(64).max(1)
+    }
+
+    /// Takes about as much memory as a merge.
+    pub fn of(
+        shape: &Shape,
+        blocks: &[StoredBlock<impl BlockHandle>],
+        seed: u64,
+    ) -> Result<KeyFilter, JoinError> {
+        let _account = Account::open(&overdraft::MERGES, Merge::memory_bytes(0));
+        let bytes = KeyFilter::bytes_for(blocks.iter().map(|block| u64::from(block.rows)).sum());
+        let mut bits = BloomFilter::with_num_bits(8 * (bytes as usize - 8)).hashes(HASHES);
+        let mut decoder = Decoder::default();
+        for &StoredBlock { side, content, partition, ref handle, .. } in blocks {
+            overdraft::load(handle.bytes() as usize);
+            let bytes = handle.read().map_err(JoinError::Read)?;
+            let mut batch = Batch::new(shape.kinds(side, content));
+            let rows = decoder.decode(Label { side, content, partition }, &bytes, &mut batch);
+            let rows = rows.ok_or(JoinError::Corrupt { side, partition })?;
+            for hash in key_hashes(&batch.columns[..shape.keys()], 0..rows, seed) {
+                bits.insert_hash(hash);
+            }
+        }
+        Ok(KeyFilter { seed, bits })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        [self.seed].into_iter().chain(self.bits.iter()).flat_map(u64::to_le_bytes).collect()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<KeyFilter> {
+        let ([seed, words @ ..], []) = bytes.as_chunks() else { return None };
+        let words: Vec<_> = words.iter().map(|&word| u64::from_le_bytes(word)).collect();
+        let bits = (!words.is_empty()).then(|| BloomFilter::from_vec(words).hashes(HASHES))?;
+        Some(KeyFilter { seed: u64::from_le_bytes(*seed), bits })
+    }
+
+    /// Whether each of the first `rows` keys may be in the filter.
+    pub(crate) fn admits(&self, keys: &[Column], rows: usize) -> Vec<bool> {
+        let hashes = key_hashes(keys, 0..rows, self.seed);
+        hashes.into_iter().map(|hash| self.bits.contains_hash(hash)).collect()
+    }
+}
