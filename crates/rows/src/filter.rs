@@ -66,3 +66,26 @@ impl KeyFilter {
         hashes.into_iter().map(|hash| self.bits.contains_hash(hash)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::column::Kind;
+
+    proptest! {
+        #[test]
+        fn fuzz_filters(bytes in vec(any::<u8>(), 0..48)) {
+            let filter = KeyFilter::from_bytes(&bytes);
+            prop_assert_eq!(filter.is_some(), bytes.len() >= 16 && bytes.len() % 8 == 0);
+            if let Some(filter) = filter {
+                let mut key = Column::new(Kind::Integer);
+                key.push_null();
+                prop_assert_eq!(filter.admits(&[key], 1).len(), 1);
+                prop_assert_eq!(filter.to_bytes(), bytes);
+            }
+        }
+    }
+}

@@ -13,6 +13,7 @@ pub mod network;
 mod process;
 mod python;
 mod spark;
+mod trials;
 mod workdir;
 
 pub use checker::{Checker, Expected, Query, Reference};
@@ -22,4 +23,5 @@ pub use error::{Error, Result};
 pub use naive::NaiveJoin;
 pub use process::Usage;
 pub use spark::{Spark, SparkSettings, SparkSpec};
+pub use trials::run_trial;
 pub use workdir::Workdir;

@@ -81,3 +81,56 @@ impl Receiver {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    const LIMIT_BYTES: usize = 200;
+
+    /// The frames in `bytes`, which arrive `step_bytes` at a time, and the error that ends them.
+    async fn receive(bytes: &[u8], step_bytes: usize) -> (Vec<Bytes>, WireError) {
+        let (mut far, near) = tokio::io::duplex(step_bytes);
+        let mut receiver = Receiver::new(tokio::io::split(Box::new(near) as Box<dyn Transport>).0);
+        receiver.set_frame_limit(LIMIT_BYTES);
+        let send = async move { far.write_all(bytes).await };
+        let receive = async move {
+            let mut frames = Vec::new();
+            loop {
+                match receiver.recv_bytes().await {
+                    Ok(frame) => frames.push(frame),
+                    Err(error) => break (frames, error),
+                }
+            }
+        };
+        tokio::join!(send, receive).1
+    }
+
+    proptest! {
+        #[test]
+        fn fuzz_frames(
+            bytes in vec(prop_oneof![8 => Just(0), 2 => 0..9u8, 1 => any::<u8>()], 0..600),
+            step_bytes in 1..40usize,
+        ) {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let (frames, error) = runtime.block_on(receive(&bytes, step_bytes));
+            let mut rest = &bytes[..];
+            for frame in frames {
+                prop_assert!(frame.len() <= LIMIT_BYTES);
+                let framed = [&(frame.len() as u32).to_be_bytes(), &frame[..]].concat();
+                prop_assert_eq!(rest.split_off(..framed.len()), Some(&framed[..]));
+            }
+            let stated = rest.first_chunk().map_or(1, |&header| u32::from_be_bytes(header) as usize);
+            prop_assert!(match error {
+                WireError::Closed => rest.is_empty(),
+                WireError::Truncated => (1..HEADER_BYTES + stated).contains(&rest.len()),
+                WireError::FrameTooLarge { .. } => stated > LIMIT_BYTES,
+                _ => false,
+            }, "{}", error);
+        }
+    }
+}

@@ -10,3 +10,4 @@ mod random_tables;
 mod samples;
 mod standalone;
 mod transfers;
+mod trials;

@@ -87,7 +87,7 @@ proptest! {
     }
 
     #[test]
-    fn forged_blocks_are_decoded_within_bounds_or_refused(
+    fn fuzz_blocks_are_decoded_within_bounds_or_refused(
         batch in batch(),
         forgeries in vec(vec((any::<prop::sample::Index>(), any::<bool>(), any::<u8>()), 1..4), 40),
     ) {

@@ -173,6 +173,7 @@ impl Input {
         for column in columns {
             plans.extend(self.plan(column)?.into_iter().map(Rc::new));
         }
+        self.file.expect_readers(plans.len());
         let groups = self.occupied_groups();
         let cut = |index: u32| groups.len() * index as usize / part.count as usize;
         let groups = groups[cut(part.index)..cut(part.index + 1)].to_vec();

@@ -4,7 +4,7 @@
 //! And a table may have more columns than there is memory for streams. A page that outgrows its
 //! column's share first borrows from a reserve that all columns share, and is otherwise *shelved*.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 
@@ -42,6 +42,8 @@ pub struct Shelved {
     /// What follows the chunks, and is not yet enough for another.
     tail: Vec<u8>,
     stowed_bytes: usize,
+    /// The number and bytes of the piece that was read last. The next look-up is often in it.
+    last_piece: RefCell<Option<(usize, [u8; PIECE_BYTES])>>,
 }
 
 /// For callers that have no scratch.
@@ -60,7 +62,13 @@ impl Shelf {
     }
 
     pub fn begin(&self) -> Shelved {
-        Shelved { stow: self.stow.clone(), chunks: Vec::new(), tail: Vec::new(), stowed_bytes: 0 }
+        Shelved {
+            stow: self.stow.clone(),
+            chunks: Vec::new(),
+            tail: Vec::new(),
+            stowed_bytes: 0,
+            last_piece: RefCell::default(),
+        }
     }
 }
 
@@ -113,7 +121,14 @@ impl Shelved {
 
     pub fn read(&self, mut out: &mut [u8], mut offset: usize) -> Result<()> {
         assert!(offset + out.len() <= self.len(), "a read passes the end");
+        let mut last_piece = self.last_piece.borrow_mut();
         while !out.is_empty() && offset < self.stowed_bytes {
+            if let Some((_, bytes)) = last_piece.as_ref().filter(|it| it.0 == offset / PIECE_BYTES)
+            {
+                let count = io::Read::read(&mut &bytes[offset % PIECE_BYTES..], out)?;
+                (out, offset) = (&mut out[count..], offset + count);
+                continue;
+            }
             let (chunk, within) = (offset / CHUNK_BYTES, offset % CHUNK_BYTES);
             let end = (within + out.len()).min(CHUNK_BYTES);
             let pieces = within / PIECE_BYTES..end.div_ceil(PIECE_BYTES);
@@ -127,6 +142,9 @@ impl Shelved {
                     return Err(FileError::Io(why));
                 }
                 let count = io::Read::read(&mut &bytes[offset % PIECE_BYTES..], out)?;
+                if count == out.len() {
+                    *last_piece = bytes.try_into().ok().map(|bytes| (offset / PIECE_BYTES, bytes));
+                }
                 (out, offset) = (&mut out[count..], offset + count);
             }
         }

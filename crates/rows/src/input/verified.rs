@@ -3,7 +3,7 @@
 //! Reads are small and scattered, and the sums cover a MiB each. So the first read in a chunk checks
 //! the whole chunk and notes the sums of its *pieces*, against which all reads are then checked.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -20,12 +20,13 @@ const PIECE_BYTES: u64 = 8 << 10;
 const PIECES: usize = (CHUNK_BYTES / PIECE_BYTES) as usize;
 
 /// Forgetting them all costs each column one more look at its current chunk.
-const NOTED_CHUNKS_MAX: usize = 256;
+const NOTED_CHUNKS_MIN: usize = 256;
 
 pub struct VerifiedFile {
     file: File,
     sums: ChunkSums,
     pieces: RefCell<HashMap<u64, Vec<u32>>>,
+    noted_chunks_max: Cell<usize>,
 }
 
 impl VerifiedFile {
@@ -34,7 +35,13 @@ impl VerifiedFile {
         if file.metadata()?.len() != sums.bytes() {
             return Err(FileError::Changed);
         }
-        Ok(VerifiedFile { file, sums: sums.clone(), pieces: RefCell::default() })
+        let (pieces, noted_chunks_max) = (RefCell::default(), Cell::new(NOTED_CHUNKS_MIN));
+        Ok(VerifiedFile { file, sums: sums.clone(), pieces, noted_chunks_max })
+    }
+
+    /// So many places in the file will be read in turns.
+    pub fn expect_readers(&self, readers: usize) {
+        self.noted_chunks_max.set(NOTED_CHUNKS_MIN.max(2 * readers));
     }
 
     pub fn len(&self) -> u64 {
@@ -57,7 +64,7 @@ impl VerifiedFile {
         for (piece, bytes) in (start / PIECE_BYTES..).zip(bytes.chunks(PIECE_BYTES as usize)) {
             let chunk = piece / PIECES as u64;
             if !noted.contains_key(&chunk) {
-                if noted.len() == NOTED_CHUNKS_MAX {
+                if noted.len() >= self.noted_chunks_max.get() {
                     noted.clear();
                 }
                 noted.insert(chunk, self.sum_pieces(chunk)?);

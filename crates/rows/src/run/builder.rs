@@ -15,10 +15,16 @@ const GRANULES: usize = 2048;
 /// The most that a cell takes besides its rows.
 const CELL_BYTES_MAX: usize = 10;
 
+/// Codecs stay in memory, and those of wide tables are large. So one serves further runs until it has
+/// encoded this many times its own size.
+const CODEC_USE_MIN: usize = 256;
+
 pub struct RunBuilder {
     keep: Span,
     dictionary_bytes_max: usize,
     encoder: Option<Encoder>,
+    /// The bytes of the earlier runs that `encoder` has served.
+    served_bytes: usize,
     encoded: Vec<u8>,
     partitions: Vec<u32>,
     /// Row `n` lies between bounds `n` and `n + 1`.
@@ -32,6 +38,7 @@ impl RunBuilder {
             keep,
             dictionary_bytes_max,
             encoder: None,
+            served_bytes: 0,
             encoded,
             partitions,
             bounds: vec![0],
@@ -110,10 +117,18 @@ impl RunBuilder {
         }
         bytes.shrink_to_fit();
 
-        let codec = self.encoder.take().expect("rows were encoded").codec;
+        let encoder = self.encoder.take().expect("rows were encoded");
+        let (codec, served_bytes) = (encoder.codec.clone(), self.served_bytes + bytes.len());
+        let codec_bytes = if self.served_bytes == 0 { codec.memory_bytes() } else { 0 };
         *self = RunBuilder::new(self.keep, self.dictionary_bytes_max);
+        if served_bytes < CODEC_USE_MIN * codec.memory_bytes() {
+            (self.encoder, self.served_bytes) = (Some(encoder), served_bytes);
+        }
         let rows = order.len() as u64;
-        Some((Run { rows, salt, granules: granules.into(), last_partition, codec }, bytes))
+        Some((
+            Run { rows, salt, granules: granules.into(), last_partition, codec, codec_bytes },
+            bytes,
+        ))
     }
 
     fn run_bytes_max(&self) -> usize {

@@ -10,6 +10,7 @@
 //! more room. A code's length is in the low bits of its first byte, so it is read without a loop.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use crate::bits::{load, unzigzag, zigzag};
 use crate::column::{Batch, Column, Kind, Memo, Values, length_of, reserve};
@@ -57,7 +58,7 @@ struct Frame {
 
 /// A codec, and the tables that only encoding needs.
 pub struct Encoder {
-    pub codec: Codec,
+    pub codec: Arc<Codec>,
     dictionaries: Vec<Distinct>,
 }
 
@@ -73,7 +74,7 @@ impl Encoder {
             _ => ColumnCodec::Numbers(Frame::learn(column)),
         };
         let columns = sample.columns.iter().zip(&dictionaries).map(learn).collect();
-        Encoder { codec: Codec { columns }, dictionaries }
+        Encoder { codec: Arc::new(Codec { columns }), dictionaries }
     }
 
     /// Appends those of the first `rows` rows that `admit`, given a row and its size, agrees to.

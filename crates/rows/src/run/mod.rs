@@ -14,6 +14,7 @@ mod builder;
 mod codec;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use lazyjoin_model::Span;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,7 +34,9 @@ pub struct Run {
     salt: u64,
     granules: Box<[Granule]>,
     last_partition: u32,
-    pub(crate) codec: Codec,
+    pub(crate) codec: Arc<Codec>,
+    /// Zero if the codec is that of the run before.
+    codec_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +57,7 @@ impl Run {
 
     /// What this index itself takes in memory.
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Run>() + size_of_val(&*self.granules) + self.codec.memory_bytes()
+        size_of::<Run>() + size_of_val(&*self.granules) + self.codec_bytes
     }
 
     /// Roughly how many of the run's bytes belong to `partitions`.

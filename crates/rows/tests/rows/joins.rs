@@ -79,6 +79,7 @@ proptest! {
         how in prop::sample::select(How::ALL.to_vec()),
         cuts in vec((0..8usize, 0..3usize, 0..8u32), 0..4),
         partitions in 1..6u32,
+        filtered in prop::option::of(prop::sample::select(Side::BOTH.to_vec())),
         memory_bytes in prop_oneof![Just(0), 10_000..80_000usize, Just(8 << 20)],
         merge_bytes in prop_oneof![1..300usize, Just(1 << 20)],
     ) {
@@ -93,12 +94,14 @@ proptest! {
 
         let (mut found, mut intake) = (Vec::new(), Sides::<Tally>::default());
         for cover in tile(job.extent().whole(), &cuts) {
-            let (joined, file) = job.join(job.intake(cover).unwrap()).unwrap();
+            let filtered = filtered.filter(|&side| !how.keeps_unmatched(side));
+            let (pulled, dropped) = job.filtered_intake(cover, filtered).unwrap();
+            let (joined, file) = job.join(pulled).unwrap();
             let rows = lines(&read(file));
             prop_assert_eq!(joined.facts.rows, rows.len() as u64);
             found.extend(rows);
             for side in Side::BOTH.into_iter().filter(|&side| job.extent().owns(cover, side)) {
-                intake[side] += joined.intake[side];
+                intake[side] += joined.intake[side] + dropped[side];
             }
         }
         found.sort();
@@ -111,6 +114,14 @@ fn keyed(payload: &str, keys: impl Iterator<Item = Option<i64>>) -> [Vec<u8>; 1]
     let keys = Int64Array::from_iter(keys);
     let positions = Int64Array::from_iter_values(0..keys.len() as i64);
     [parquet(&batch([("key", Arc::new(keys)), (payload, Arc::new(positions))]))]
+}
+
+#[test]
+fn a_filter_drops_nearly_all_rows_without_a_partner() {
+    let (left, right) = (keyed("l", (0..50_000).map(Some)), keyed("r", (0..5_000).map(Some)));
+    let job = Job::new(&left, &right, &["key"], How::Inner).unwrap();
+    let (_, dropped) = job.filtered_intake(job.extent().whole(), Some(Side::Left)).unwrap();
+    assert!((44_000..=45_000).contains(&dropped.left.rows), "{dropped:?}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use lazyjoin_model::{
-    Cover, Extent, How, JoinSpec, Part, Partitioning, Side, Sides, Span, SplitId,
+    Cover, Extent, How, JoinSpec, Part, Partitioning, Side, Sides, Span, SplitId, Tally,
 };
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
@@ -125,10 +125,22 @@ impl Job {
 
     /// What the receiver of a claim over `cover` would pull.
     pub fn intake(&self, cover: Cover) -> Result<Intake<Bytes>> {
+        Ok(self.filtered_intake(cover, None)?.0)
+    }
+
+    /// The same with one side's rows pulled through a filter of the other, and what that dropped.
+    pub fn filtered_intake(
+        &self,
+        cover: Cover,
+        filtered: Option<Side>,
+    ) -> Result<(Intake<Bytes>, Sides<Tally>)> {
+        let mut dropped = Sides::<Tally>::default();
         let extent = self.extent();
         let owns = Sides::from_fn(|side| extent.owns(cover, side));
         let mut blocks = Vec::new();
-        for side in Side::BOTH {
+        for side in filtered.map_or(Side::BOTH, |side| [side.other(), side]) {
+            let bytes = KeyFilter::of(&self.shape, &blocks, 5)?.to_bytes();
+            let mut filter = KeyFilter::from_bytes(&bytes).filter(|_| filtered == Some(side));
             let (mut rows, mut keys) = (Vec::new(), Vec::new());
             for index in 0..extent.splits[side] {
                 if cover.splits[side].contains(index) {
@@ -138,16 +150,18 @@ impl Job {
                 }
             }
             for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
-                let mut merge = Merge::new(&self.shape, side, runs, cover.partitions, content);
+                let mut merge = Merge::new(&self.shape, side, runs, cover.partitions, content)
+                    .through(filter.take().map(Arc::new));
                 while let merged @ [_, ..] = merge.next(self.merge_bytes)?.as_mut_slice() {
                     blocks.extend(merged.iter_mut().map(|Block { partition, rows, bytes }| {
                         let handle = std::mem::take(bytes).into();
                         StoredBlock { side, content, partition: *partition, rows: *rows, handle }
                     }));
                 }
+                dropped[side] += merge.dropped();
             }
         }
-        Ok(Intake { blocks, owns, result_rows_max: u64::MAX })
+        Ok((Intake { blocks, owns, result_rows_max: u64::MAX }, dropped))
     }
 
     pub fn join(&self, intake: Intake<Bytes>) -> Result<(Joined, Vec<u8>), JoinError> {
@@ -170,7 +184,7 @@ impl Job {
         Ok(file)
     }
 
-    pub fn shipped(&self) -> Result<Sides<lazyjoin_model::Tally>, ScanError> {
+    pub fn shipped(&self) -> Result<Sides<Tally>, ScanError> {
         Sides::try_from_fn(|side| {
             let shipped = |index| Ok(self.scan(side, index, Span::new(0, 0))?.0.totals.shipped);
             (0..self.extent().splits[side]).map(shipped).sum()

@@ -139,7 +139,7 @@ fn a_claim_that_decides_lone_rows_also_wants_the_other_keys() {
         let rows = Sides { left: vec![0], right: vec![1, 2] };
         assert_eq!(
             script.end(1, WHOLE).1,
-            Pull { job: JOB, partitions: Span::single(5), rows, keys }
+            Pull { job: JOB, partitions: Span::single(5), rows, keys, filter: None }
         );
         assert_eq!(script.fetched, [1]);
     }
@@ -331,4 +331,22 @@ proptest! {
             prop_assert_eq!(had, splits().collect::<Vec<_>>());
         }
     }
+}
+
+#[test]
+fn a_side_that_is_held_back_is_pulled_only_once_it_is_let_go() {
+    let (mut script, id) = (Script::new(0, How::Inner, 1, 1), SegmentId { job: JOB, serial: 1 });
+    script.claim(1, MIB);
+    assert!(script.pulling.hold_back(id, Side::Left));
+    script.source(Side::Left, 0, &[1]);
+    script.source(Side::Right, 0, &[1]);
+    assert!(!script.pulling.has_all_of(id, Side::Right));
+    assert_eq!(script.end(1, WHOLE).1.rows, Sides { left: vec![], right: vec![0] });
+    assert!(script.pulling.has_all_of(id, Side::Right) && script.flying.is_empty());
+
+    script.pulling.let_go(id);
+    script.wait(Duration::ZERO);
+    assert!(!script.pulling.hold_back(id, Side::Left));
+    assert_eq!(script.end(1, WHOLE).1.rows, Sides { left: vec![0], right: vec![] });
+    assert_eq!(script.fetched, [1]);
 }

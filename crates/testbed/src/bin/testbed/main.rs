@@ -20,7 +20,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use clap::Parser;
 use lazyjoin_testbed::data::{Keys, Nightly};
-use lazyjoin_testbed::{Checker, Query};
+use lazyjoin_testbed::{Checker, Query, run_trial};
 
 /// Generated data, shaped links and bad nights for lazyjoin.
 #[derive(Parser)]
@@ -68,6 +68,14 @@ enum Command {
         #[arg(long, default_value = "inner")]
         how: String,
     },
+    /// Run `memory`, whose tables strain a worker, or `writers`, whose files come from other libraries.
+    Trial {
+        #[arg(value_parser = ["memory", "writers"])]
+        name: String,
+        /// For the trial, which lists them after `-- --help`.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Run nights on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
     Night(Box<options::Options>),
 }
@@ -107,6 +115,10 @@ fn main() -> anyhow::Result<ExitCode> {
             let expected = checker.expect(&Query::new(&left, &right, &on, &how))?;
             checker.check(&result, &expected)?;
             println!("all {} rows are right", expected.rows);
+        }
+        Command::Trial { name, arguments } => {
+            let binary = std::env::current_exe()?.with_file_name("lazyjoin");
+            return Ok(ExitCode::from(u8::from(!run_trial(&name, &binary, &arguments)?)));
         }
         Command::Night(options) => return campaign::run(&options),
     }

@@ -1,0 +1,41 @@
+//! Short runs of the testbed's trials: files from other writers, and tables that strain a worker.
+
+use lazyjoin_testbed::run_trial;
+
+use crate::harness::BINARY;
+
+#[track_caller]
+fn passes(name: &str, arguments: &str) {
+    let arguments: Vec<_> = arguments.split(' ').collect();
+    assert!(run_trial(name, BINARY.as_ref(), &arguments).unwrap(), "see the trial's own output");
+}
+
+#[test]
+fn files_of_every_writer_come_through_unchanged() {
+    passes("writers", "--rows 300 --only snappy");
+}
+
+#[test]
+fn streamed_and_shelved_pages_come_through_unchanged() {
+    passes("writers", "--rows 40000 --only pyarrow_zstd_v2");
+}
+
+#[test]
+fn large_tables_and_a_wide_hot_key_stay_within_memory() {
+    passes("memory", "--scale 0.1 input-50x small-table-4x wide-hot-key");
+}
+
+#[test]
+fn giant_pages_stay_within_memory() {
+    passes("memory", "--scale 0.5 group-dictionary group-split");
+}
+
+#[test]
+fn blobs_and_many_columns_stay_within_memory() {
+    passes("memory", "--scale 0.1 blobs columns-pyarrow");
+}
+
+#[test]
+fn a_hot_partition_larger_than_scratch_is_joined_a_few_splits_at_a_time() {
+    passes("memory", "--scale 0.3 scratch-quarter-hot");
+}
