@@ -67,7 +67,11 @@ fn write(form: Number, number: i256, out: &mut Values) -> Option<()> {
         Number::Unsigned32 => out.words.push(u32::try_from(narrow?).ok()? as i32 as u64),
         Number::Unsigned64 => out.words.push(u64::try_from(narrow?).ok()?),
         Number::BigEndian(Some(16)) => out.push_bytes(&narrow?.to_be_bytes()),
-        Number::BigEndian(Some(32)) => out.push_bytes(&number.to_be_bytes()),
+        Number::BigEndian(Some(width @ 17..=32)) => {
+            let spare_bits = 8 * (32 - width) as u8;
+            (number << spare_bits >> spare_bits == number).then_some(())?;
+            out.push_bytes(&number.to_be_bytes()[32 - width..]);
+        }
         Number::BigEndian(_) | Number::Int96 => unreachable!("nothing is converted to {form:?}"),
     }
     Some(())

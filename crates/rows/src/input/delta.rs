@@ -23,7 +23,7 @@ pub struct Delta {
 /// A sequence of string lengths, all of which come before the strings.
 pub enum Lengths {
     Held(std::vec::IntoIter<u32>),
-    Forked(Delta, Source),
+    Forked(Box<Delta>, Box<Source>),
 }
 
 impl Lengths {
@@ -41,7 +41,9 @@ impl Lengths {
             delta.next_miniblock(source)?;
         }
         Ok(match fork {
-            Some(mut fork) => Lengths::Forked(Delta::open(&mut fork, values_max)?, fork),
+            Some(mut fork) => {
+                Lengths::Forked(Delta::open(&mut fork, values_max)?.into(), fork.into())
+            }
             None => Lengths::Held(held.into_iter()),
         })
     }

@@ -19,6 +19,9 @@ const WASTE_MAX: usize = 20;
 /// What a dictionary takes at least while it is shelved.
 const SHELVED_BYTES: usize = 1 << 10;
 
+/// What it takes besides its stream until it is all shelved.
+const UNSEALED_BYTES: usize = 1 << 20;
+
 pub struct Dictionary {
     physical: Physical,
     stored: Stored,
@@ -32,7 +35,7 @@ enum Keeping {
     /// `rest` begins with the value numbered `next`.
     InStep { rest: Source, next: usize, read_bytes: usize, given_bytes: usize },
     /// The page, and for strings where each begins and the last one ends. Both grow on demand.
-    Shelved { rest: Source, page: Shelved, bounds: Shelved },
+    Shelved { rest: Source, page: Box<Shelved>, bounds: Box<Shelved> },
 }
 
 impl Dictionary {
@@ -133,9 +136,9 @@ impl Dictionary {
                 Ok(())
             }
             Keeping::Shelved { rest, page, bounds } => {
-                let width = physical.plain_bytes();
+                let width = physical.plain_bytes().map(|width| width.max(1));
                 let shelved = |page: &Shelved, bounds: &Shelved| match width {
-                    Some(width) => page.len() / width.max(1),
+                    Some(width) => page.len() / width,
                     None => bounds.len() / 4 - 1,
                 };
                 // A stream is kept open only if the reserve can pay for it.
@@ -143,7 +146,7 @@ impl Dictionary {
                     && (shelved(page, bounds) <= index || !rest.is_paid_for())
                 {
                     let length = width.map_or_else(|| rest.length(), Ok)?;
-                    rest.pass(length.max(width.map_or(0, |_| 1)), |bytes| page.append(bytes))?;
+                    rest.pass(length, |bytes| page.append(bytes))?;
                     if width.is_none() {
                         bounds.append(&(page.len() as u32).to_le_bytes());
                     }
@@ -185,11 +188,11 @@ fn hold(
 }
 
 fn shelve(stored: &Stored, physical: Physical) -> Keeping {
-    let (page, mut bounds) = (stored.shelf.begin(), stored.shelf.begin());
+    let (page, mut bounds) = (Box::new(stored.shelf.begin()), Box::new(stored.shelf.begin()));
     if physical == Physical::Bytes {
         bounds.append(&[0; 4]);
     }
-    let loan = stored.shelf.borrow(stored.stream_bytes() + (1 << 20)).unwrap_or_default();
+    let loan = stored.shelf.borrow(stored.stream_bytes() + UNSEALED_BYTES).unwrap_or_default();
     Keeping::Shelved { rest: Source::streaming(stored.clone(), loan), page, bounds }
 }
 
