@@ -152,7 +152,7 @@ def comparable(array):
     """Arrow's own equality holds no NaN equal to itself, and both zeros equal to each other."""
     if pa.types.is_floating(array.type):
         return array.view({16: pa.int16(), 32: pa.int32(), 64: NUMBER}[array.type.bit_width])
-    if isinstance(array, (pa.ListArray, pa.LargeListArray)) and pa.types.is_floating(array.type.value_type):
+    if type(array) in (pa.ListArray, pa.LargeListArray) and pa.types.is_floating(array.type.value_type):
         return array.value_lengths(), comparable(array.flatten())
     return array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
 

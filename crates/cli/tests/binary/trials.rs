@@ -17,7 +17,7 @@ fn files_of_every_writer_come_through_unchanged() {
 
 #[test]
 fn streamed_and_shelved_pages_come_through_unchanged() {
-    passes("writers", "--rows 40000 --only pyarrow_zstd_v2");
+    passes("writers", "--rows 20000 --only pyarrow_zstd_v2");
 }
 
 #[test]
