@@ -12,6 +12,9 @@ const TYPICAL_ABOVE: f64 = 0.8;
 /// How many rounds in a row make a link slow, if it was plainly held back and if only a little.
 const PLAIN_ROUNDS: u32 = 2;
 const MILD_ROUNDS: u32 = 5;
+/// Long enough for the other direction to be given a rest. Each can make the other look slow, so
+/// an excuse must not last.
+const EXCUSED_ROUNDS_MAX: u32 = 2;
 /// A slow link that keeps up with its load is tried with this much more, and more again each time.
 const PROBE_GAIN: f64 = 1.12;
 /// One that crawls has so little load that it needs more than that to show anything.
@@ -36,6 +39,8 @@ pub(super) struct End {
     mild_rounds: u32,
     /// For how many rounds in a row it has carried all that it was thought able to.
     easy_rounds: i32,
+    /// How often it has been let off since it was last seen to be sound.
+    excused_rounds: u32,
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
     pub current: Sample,
     previous: Sample,
@@ -68,7 +73,7 @@ impl End {
         self.plain_rounds > 0 && self.rate(typical) < typical * CRAWLING
     }
 
-    pub fn close_round(&mut self, round: Round, is_excused: bool) {
+    pub fn close_round(&mut self, round: Round, has_excuse: bool) {
         let (current, previous) = (self.current, self.previous);
         if current.seconds == 0.0 {
             return;
@@ -84,6 +89,9 @@ impl End {
             false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
         };
         let is_lagging = is_slower(round.median_pace) && carried < round.typical * TYPICAL_ABOVE;
+        self.excused_rounds =
+            if is_held_back { self.excused_rounds + u32::from(has_excuse) } else { 0 };
+        let is_excused = has_excuse && self.excused_rounds <= EXCUSED_ROUNDS_MAX;
         let has_backlog = self.flows >= round.flows_min && !is_excused;
         let count =
             |rounds: u32, goes_on: bool| if has_backlog && goes_on { rounds + 1 } else { 0 };
