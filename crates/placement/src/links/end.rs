@@ -14,7 +14,7 @@ const PLAIN_ROUNDS: u32 = 2;
 const MILD_ROUNDS: u32 = 5;
 /// Long enough for the other direction to be given a rest. Each can make the other look slow, so
 /// an excuse must not last.
-const EXCUSED_ROUNDS_MAX: u32 = 2;
+const EXCUSED_ROUNDS_MAX: u32 = 3;
 /// A slow link that keeps up with its load is tried with this much more, and more again each time.
 const PROBE_GAIN: f64 = 1.12;
 /// One that crawls has so little load that it needs more than that to show anything.
@@ -68,9 +68,13 @@ impl End {
         if self.limited { self.bytes_per_second } else { typical }
     }
 
-    /// Whether it crawls, and was given more than it could carry in the last round.
+    /// Whether it was given more than it could carry in the last round.
+    pub fn is_full(&self) -> bool {
+        self.plain_rounds > 0
+    }
+
     pub fn is_drowning(&self, typical: f64) -> bool {
-        self.plain_rounds > 0 && self.rate(typical) < typical * CRAWLING
+        self.is_full() && self.rate(typical) < typical * CRAWLING
     }
 
     pub fn close_round(&mut self, round: Round, has_excuse: bool) {
@@ -110,8 +114,8 @@ impl End {
         self.limited &= carried < round.typical * TYPICAL_ABOVE;
 
         let kept = if has_backlog { self.lately * LATELY_DECAY } else { self.lately };
-        let while_busy =
-            current.bytes / current.waited_seconds.clamp(1e-6, current.seconds.max(1e-6));
+        let busy_seconds = current.waited_seconds.min(current.seconds);
+        let while_busy = if busy_seconds > 0.0 { current.bytes / busy_seconds } else { 0.0 };
         self.lately = kept.max(while_busy).min(self.bytes_per_second);
     }
 

@@ -38,9 +38,9 @@ pub struct Links {
 impl Links {
     pub fn observe(&mut self, receiver: WorkerId, interval: Duration, flows: &[Flow]) {
         self.inbound[receiver].current.seconds += interval.as_secs_f64();
-        for flow in flows.iter().filter(|flow| flow.waited_micros > 0) {
+        for flow in flows {
             let (bytes, waited) = (flow.bytes as f64, f64::from(flow.waited_micros) / 1e6);
-            let is_below = |offer: f64| bytes / waited < offer * BLAME_BELOW;
+            let is_below = |offer: f64| bytes < waited * offer * BLAME_BELOW;
             let blame_sender = is_below(self.offer(&self.inbound[receiver]));
             let blame_receiver = is_below(self.offer(&self.outbound[flow.from]));
             self.outbound[flow.from].current.add(bytes, waited, blame_sender);
@@ -78,7 +78,7 @@ impl Links {
         }
         for (worker, end) in self.outbound.iter_mut() {
             // Requests and acknowledgements are stuck in that queue, so this link cannot be judged.
-            end.close_round(outward, self.inbound[worker].is_drowning(typical));
+            end.close_round(outward, self.inbound[worker].is_full());
             end.log(worker, Direction::Outbound, typical);
         }
         let ends = self.inbound.iter().chain(self.outbound.iter());

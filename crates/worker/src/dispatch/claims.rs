@@ -17,7 +17,7 @@ use crate::compute::JoinWork;
 use crate::pulling::{Action, Outcome, PullId};
 use crate::spool::Handle;
 use crate::traffic::Receipt;
-use crate::transfer::{self, Delivery, Setback};
+use crate::transfer::{self, Delivery, Peer, Setback};
 
 pub struct OpenClaim {
     pub claim: Claim,
@@ -104,7 +104,8 @@ impl Dispatcher {
         {
             pull.filter = Some((job.brief.big_side, bytes.clone()));
         }
-        let peer = (Some(from) != self.me).then(|| self.peer(from));
+        let is_timed = !pull.rows[job.brief.big_side].is_empty();
+        let peer = (Some(from) != self.me).then(|| Peer { is_timed, ..self.peer(from) });
         let (meter, counters) = (Meter::default(), job.counters.clone());
         let work = transfer::pull(self.node.clone(), peer, pull, meter.clone(), counters);
         let _task = self.tasks.spawn(work, move |outcome| Done::Pull(id, outcome));

@@ -229,6 +229,11 @@ impl Dispatcher {
     }
 
     fn peer(&self, id: WorkerId) -> Peer {
-        Peer { id, address: self.roster.get(&id).cloned(), strikes: self.pulling.strikes(id) }
+        Peer {
+            id,
+            address: self.roster.get(&id).cloned(),
+            strikes: self.pulling.strikes(id),
+            is_timed: true,
+        }
     }
 }

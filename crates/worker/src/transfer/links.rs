@@ -40,6 +40,9 @@ pub struct Peer {
     pub address: Option<Address>,
     /// How many transfers from it have failed in a row.
     pub strikes: u32,
+    /// Whether the wait for this transfer is reported. That for a tiny one is a round trip, and
+    /// would make a fast link look slow.
+    pub is_timed: bool,
 }
 
 /// One request, and the pieces of its answer.
@@ -169,7 +172,7 @@ impl Watch<'_> {
     }
 
     fn set_waiting(&mut self, waiting: bool) {
-        let mut gauges = lock(&self.links.gauges);
+        let (mut gauges, waiting) = (lock(&self.links.gauges), waiting && self.peer.is_timed);
         match (std::mem::replace(&mut self.waiting, waiting), waiting) {
             (false, true) => gauges.start_waiting(self.peer.id, Instant::now()),
             (true, false) => gauges.stop_waiting(self.peer.id, Instant::now()),
