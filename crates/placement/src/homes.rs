@@ -34,6 +34,10 @@ struct Home {
     owner: WorkerId,
     cover: Cover,
     unclaimed_bytes: f64,
+    /// What others have claimed of it, and have yet to pull.
+    pulled_bytes: f64,
+    /// The part of its splits that its owner still serves.
+    own_part: f64,
     /// Whether its owner claims it, and whether others may.
     is_kept: bool,
     is_open: bool,
@@ -54,6 +58,8 @@ impl Homes {
                 owner,
                 cover,
                 unclaimed_bytes: 0.0,
+                pulled_bytes: 0.0,
+                own_part: 1.0,
                 is_kept: true,
                 is_open: false,
             });
@@ -77,6 +83,15 @@ impl Homes {
 
     pub fn kept_bytes_total(&self) -> f64 {
         self.homes.iter().filter(|home| home.is_kept).map(|home| home.unclaimed_bytes).sum()
+    }
+
+    /// What others must yet pull from this worker of its home, and from all owners of theirs.
+    pub fn owed_bytes(&self, worker: WorkerId) -> f64 {
+        self.by_owner[worker].map_or(0.0, |at| self.homes[at].owed_bytes())
+    }
+
+    pub fn owed_bytes_total(&self) -> f64 {
+        self.homes.iter().map(Home::owed_bytes).sum()
     }
 
     /// The homes from which anyone may claim, the largest first.
@@ -105,10 +120,23 @@ impl Homes {
     }
 }
 
+impl Home {
+    fn owed_bytes(&self) -> f64 {
+        (self.pulled_bytes + if self.is_kept { 0.0 } else { self.unclaimed_bytes }) * self.own_part
+    }
+}
+
 impl Schedule {
     /// Works out what is left of each home, and whether its owner is still the one to claim it.
     pub(crate) fn survey_homes(&mut self, view: View) {
-        self.homes.homes.iter_mut().for_each(|home| home.unclaimed_bytes = 0.0);
+        for home in &mut self.homes.homes {
+            (home.unclaimed_bytes, home.pulled_bytes) = (0.0, 0.0);
+        }
+        for open in self.claims.counted() {
+            if let Some(home) = self.homes.overlapping(open.claim.cover).next() {
+                home.pulled_bytes += open.unfetched_bytes();
+            }
+        }
         for free in self.claims.unclaimed().covers_in(self.homes.partitions) {
             for home in self.homes.overlapping(free) {
                 home.unclaimed_bytes += home.cover.intersect(free).cells() as f64;
@@ -120,10 +148,11 @@ impl Schedule {
             let bytes = self.sizes.cost(home.cover).max(1.0);
             home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
             let splits = view.ledger.extent().splits_read(home.cover, side);
+            home.own_part = self.senders.part_assigned(home.owner, side, splits);
             home.is_kept = view.fleet.takes_work(home.owner)
                 && !self.receivers[home.owner].cut_off
                 && self.shares.speed(view.fleet, home.owner, Direction::Outbound) >= CRAWLING
-                && self.senders.part_assigned(home.owner, side, splits) >= OWN_SPLITS_PART_MIN;
+                && home.own_part >= OWN_SPLITS_PART_MIN;
         }
     }
 

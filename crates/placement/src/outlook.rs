@@ -8,6 +8,9 @@ use crate::claims::{Open, Stage};
 use crate::plan::claim_bytes;
 use crate::{Schedule, View};
 
+/// A slow link that ends early wastes little, and one that ends late idles all the others.
+const SLOW_LINK_TRUSTED: f64 = 0.8;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outlook {
     pub input_bytes: f64,
@@ -19,6 +22,8 @@ pub(crate) struct Outlook {
     /// What is yet to be shuffled, unclaimed cells included, and yet to be copied.
     pub unfetched_bytes: f64,
     pub uncopied_bytes: f64,
+    /// The part of `unfetched_bytes` that comes from all senders alike.
+    spread_bytes: f64,
     /// The sum of the speeds of the workers that take claims.
     pub speed_total: f64,
     pub bound_bytes_total: f64,
@@ -84,6 +89,7 @@ impl Schedule {
         outlook.share_bytes = outlook.input_bytes / live as f64;
         outlook.unclaimed_bytes = unclaimed - kept;
         outlook.unfetched_bytes = unclaimed - kept + unfetched;
+        outlook.spread_bytes = outlook.unfetched_bytes - self.homes.owed_bytes_total();
         outlook.uncopied_bytes = unclaimed * outlook.result_ratio() + uncopied + repairs;
         outlook.speed_total =
             workers.iter().map(|&w| self.shares.speed_both_ways(view.fleet, w)).sum();
@@ -113,7 +119,8 @@ impl Schedule {
     pub(crate) fn fixed_backlog(&self, worker: WorkerId) -> Backlog {
         Backlog {
             inbound_bytes: self.copies.backlog(worker),
-            outbound_bytes: self.senders.duty(worker) * self.outlook.unfetched_bytes,
+            outbound_bytes: self.senders.duty(worker) * self.outlook.spread_bytes
+                + self.homes.owed_bytes(worker),
         }
     }
 
@@ -129,7 +136,10 @@ impl Schedule {
 
     /// How long the worker's links need for a backlog.
     pub(crate) fn seconds_for(&self, worker: WorkerId, backlog: Backlog, view: View) -> f64 {
-        let rate = |way| self.shares.speed(view.fleet, worker, way) * view.fleet.links().typical();
+        let rate = |way| {
+            let speed = self.shares.speed(view.fleet, worker, way);
+            view.fleet.links().typical() * if speed < 1.0 { speed * SLOW_LINK_TRUSTED } else { 1.0 }
+        };
         let inbound = backlog.inbound_bytes / rate(Direction::Inbound);
         inbound.max(backlog.outbound_bytes / rate(Direction::Outbound))
     }
