@@ -60,7 +60,7 @@ impl Draft<'_> {
             let Split { file, part } = splits[index as usize];
             let file = &self.tables[side].files[file as usize];
             let (split, location) = (SplitId { side, index }, file.location.clone());
-            (owner, Scan { split, location, facts: file.facts, part })
+            (owner, Scan { split, location, facts: file.facts, part, keys_only: false })
         };
         owners.iter().step_by(owners.len().div_ceil(SAMPLES_MAX).max(1)).map(sample).collect()
     }

@@ -236,9 +236,11 @@ impl Schedule {
         if view.ledger.totals(scanned.split) != Some(scanned.totals) {
             out.push(Step::Enter(Entry::Totals(scanned.split, scanned.totals)));
         }
-        self.sizes.note(scanned);
+        if !scanned.keys_only {
+            self.sizes.note(scanned);
+        }
         if scanned.window == self.window.span() {
-            self.senders.scanned(worker, scanned.split, view, &self.shares, out);
+            self.senders.scanned(worker, scanned, view, &self.shares, out);
         }
     }
 

@@ -4,9 +4,10 @@
 //! on and everything is scanned again. With enough scratch, the window is the whole join. A hot
 //! partition may be too large by itself, and then the window takes only some of its splits.
 
-use lazyjoin_model::{Cover, Extent, How, Sides, Span};
+use lazyjoin_model::{Cover, Extent, How, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
+use crate::senders::Scope;
 use crate::{Schedule, Step, View};
 
 /// Runs are this much larger than the Parquet that they come from, with a margin for a sender that
@@ -36,14 +37,6 @@ impl Window {
 
     pub fn clip(&self, cover: Cover) -> Cover {
         cover.intersect(self.cover)
-    }
-
-    /// The splits whose rows or keys a claim over `cover` pulls.
-    fn splits_pulled(&self, cover: Cover, extent: Extent) -> Sides<Span> {
-        Sides::from_fn(|side| {
-            let all_keys = extent.owns(cover, side.other()) && self.how.emits_alone(side.other());
-            extent.splits_read(if all_keys { extent.whole() } else { cover }, side)
-        })
     }
 }
 
@@ -104,7 +97,7 @@ impl Schedule {
             self.senders.restart();
             out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(cover.partitions))));
         }
-        self.senders.confine(self.window.splits_pulled(cover, extent), out);
+        self.senders.confine(Scope::of(cover, extent, self.window.how), out);
         self.warn("--scratch is short, so the input is scanned several times".into());
     }
 

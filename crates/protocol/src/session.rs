@@ -134,6 +134,8 @@ pub struct Scan {
     pub location: Location,
     pub facts: FileFacts,
     pub part: Part,
+    /// Whether the runs are to keep nothing but keys.
+    pub keys_only: bool,
 }
 
 /// The workers that can serve a split's blocks, the best first. A receiver uses a later one only
@@ -188,6 +190,7 @@ pub struct Scanned {
     pub split: SplitId,
     /// The window at the time of the scan.
     pub window: Span,
+    pub keys_only: bool,
     pub totals: SplitTotals,
     /// The size of its runs, had every partition been kept.
     pub run_bytes: u64,

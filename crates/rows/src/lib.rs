@@ -45,7 +45,7 @@ pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;
 pub use sample::sample;
-pub use scan::{ScanError, Scanned, Split, scan};
+pub use scan::{Keep, ScanError, Scanned, Split, scan};
 pub use schema::{SchemaError, columns, unify};
 pub use shape::{Shape, ShapeError};
 pub use sums::{Checksummer, ChunkSums};

@@ -16,7 +16,7 @@ use crate::hash::{key_hashes, mix, reduce, row_hashes};
 use crate::input::{FileError, Input};
 use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::run::{Run, RunBuilder};
-use crate::{Allowance, ChunkSums, Shape, Stow};
+use crate::{Allowance, ChunkSums, Content, Shape, Stow};
 
 const HEAVY_MAX: usize = 64;
 
@@ -31,6 +31,19 @@ pub struct Split<'a> {
     pub part: Part,
     pub sums: &'a ChunkSums,
     pub stow: &'a Stow,
+}
+
+/// What a scan's runs are to hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Keep {
+    pub partitions: Span,
+    pub content: Content,
+}
+
+impl From<Span> for Keep {
+    fn from(partitions: Span) -> Keep {
+        Keep { partitions, content: Content::Rows }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,14 +69,14 @@ pub enum ScanError {
     Cancelled,
 }
 
-/// Reads a split, and hands the rows of the partitions in `keep` to `sink` as runs.
+/// Reads a split, and hands what it is to `keep` to `sink` as runs.
 ///
 /// A run's bytes are at most half of the allowance, and count towards it until `sink` returns.
 pub fn scan(
     shape: &Shape,
     partitioning: &Partitioning,
     split: Split<'_>,
-    keep: Span,
+    keep: impl Into<Keep>,
     allowance: Allowance<'_>,
     mut sink: impl FnMut(Run, Vec<u8>) -> io::Result<()>,
 ) -> Result<Scanned, ScanError> {
@@ -74,6 +87,7 @@ pub fn scan(
     let input = Input::open(split.path, split.sums)?;
     let mut reader = input.read(columns, split.part, split.stow, memory_bytes / 3, batch_bytes)?;
 
+    let Keep { partitions: keep, content } = keep.into();
     let keep = keep.intersect(Span::new(0, partitioning.partitions));
     let mut builder = RunBuilder::new(keep, (memory_bytes / 3072).clamp(2 << 10, 64 << 10));
     let mut router = Router::new(shape, partitioning, split.id);
@@ -91,9 +105,15 @@ pub fn scan(
         if allowance.is_cancelled() {
             return Err(ScanError::Cancelled);
         }
-        builder.push(batch, &router.route(batch, rows), |partition, bytes| {
-            partition_bytes[partition as usize] += bytes as u64;
-        });
+        let keys = (content == Content::Keys)
+            .then(|| Batch { columns: batch.columns[..shape.keys()].to_vec() });
+        builder.push(
+            keys.as_ref().unwrap_or(batch),
+            &router.route(batch, rows),
+            |partition, bytes| {
+                partition_bytes[partition as usize] += bytes as u64;
+            },
+        );
         let others_bytes = reader.memory_bytes() + 8 * partition_bytes.len() + 2 * batch_bytes;
         // The next batch may grow the builder by a quarter, and load a page.
         let peak_bytes =

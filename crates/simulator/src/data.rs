@@ -127,6 +127,7 @@ impl Piece {
         Scanned {
             split,
             window,
+            keys_only: false,
             totals: SplitTotals { shipped, dropped_rows },
             run_bytes,
             home_run_bytes: self.run_bytes_in(brief.partitioning.home(), brief),

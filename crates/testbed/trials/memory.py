@@ -129,6 +129,7 @@ CASES = {
     "scratch-quarter": partial(large_input, times=12),
     "scratch-ample-hot": partial(large_input, times=12, hot=40),
     "scratch-quarter-hot": partial(large_input, times=12, hot=40),
+    "scratch-quarter-hot-full": partial(large_input, times=12, hot=40),
 }
 
 
@@ -137,6 +138,7 @@ def bytes_under(folder):
 
 
 def run(name, home, options):
+    how = "full" if name.endswith("full") else "inner"
     tables = Tables(home, options)
     CASES[name](tables)
     input_bytes = bytes_under(home / "input")
@@ -146,10 +148,10 @@ def run(name, home, options):
     with Cluster(options.binary, home, options.workers, *flags) as cluster:
         for table in ("big", "small"):
             cluster.run("attach", table, table)
-        cluster.run("join", "big", "small", "--on", "key", "--into", "result")
+        cluster.run("join", "big", "small", "--on", "key", "--how", how, "--into", "result")
         cluster.run("export", "result", home / "result")
         peak_bytes, cpu_seconds = cluster.peak_memory_bytes(), cluster.cpu_seconds()
-    query = {"left": home / "input/big", "right": home / "input/small", "on": ["key"], "how": "inner"}
+    query = {"left": home / "input/big", "right": home / "input/small", "on": ["key"], "how": how}
     problems = check.check(tables.db, home / "result", check.expect(tables.db, query))
     if peak_bytes > options.memory * MIB + SLACK_BYTES:
         problems.append("over its memory")

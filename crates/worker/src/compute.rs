@@ -10,8 +10,8 @@ use lazyjoin_model::{KeySample, Partitioning, SegmentId, Sides, Span, Tally};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
-    Allowance, BlockHandle, ChunkSums, FileError, Intake, JoinError, Joined, ScanError, Shape,
-    Split, StoredRun, Stow,
+    Allowance, BlockHandle, ChunkSums, Content, FileError, Intake, JoinError, Joined, Keep,
+    ScanError, Shape, Split, StoredRun, Stow,
 };
 
 use crate::disk::{read_fault, write_fault};
@@ -61,12 +61,13 @@ impl ScanWork {
             stow: &stow,
         };
         let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
-        let mut runs = Vec::new();
+        let content = if scan.keys_only { Content::Keys } else { Content::Rows };
+        let (keep, mut runs) = (Keep { partitions: window, content }, Vec::new());
         let sink = |run, bytes| {
             runs.push(node.runs.stow(run, bytes, &counters).map_err(io::Error::other)?);
             Ok(())
         };
-        let scanned = lazyjoin_rows::scan(&shape, &partitioning, split, window, allowance, sink);
+        let scanned = lazyjoin_rows::scan(&shape, &partitioning, split, keep, allowance, sink);
         let lazyjoin_rows::Scanned { totals, run_bytes, home_run_bytes, heavy } =
             scanned.map_err(|error| match error {
                 ScanError::File(FileError::Changed) => reading.condemn(Fault::Changed),
@@ -74,7 +75,8 @@ impl ScanWork {
                 ScanError::Sink(error) => write_fault(error),
                 ScanError::Cancelled => cancellation(),
             })?;
-        Ok((Scanned { split: scan.split, window, totals, run_bytes, home_run_bytes, heavy }, runs))
+        let Scan { split, keys_only, .. } = scan;
+        Ok((Scanned { split, window, keys_only, totals, run_bytes, home_run_bytes, heavy }, runs))
     }
 }
 

@@ -36,6 +36,7 @@ pub struct SplitRuns {
     pub scan: u64,
     pub shape: Shape,
     pub window: Span,
+    pub keys_only: bool,
     pub runs: Vec<StoredRun>,
 }
 
@@ -147,7 +148,9 @@ impl Encoder {
             for (content, wanted) in [(Content::Rows, &pull.rows), (Content::Keys, &pull.keys)] {
                 let find = |&index| {
                     let found = served.get(&(pull.job, SplitId { side, index }))?;
-                    found.window.encloses(pull.partitions).then(|| (index, found.clone()))
+                    let has_content = content == Content::Keys || !found.keys_only;
+                    (has_content && found.window.encloses(pull.partitions))
+                        .then(|| (index, found.clone()))
                 };
                 let splits: Option<Vec<_>> = wanted[side].iter().map(find).collect();
                 let mut splits = splits.ok_or(Fault::Missing)?;

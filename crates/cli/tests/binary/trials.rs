@@ -37,5 +37,5 @@ fn blobs_and_many_columns_stay_within_memory() {
 
 #[test]
 fn a_hot_partition_larger_than_scratch_is_joined_a_few_splits_at_a_time() {
-    passes("memory", "--scale 0.3 scratch-quarter-hot");
+    passes("memory", "--scale 0.3 scratch-quarter-hot-full");
 }

@@ -5,6 +5,7 @@
 //! makes them again. Until it has, the old one goes on serving.
 
 mod balance;
+mod scope;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,8 +14,9 @@ use lazyjoin_model::{
     JobId, KIB, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::client::Direction;
-use lazyjoin_protocol::session::{JobOrder, Order, Scan, Sources};
+use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned, Sources};
 
+pub(crate) use self::scope::Scope;
 use crate::shares::CRAWLING;
 use crate::{ByWorker, Shares, Step, View};
 
@@ -26,8 +28,7 @@ pub(crate) struct Senders {
     first: Sides<usize>,
     workers: ByWorker<Sender>,
     total_bytes: f64,
-    /// The splits to scan: all, unless scratch is short.
-    scope: Sides<Span>,
+    scope: Scope,
     /// The splits that some worker has scanned, and their bytes.
     scanned: (usize, f64),
     /// Splits whose sources have changed since they were last announced.
@@ -103,7 +104,7 @@ impl Senders {
         Senders {
             job,
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
-            scope: plan.extent().splits.map(|&count| Span::new(0, count)),
+            scope: Scope::all(plan.extent()),
             splits,
             first,
             workers: ByWorker::default(),
@@ -138,7 +139,7 @@ impl Senders {
             self.workers[peer].doubted = true;
         }
         for (at, state) in self.splits.iter().enumerate() {
-            let Some(assignee) = state.assignee.filter(|_| state.is_in(self.scope)) else {
+            let Some(assignee) = state.assignee.filter(|_| self.scope.has(state.id)) else {
                 continue;
             };
             for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
@@ -163,7 +164,8 @@ impl Senders {
             self.workers[worker].scans += 1;
             self.workers[worker].has_begun = true;
             let TableFile { location, facts, .. } = state.file(view).clone();
-            let scan = Scan { split: state.id, location, facts, part: state.split.part };
+            let (split, keys_only) = (state.id, self.scope.has_keys_only(state.id));
+            let scan = Scan { split, location, facts, part: state.split.part, keys_only };
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
         }
     }
@@ -182,14 +184,14 @@ impl Senders {
     pub fn scanned(
         &mut self,
         worker: WorkerId,
-        id: SplitId,
+        scanned: &Scanned,
         view: View,
         shares: &Shares,
         out: &mut Vec<Step>,
     ) {
-        let at = self.position(id);
-        if !self.splits[at].is_in(self.scope) {
-            return out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Forget(id))));
+        let at = self.position(scanned.split);
+        if !self.scope.suits(scanned.split, scanned.keys_only) {
+            return self.discard(worker, at, out);
         }
         if let Some(ordered_at) = self.end_scan(worker, at) {
             let took = view.fleet.now() - ordered_at;
@@ -252,20 +254,6 @@ impl Senders {
         self.changed.clear();
     }
 
-    /// Has the runs and scans of all other splits dropped, and orders no more of them.
-    pub fn confine(&mut self, scope: Sides<Span>, out: &mut Vec<Step>) {
-        self.scope = scope;
-        for at in 0..self.splits.len() {
-            let state = &self.splits[at];
-            let workers = state.scans.iter().map(|scan| scan.0).chain(state.scanned_by.clone());
-            let forget = Order::Job(self.job, JobOrder::Forget(state.id));
-            for worker in Vec::from_iter(workers.filter(|_| !state.is_in(scope))) {
-                self.unscan(worker, at);
-                out.push(Step::Order(worker, forget.clone()));
-            }
-        }
-    }
-
     fn unscan(&mut self, worker: WorkerId, at: usize) {
         self.end_scan(worker, at);
         let state = &mut self.splits[at];
@@ -322,7 +310,7 @@ impl Senders {
     }
 
     pub fn is_scanned(&self) -> bool {
-        self.scanned.0 == (self.scope.left.len() + self.scope.right.len()) as usize
+        self.scanned.0 == self.scope.splits()
     }
 
     pub fn scanned_fraction(&self) -> f64 {
@@ -375,7 +363,7 @@ impl Senders {
     pub fn are_ready(&self) -> bool {
         self.splits
             .iter()
-            .filter(|state| state.is_in(self.scope))
+            .filter(|state| self.scope.has(state.id))
             .all(|state| state.assignee.is_some_and(|w| state.scanned_by.contains(&w)))
     }
 
@@ -412,10 +400,6 @@ impl SplitState {
 
     fn holders(&self, view: View) -> impl Iterator<Item = WorkerId> {
         self.file(view).holders.iter().copied().filter(|holder| !self.barred.contains(holder))
-    }
-
-    fn is_in(&self, scope: Sides<Span>) -> bool {
-        scope[self.id.side].contains(self.id.index)
     }
 
     fn is_begun(&self) -> bool {

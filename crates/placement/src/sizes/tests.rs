@@ -24,6 +24,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
     for (side, part) in [(Side::Left, left), (Side::Right, right)] {
         for index in 0..EXTENT.splits[side] {
             sizes.note(&Scanned {
+                keys_only: false,
                 split: SplitId { side, index },
                 window: ALL,
                 totals: SplitTotals { shipped: Tally { rows: 1, hash_sum: 0 }, dropped_rows: 0 },

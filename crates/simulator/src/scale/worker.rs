@@ -151,6 +151,7 @@ impl Worker {
         let totals =
             SplitTotals { shipped: Tally { rows: ROWS_PER_SPLIT, hash_sum: 0 }, dropped_rows: 0 };
         let scanned = Scanned {
+            keys_only: false,
             split: scan.split,
             window,
             totals,

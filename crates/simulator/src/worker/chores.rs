@@ -15,6 +15,8 @@ use crate::host::Gear;
 use crate::stage::{STEP, Stage, note, variant};
 
 const RESULT_BYTES_PER_BYTE: f64 = 0.9;
+/// A hot key takes about a byte in a run.
+const HOT_ROWS_OVER_KEYS: u64 = 32;
 /// The rows of a hot key repeat, and so compress well.
 const BYTES_PER_HOT_ROW: u64 = 2;
 
@@ -169,7 +171,8 @@ impl Process {
         let held = self.jobs.values().flat_map(|job| job.runs.values());
         let held_bytes: u64 = held.map(|runs| runs.bytes).sum();
         let job = self.jobs.get_mut(&id).expect("a job outlives its chores");
-        let bytes = piece.run_bytes_in(job.window, &job.brief);
+        let shrinkage = if scan.keys_only { HOT_ROWS_OVER_KEYS } else { 1 };
+        let bytes = piece.run_bytes_in(job.window, &job.brief) / shrinkage;
         if held_bytes + bytes > gear.spec.capacity.run_bytes_max {
             return Err(Fault::ScratchFull);
         } else if held_bytes + bytes > gear.spec.run_memory_bytes {
@@ -177,6 +180,7 @@ impl Process {
             job.traffic.spilled_bytes += bytes;
         }
         let mut scanned = piece.scanned(scan.split, job.window, &job.brief);
+        scanned.keys_only = scan.keys_only;
         if std::mem::take(&mut self.spoils_scan) {
             scanned.totals.shipped += spoil(id, stage);
         }

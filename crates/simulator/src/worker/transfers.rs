@@ -276,7 +276,8 @@ impl Process {
             for (index, is_whole) in rows.chain(pull.keys[side].iter().map(|&index| (index, false)))
             {
                 let split = SplitId { side, index };
-                let runs = job.runs.get(&split).ok_or(Fault::Missing)?;
+                let runs = job.runs.get(&split).filter(|it| !is_whole || !it.scanned.keys_only);
+                let runs = runs.ok_or(Fault::Missing)?;
                 if runs.is_damaged {
                     job.runs.remove(&split);
                     let fault = Fault::Disk("scratch fails its checksum".into());

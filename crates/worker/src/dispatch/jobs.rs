@@ -129,7 +129,8 @@ impl Dispatcher {
         let event = match outcome.and_then(|done| Ok((done, job.shape.clone()?))) {
             Ok(((scanned, runs), shape)) => {
                 self.serial += 1;
-                let runs = SplitRuns { scan: self.serial, shape, window: scanned.window, runs };
+                let Scanned { window, keys_only, .. } = scanned;
+                let runs = SplitRuns { scan: self.serial, shape, window, keys_only, runs };
                 let served = Runs::serve(self.node.clone(), id, split, runs);
                 job.scanned.insert(split, (scanned.clone(), served));
                 JobEvent::Scanned(scanned)

@@ -44,6 +44,7 @@ impl Job {
             let Answer::Described(mut described) = answer else { panic!("{answer:?}") };
             schemas[side] = described.schemas.remove(0);
             scans.extend((0..).zip(described.files).map(|(index, (path, facts, _))| Scan {
+                keys_only: false,
                 split: SplitId { side, index },
                 location: Location::Input(path),
                 facts,
