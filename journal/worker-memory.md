@@ -45,7 +45,7 @@ That cost is for each stuck receiver, until it is hung up on after 60 s. By extr
 a large pull, would pass the limit at 16 MiB. A cap on concurrent answers would bound it, but then stuck receivers could shut
 out the others, or else a slow sender would evict transfers that are making progress. Where there are that many peers, a pull is a
 few KB and fits in the kernel's buffer, so the cap was left out. Run indexes also stay in memory; they push runs' bytes out to
-scratch, but are never refused.
+scratch, up to the limit in [strained-workers.md](strained-workers.md).
 
 ## Scratch
 
