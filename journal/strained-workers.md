@@ -45,7 +45,7 @@ The margin is thin: runs of the same two cases gave 68 to 76 MiB.
 ## Indexes
 
 The indexes of runs stay in memory, and grow with the input. They may now pass their shares by 10 MiB. After that the scan
-reports full scratch, and the window is halved. At 200 times memory that cost 44% more CPU. Coarser indexes would avoid the
+reports full scratch, and the window is halved. At 200 times memory, the run took 44% more CPU, presumably for that reason. Coarser indexes would avoid the
 second scan, but make every pull read more. They were not tried.
 
 ## A partition larger than scratch
