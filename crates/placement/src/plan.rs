@@ -55,14 +55,20 @@ impl Draft<'_> {
         }
         let (side, mut splits) = (self.big_side(), self.splits(self.big_side()));
         let owners = self.share_out(side, &mut splits);
-        let sample = |&(owner, own): &(WorkerId, Span)| {
-            let index = own.start.midpoint(own.end);
+        let sample = |(turn, &(owner, own)): (usize, &(WorkerId, Span))| {
+            // Each looks at another stretch of the table, since a key may be popular in only one.
+            let index = own.start + (own.len() as usize * turn / owners.len()) as u32;
             let Split { file, part } = splits[index as usize];
             let file = &self.tables[side].files[file as usize];
             let (split, location) = (SplitId { side, index }, file.location.clone());
             (owner, Scan { split, location, facts: file.facts, part, keys_only: false })
         };
-        owners.iter().step_by(owners.len().div_ceil(SAMPLES_MAX).max(1)).map(sample).collect()
+        owners
+            .iter()
+            .enumerate()
+            .step_by(owners.len().div_ceil(SAMPLES_MAX).max(1))
+            .map(sample)
+            .collect()
     }
 
     /// The most keys that can be popular, and so the most that a sample need name.

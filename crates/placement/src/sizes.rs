@@ -10,7 +10,9 @@ use lazyjoin_model::{Cover, Extent, Plan, Region, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
 
 /// A claim may yield this many times the rows of an ordinary one before it must be cut.
-const RESULT_ROWS_SLACK: f64 = 6.0;
+const RESULT_ROWS_SLACK: f64 = 4.0 * REPEAT_DISCOUNT;
+/// A result that is many times its input repeats that input, and so packs this much tighter.
+const REPEAT_DISCOUNT: f64 = 4.0;
 /// A smaller result is quicker to write than to cut.
 const RESULT_ROWS_MIN: f64 = 200_000.0;
 
@@ -89,7 +91,11 @@ impl Sizes {
     pub fn note_too_large(&mut self, cover: Cover, rows: u64) {
         let pairs = self.side_bytes(cover, Side::Left) * self.side_bytes(cover, Side::Right);
         let is_alone = cover.partitions.len() == 1;
-        let found = if is_alone { rows as f64 * self.bytes_per_row / pairs.max(1.0) } else { 0.0 };
+        let found = if is_alone {
+            rows as f64 * self.bytes_per_row / REPEAT_DISCOUNT / pairs.max(1.0)
+        } else {
+            0.0
+        };
         for partition in cover.partitions.iter() {
             let known = self.hot.entry(partition).or_default().yield_per_pair.get_or_insert(0.0);
             *known = known.max(found);
