@@ -103,6 +103,7 @@ impl Schedule {
     /// Looks at everything afresh. It is due with each of the fleet's ticks.
     pub fn review(&mut self, view: View, out: &mut Vec<Step>) {
         self.is_started = true;
+        self.shares.review(view.fleet);
         self.slide_window(view, out);
         self.senders.review(view, &self.shares, out);
         self.announce(view, out);

@@ -1,5 +1,7 @@
 //! How much each link should be given. This is all that the three policies differ in.
 
+use std::time::Duration;
+
 use lazyjoin_model::{Policy, WorkerId};
 use lazyjoin_protocol::client::Direction;
 
@@ -12,21 +14,31 @@ pub(crate) const CRAWLING: f64 = 0.25;
 /// Below this speed, a link is reported as slow, and the work on it is watched.
 pub(crate) const SLOW: f64 = 0.65;
 
+const ROUNDS_TO_JUDGE: u32 = 8;
+
 #[derive(Clone, Debug)]
 pub struct Shares {
     policy: Policy,
     /// The rates by which everything is bound for good.
     frozen: Option<Links>,
+    filled_at: Option<Duration>,
 }
 
 impl Shares {
     pub fn new(policy: Policy) -> Shares {
-        Shares { policy, frozen: (policy == Policy::Even).then(Links::default) }
+        Shares { policy, filled_at: None, frozen: (policy == Policy::Even).then(Links::default) }
     }
 
-    /// The senders' memory is full, so `weighted` must decide now.
     pub(crate) fn memory_filled(&mut self, fleet: &Fleet) {
-        if self.policy == Policy::Weighted && self.frozen.is_none() {
+        self.filled_at.get_or_insert(fleet.now());
+    }
+
+    /// `weighted` decides once the senders' memory is full. A small memory is full before any link
+    /// has been judged, so it is given the time for that.
+    pub(crate) fn review(&mut self, fleet: &Fleet) {
+        let is_due =
+            self.filled_at.is_some_and(|at| fleet.now() >= at + fleet.round() * ROUNDS_TO_JUDGE);
+        if self.policy == Policy::Weighted && self.frozen.is_none() && is_due {
             self.frozen = Some(fleet.links().clone());
         }
     }
