@@ -38,4 +38,19 @@ Links were the limit: 94 to 100% full after the scan, with the engine on a quart
 The two estimates of the same reference differed by 2%.
 
 In `late`, the leader declared the slowed worker down 11 s after its link was slowed. The job committed, but the check had not ended
-69 s later, when the machines were given up. The others had taken 15 s. The cause is not known.
+69 s later, when the machines were given up. The others had taken 15 s.
+
+## The slowed worker that was declared down
+
+The first guess was that its heartbeats were being dropped from a full queue, with TCP backing off. But a worker is down after 10.8 s of silence,
+so this one had been silent from the very moment of the change. And its driver, which shares nothing with the engine but the link, never spoke again either.
+
+The fault was in the driver. It lowered the rate of a live `tbf`, and with it the burst, from 125 KB to 18 KB. The queue still held offloaded packets of
+up to 64 KB. A packet that is larger than the burst never gets enough tokens, and blocks the link for ever. Four TCP streams on a loopback device, with the same settings, showed it:
+
+| Mbit/s, by the second | 1 | 2 | 3, slowed | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| The same queue | 99 | 99 | 0 | 0 | 0 | 0 | 0 | 0 |
+| A new queue | 99 | 99 | 6 | 5 | 19 | 10 | 10 | 10 |
+
+The driver now makes a new queue. The leader had been right: that night was a worker cut off for good, and the join committed without it.
