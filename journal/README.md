@@ -1,0 +1,45 @@
+# Journal
+
+One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+## The join
+
+- [Coverage: one box for every kind of join](coverage.md)
+- [Blocks are made when they are asked for](merge-at-send-time.md)
+- [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
+- [Block encoding](block-encoding.md)
+- [Result encoding](result-encoding.md)
+- [Leaving popular rows where they are](homes.md)
+- [Not sending rows that match nothing](filter.md)
+- [Whole partitions, or a streamed big side](streaming-the-big-side.md)
+- [Copy the result, or join twice](join-twice.md)
+
+## Slow links
+
+- [Telling which link is slow](judging-links.md)
+- [Binding claims and copies late](binding.md)
+- [Choosing the next pull](pulling.md)
+
+## Memory
+
+- [A worker's memory and scratch](worker-memory.md)
+- [Tables that strain a worker](strained-workers.md)
+- [Which allocator, and how it is set](allocator.md)
+
+## Faults
+
+- [The leader runs ahead of its log](leader-ahead-of-the-log.md)
+- [The quorum](quorum.md)
+- [Coordinators that return](returning-coordinators.md)
+- [A leader that workers cannot reach](handing-over.md)
+- [Connections](connections.md)
+- [What a client may claim](client.md)
+
+## Evidence
+
+- [The baseline](baseline.md)
+- [The testbed](testbed.md)
+- [The simulator, the model check and the projection](simulator.md)
+- [The chaos run](chaos.md)
+- [Power loss on separate machines](power-loss.md)
+- [First runs on separate machines](fleet.md)

@@ -1,0 +1,45 @@
+# Binding claims and copies late
+
+## The problem
+
+The time of a join is its bytes over the links' rate, plus every moment that a link is idle. The testbed prints how full
+the links were through a run, and each decision here came from a dip in that line. Figures are single runs on a busy
+machine, at the reduced size unless stated.
+
+## Claims
+
+A worker says when it is running out of things to pull, and gets one claim. The alternative was for the leader to compute
+each backlog from rates. It was not built: the worker knows its backlog exactly, and the leader only a heartbeat late.
+
+No claim can finish before the scan does, so filling links during the scan takes many open claims. A cap of 35% of a share
+left links a third full through a slow scan, and it is now 60%. That turned out to bind *all* shuffled partitions when half
+of the rows stay at home, with nothing left to even out the end. So 15% of the join stays unbound until the scan is over.
+
+## Copies
+
+| Rule | Links full, mid-run | Idlest outbound link |
+|---|---|---|
+| Choose the target when the segment is written, by bytes of backlog. The target fetches six at a time. | 93 to 95% | 62 to 90% |
+| The same with 12 pulls, 10 copies and more backlog | about 2 points more, within the noise | |
+| A sender has six copies under way. Each target is chosen when a turn comes free, by fewest flows. | 96 to 98% | 80 to 98% |
+
+I had expected more concurrency to be the cure. The trouble was variance. With queues at the targets, a sender's number of
+flows was a matter of chance, and a sender with two flows fills a third of its link. Fixing that number at the sender, and
+evening it out at the targets, gives every link about as many flows as any other.
+
+## The end
+
+Claims shrink to a quarter as the unbound part runs out. A worker gets one only if its links would be done with it by the
+time the whole job could be. Work on a link known to be slow is revoked once it would end late. With few transfers left no link
+has the backlog to be judged by, so whatever is overdue is raced by a second claim, and the ledger takes the first.
+
+## The three policies
+
+They share all code but `placement/shares.rs`. `even` gives every link the same fixed quota. `weighted` fixes quotas by the
+rates measured when memory first fills. At 64 MiB that is within the first second, before any link has been judged, which would
+have made it `even` under another name. So it gets eight more rounds, about three seconds.
+
+## What is left
+
+In a calm standard run of 29.1 s, the 6.45 GB on the links account for 25.8 s. From the utilisation line, about 1.4 s of the rest
+is the start, when nothing is scanned yet; 1.4 s is links at 84 to 97% in between; and 0.5 s is the end.
