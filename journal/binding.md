@@ -41,5 +41,5 @@ have made it `even` under another name. So it gets eight more rounds, about thre
 
 ## What is left
 
-In a calm standard run of 29.1 s, the 6.45 GB on the links account for 25.8 s. From the utilisation line, about 1.4 s of the rest
-is the start, when nothing is scanned yet; 1.4 s is links at 84 to 97% in between; and 0.5 s is the end.
+In a calm standard run of 29.1 s, about 6.5 GB on the links account for 26 s. From the utilisation line, about 1.3 s of the rest
+is the start, when nothing is scanned yet; 1.3 s is links at 84 to 97% in between; and 0.5 s is the end.
