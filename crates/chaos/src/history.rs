@@ -32,6 +32,36 @@ pub enum Entry {
         peak_bytes: u64,
         flag_bytes: u64,
     },
+    /// The most that was seen in a worker's scratch during one round.
+    Scratch {
+        node: String,
+        at_ms: u64,
+        peak_bytes: u64,
+        flag_bytes: u64,
+    },
+    /// One join, for as long as it ran, and a mechanism that it used.
+    Reached {
+        span: Span,
+        what: Mechanism,
+    },
+}
+
+/// A way of the engine's that only some joins take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mechanism {
+    /// A segment of popular keys, joined where they lie, was accepted.
+    Homes,
+    /// The same, with every key of a tiny table.
+    Broadcast,
+    /// Every split was scanned, few rows matched, and under a quarter of the bytes were shuffled.
+    Filter,
+    /// The summary warned that scratch was short.
+    Windows,
+    /// One partition was claimed a few splits at a time.
+    HotKeyCut,
+    /// A new leader took the job up with segments in its ledger.
+    Resumed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -254,6 +254,14 @@ fn nodes_recover_and_keep_their_bounds() {
         peak_bytes,
         flag_bytes: 16 << 20,
     };
+    let scratch = |peak_bytes| Entry::Scratch {
+        node: "worker-0".into(),
+        at_ms: 0,
+        peak_bytes,
+        flag_bytes: 9,
+    };
+    judge([scratch(9)], &[]);
+    judge([scratch(10)], &[BoundedScratch]);
     judge([peak(80 << 20)], &[]);
     judge([peak(81 << 20)], &[BoundedMemory]);
     judge(

@@ -45,6 +45,17 @@ pub fn rows(call: &Call) -> Option<u64> {
     call.answer["rows"].as_u64()
 }
 
+pub fn warns_of_scratch(call: &Call) -> bool {
+    call.answer["warnings"].to_string().contains("--scratch is short")
+}
+
+/// The bytes that a join's summary says were scanned, and those shuffled.
+pub fn traffic_bytes(call: &Call) -> Option<(u64, u64)> {
+    let workers = call.answer["workers"].as_array()?;
+    let scanned = workers.iter().filter_map(|worker| worker["scanned_bytes"].as_u64()).sum();
+    Some((scanned, call.answer["shuffled_bytes"].as_u64()?))
+}
+
 pub fn error(call: &Call) -> &str {
     call.answer["error"].as_str().unwrap_or_default()
 }

@@ -36,6 +36,7 @@ pub enum Promise {
     BoundedMemory = 16,
     NoStrangers = 17,
     JsonLast = 18,
+    BoundedScratch = 29,
 }
 
 #[derive(Debug)]
@@ -53,27 +54,28 @@ struct Record<'a> {
 }
 
 pub fn check(history: &[Entry]) -> Vec<Violation> {
-    let mut record = Record { calls: Vec::new(), faults: Vec::new(), waits: Vec::new() };
+    let record = Record::of(history);
     let mut found = Vec::new();
     for entry in history {
         match entry {
-            Entry::Call(call) => record.calls.push(call),
-            Entry::Fault(fault) => record.faults.push(fault),
-            Entry::Wait(wait) => record.waits.push(wait),
-            Entry::Note { .. } => {}
+            Entry::Scratch { node, at_ms, peak_bytes, flag_bytes } if peak_bytes > flag_bytes => {
+                let what = format!("{node} kept {peak_bytes} bytes with --scratch {flag_bytes}");
+                found.push(Promise::BoundedScratch.broken(*at_ms, what));
+            }
             Entry::Crash { node, at_ms, log } => {
                 found.push(Promise::NoCrash.broken(*at_ms, format!("{node} crashed: {log}")));
             }
-            Entry::Memory { node, at_ms, peak_bytes, flag_bytes } => {
-                if *peak_bytes > flag_bytes + MEMORY_ALLOWANCE_BYTES {
-                    let what = format!(
-                        "{node} used {} MiB with --memory {}MiB",
-                        peak_bytes >> 20,
-                        flag_bytes >> 20
-                    );
-                    found.push(Promise::BoundedMemory.broken(*at_ms, what));
-                }
+            Entry::Memory { node, at_ms, peak_bytes, flag_bytes }
+                if *peak_bytes > flag_bytes + MEMORY_ALLOWANCE_BYTES =>
+            {
+                let what = format!(
+                    "{node} used {} MiB with --memory {}MiB",
+                    peak_bytes >> 20,
+                    flag_bytes >> 20
+                );
+                found.push(Promise::BoundedMemory.broken(*at_ms, what));
             }
+            _ => {}
         }
     }
     found.extend(record.waits.iter().filter_map(|wait| unmet(wait)));
@@ -113,6 +115,19 @@ fn misbehaved(call: &Call) -> Option<Violation> {
 }
 
 impl<'a> Record<'a> {
+    fn of(history: &'a [Entry]) -> Self {
+        let mut record = Self { calls: Vec::new(), faults: Vec::new(), waits: Vec::new() };
+        for entry in history {
+            match entry {
+                Entry::Call(call) => record.calls.push(call),
+                Entry::Fault(fault) => record.faults.push(fault),
+                Entry::Wait(wait) => record.waits.push(wait),
+                _ => {}
+            }
+        }
+        record
+    }
+
     fn makes(&self) -> impl Iterator<Item = (&'a Call, &'a Make)> {
         self.calls.iter().filter_map(|&call| Some((call, call.make()?)))
     }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use super::{Violation, answers, check};
-use crate::history::{Call, End, Entry, Fault, Request, Wait};
+use super::{Record, Violation, answers, check, jobs};
+use crate::history::{Call, End, Entry, Fault, Mechanism, Request, Wait};
 
 /// Sums over histories.
 #[derive(Default)]
@@ -14,6 +14,11 @@ pub struct Tally {
     pub violations: usize,
     submissions: BTreeMap<String, usize>,
     exports_checked: usize,
+    committed: usize,
+    /// Of the committed joins. The others were replaced or dropped by a racing client before anyone read them.
+    committed_and_exported: usize,
+    /// How many joins reached each, and how many of those met a fault.
+    mechanisms: BTreeMap<Mechanism, (usize, usize)>,
     /// How many fired, and how many of those were in force during a join.
     faults: BTreeMap<String, (usize, usize)>,
 }
@@ -48,9 +53,38 @@ impl Tally {
                 *landed += usize::from(joins.iter().any(|join| join.span.overlaps(fault.span)));
             }
         }
+        self.count_results(history);
+        self.count_mechanisms(history);
         let violations = check(history);
         self.violations += violations.len();
         violations
+    }
+
+    fn count_results(&mut self, history: &[Entry]) {
+        let record = Record::of(history);
+        for job in jobs::all(&record) {
+            if job.make.is_join() && job.committed_ms().is_some() {
+                let shows_it = |call: &&Call| {
+                    let digest =
+                        call.folder.as_ref().and_then(|folder| folder.digest.as_ref().ok());
+                    matches!(&call.request, Request::Export { table, .. } if *table == job.make.table)
+                        && digest.is_some_and(|digest| job.make.expected.contains(digest))
+                };
+                self.committed += 1;
+                self.committed_and_exported += usize::from(record.calls.iter().any(shows_it));
+            }
+        }
+    }
+
+    fn count_mechanisms(&mut self, history: &[Entry]) {
+        let faults = Record::of(history).faults;
+        for entry in history {
+            if let Entry::Reached { span, what } = entry {
+                let (joins, struck) = self.mechanisms.entry(*what).or_default();
+                *joins += 1;
+                *struck += usize::from(faults.iter().any(|fault| fault.span.overlaps(*span)));
+            }
+        }
     }
 }
 
@@ -60,10 +94,19 @@ impl fmt::Display for Tally {
         for (kind, (fired, landed)) in &self.faults {
             writeln!(formatter, "{kind:36} {fired:5} {landed:14}")?;
         }
+        writeln!(formatter, "\n{:36} joins   with a fault", "mechanism")?;
+        for (what, (joins, struck)) in &self.mechanisms {
+            writeln!(formatter, "{:36} {joins:5} {struck:14}", format!("{what:?}"))?;
+        }
         writeln!(
             formatter,
             "\n{} joins, whose clients ended so: {:?}",
             self.joins, self.submissions
+        )?;
+        let Self { committed, committed_and_exported, .. } = self;
+        writeln!(
+            formatter,
+            "{committed} committed, of which {committed_and_exported} were exported"
         )?;
         writeln!(formatter, "{} exports compared with DuckDB", self.exports_checked)?;
         writeln!(formatter, "{} violations", self.violations)
@@ -83,6 +126,12 @@ pub fn timeline(history: &[Entry]) -> String {
         ),
         Entry::Note { at_ms, text } => (*at_ms, text.clone()),
         Entry::Crash { node, at_ms, log } => (*at_ms, format!("CRASH of {node}: {log}")),
+        Entry::Scratch { node, at_ms, peak_bytes, .. } => {
+            (*at_ms, format!("{node} had {} KiB of scratch", peak_bytes >> 10))
+        }
+        Entry::Reached { span, what } => {
+            (span.start_ms, format!("REACHED {what:?} in a join until {}", clock(span.end_ms)))
+        }
         Entry::Memory { node, at_ms, peak_bytes, .. } => {
             (*at_ms, format!("{node} peaked at {} MiB", peak_bytes >> 20))
         }

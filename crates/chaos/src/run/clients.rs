@@ -10,12 +10,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::scale::Scale;
 use super::stage::{Stage, Twist};
-use super::stock::Pair;
+use super::stock::{LARGE_HOT, Pair};
 use crate::history::{Make, Request, Source};
 
 const HOWS: [&str; 6] = ["inner", "left", "right", "full", "semi", "anti"];
-const PLACEMENTS: [&str; 4] = ["lazy", "lazy", "weighted", "even"];
 pub const PATIENCE_S: u64 = 60;
 /// For calls that are expected to fail.
 pub const SHORT_PATIENCE_S: u64 = 10;
@@ -32,6 +32,8 @@ pub enum Outlook {
 pub struct Clients<'a> {
     pub stage: &'a Stage<'a>,
     pub outlook: Outlook,
+    /// Whether the storm waits for a hot key to be shuffled.
+    pub only_hot: bool,
     pub submitted: Mutex<Vec<Make>>,
 }
 
@@ -70,12 +72,14 @@ impl Clients<'_> {
             }),
             3 => Box::new(move || {
                 self.submit(&first)?;
+                self.export_if_large(&table)?;
                 let read_often = || (0..3).try_for_each(|_| self.export(&table, Twist::None));
                 race(|| self.submit(&Make { replace: true, ..second }), later / 4, read_often)
             }),
             4 => Box::new(move || {
                 let cancel = || self.ask(Request::Cancel { job: first.job.clone() });
                 race(|| self.submit(&first), later, cancel)?;
+                self.export_if_large(&table)?;
                 if coin { self.submit(&first) } else { self.submit(&second) }
             }),
             5 => Box::new(move || {
@@ -84,6 +88,7 @@ impl Clients<'_> {
             }),
             6 => Box::new(move || {
                 self.submit(&first)?;
+                self.export_if_large(&table)?;
                 self.export(&table, Twist::KillAfter(soon * 3))?;
                 race(
                     || self.export(&table, Twist::None),
@@ -140,10 +145,18 @@ impl Clients<'_> {
         self.stage.call_with(Request::Export { table: table.into(), patience_s }, twist).map(drop)
     }
 
+    /// A large table's export would seldom win the race against what comes next, and it would go unread.
+    fn export_if_large(&self, table: &str) -> Result<()> {
+        if self.stage.scale == Scale::Small { Ok(()) } else { self.export(table, Twist::None) }
+    }
+
     fn join(&self, table: &str, random: &mut StdRng) -> Result<Make> {
         let stock = self.stage.stock;
         let usable = |pair: &&Pair| pair.attached || self.outlook == Outlook::Survivable;
-        let pairs: Vec<&Pair> = stock.pairs.iter().filter(usable).collect();
+        let wanted = |pair: &&Pair| !self.only_hot || pair.names[0].starts_with(LARGE_HOT);
+        let pairs =
+            if self.stage.scale == Scale::Small { &stock.pairs } else { &stock.large_pairs };
+        let pairs: Vec<&Pair> = pairs.iter().filter(usable).filter(wanted).collect();
         let pair =
             pairs.choose_weighted(random, |pair| 1.0 / pair.data.bytes().max(4_000_000) as f64)?;
         let [left, right] = if random.random_bool(0.75) { [0, 1] } else { [1, 0] };
@@ -157,7 +170,7 @@ impl Clients<'_> {
                 left: pair.names[left].clone(),
                 right: pair.names[right].clone(),
                 how: how.into(),
-                placement: PLACEMENTS.choose(random).expect("some").to_string(),
+                placement: self.stage.scale.placements().choose(random).expect("some").to_string(),
             },
             expected: vec![stock.of_join(&tables[left].dir, &tables[right].dir, how)?],
         })

@@ -70,6 +70,19 @@ impl Disk {
         files_under(&self.0.join("data"))
     }
 
+    /// No more than was there at one moment: a file counts only if two listings have it.
+    /// Drafts are left out, since they are results and not overflow.
+    pub fn scratch_bytes(&self) -> u64 {
+        let list = || files_under(&self.0.join("data/scratch"));
+        let (before, after) = (list(), list());
+        let bytes = |(path, then): &(PathBuf, fs::Metadata)| {
+            let is_draft = path.file_name()?.to_str()?.starts_with("draft-");
+            let (_, now) = after.iter().find(|(other, _)| other == path && !is_draft)?;
+            Some(then.len().min(now.len()).min(now.blocks() * 512))
+        };
+        before.iter().filter_map(bytes).sum()
+    }
+
     pub fn set_health(&self, health: Health) -> Result<()> {
         self.set(HEALTH_AT, health as i64)
     }

@@ -4,7 +4,10 @@
 
 mod clients;
 mod disk;
+mod lookout;
+mod observe;
 mod round;
+mod scale;
 mod stage;
 mod stock;
 mod storm;
@@ -15,23 +18,28 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
+use self::scale::{FIRST_LARGE, Scale};
 use self::stage::Stage;
 use self::stock::{Stock, hash};
 use self::storm::Kind;
 use crate::check::{self, Tally};
 
+const STORMS_PER_AIMED: usize = 6;
+
 #[derive(clap::Args)]
 pub struct Options {
-    /// Start new clusters until this many joins have been submitted
+    /// Start new clusters with small tables until this many joins have been submitted
     #[arg(long, default_value_t = 500)]
     joins: usize,
+    /// The same for clusters with large tables, whose numbers start at 1000
+    #[arg(long, default_value_t = 400)]
+    large_joins: usize,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]
     parallel: usize,
@@ -60,49 +68,85 @@ pub struct Options {
 struct Run<'a> {
     options: &'a Options,
     stock: Stock,
+    tally: Mutex<Tally>,
+}
+
+/// The clusters with small tables, or those with large ones.
+struct Series {
+    joins: usize,
     /// Dealt to the rounds in turn, so that every kind leads a storm before any leads a second.
     deck: Vec<Kind>,
-    tally: Mutex<Tally>,
+    /// The next cluster's number, and the joins so far. A running cluster counts at the fewest that it can submit.
+    begun: Mutex<(usize, usize)>,
 }
 
 pub fn run(options: &Options) -> Result<Tally> {
     println!("seed {}", options.seed);
-    let mut deck = storm::kinds();
-    deck.retain(|&kind| storm::name(kind).contains(&options.fault));
-    ensure!(!deck.is_empty(), "no kind of fault is named like `{}`", options.fault);
+    let wanted = |kind: &Kind| storm::name(*kind).contains(&options.fault);
+    let mut deck: Vec<Kind> = storm::kinds().into_iter().filter(wanted).collect();
     deck.shuffle(&mut StdRng::seed_from_u64(options.seed));
-    let tally = Mutex::new(Tally::of_kinds(deck.iter().copied().map(storm::name)));
-    let run = Run { options, stock: Stock::new(&options.work_dir, options.seed)?, deck, tally };
+    let aimed: Vec<Kind> = storm::AIMED.into_iter().filter(wanted).collect();
+    let mut large_deck = aimed.clone();
+    for (index, kinds) in deck.chunks(STORMS_PER_AIMED).enumerate() {
+        large_deck.extend(kinds.iter().chain(aimed.iter().cycle().nth(index)));
+    }
+    ensure!(!large_deck.is_empty(), "no kind of fault is named like `{}`", options.fault);
 
-    // A cluster that is still running is counted at the fewest joins that it can submit.
-    let (next, running) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    let wanted = || {
-        let tally = run.tally.lock().expect("no panic");
-        let promised = |running| running * options.rounds * round::CLIENTS;
-        let more =
-            |running| (tally.joins + promised(running) < options.joins).then_some(running + 1);
-        running.fetch_update(Ordering::SeqCst, Ordering::SeqCst, more).is_ok()
-    };
+    let with_large =
+        options.cluster.map_or(options.large_joins > 0, |number| number >= FIRST_LARGE);
+    let listed = if with_large { &large_deck } else { &deck };
+    let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
+    let stock = Stock::new(&options.work_dir, options.seed, with_large)?;
+    let run = Run { options, stock, tally };
+    let series = [
+        Series::new(FIRST_LARGE, options.large_joins, large_deck),
+        Series::new(0, options.joins, deck),
+    ];
     match options.cluster {
-        Some(number) => run.cluster(number)?,
-        None => clients::at_once(0..options.parallel, |_| {
-            while wanted() {
-                run.cluster(next.fetch_add(1, Ordering::SeqCst))?;
-                running.fetch_sub(1, Ordering::SeqCst);
-            }
-            Ok(())
+        Some(number) => drop(run.cluster(number, &series[usize::from(number < FIRST_LARGE)].deck)?),
+        None => clients::at_once(0..options.parallel, |lane| {
+            // Large clusters need much more CPU, so only some lanes begin with them.
+            let order = if lane % 2 == 0 { [1, 0] } else { [0, 1] };
+            order.into_iter().try_for_each(|index| run.series(&series[index]))
         })?,
     }
     Ok(run.tally.into_inner().expect("no panic"))
 }
 
+impl Series {
+    fn new(first: usize, joins: usize, deck: Vec<Kind>) -> Self {
+        Self { joins: if deck.is_empty() { 0 } else { joins }, deck, begun: Mutex::new((first, 0)) }
+    }
+}
+
 impl Run<'_> {
-    fn cluster(&self, number: usize) -> Result<()> {
+    fn series(&self, series: &Series) -> Result<()> {
+        let fewest = self.options.rounds * round::CLIENTS;
+        let begun = || series.begun.lock().expect("no panic");
+        let next = || {
+            let (number, joins) = &mut *begun();
+            (*joins < series.joins).then(|| {
+                (*number, *joins) = (*number + 1, *joins + fewest);
+                *number - 1
+            })
+        };
+        while let Some(number) = next() {
+            let joins = self.cluster(number, &series.deck)?;
+            let mut begun = begun();
+            begun.1 = begun.1 + joins - fewest;
+        }
+        Ok(())
+    }
+
+    /// Returns how many joins it submitted.
+    fn cluster(&self, number: usize, deck: &[Kind]) -> Result<usize> {
+        ensure!(!deck.is_empty(), "that kind of fault needs a cluster with large tables");
         let Options { seed, rounds, .. } = *self.options;
         let out = self.options.out.join(format!("{seed}-{number}"));
         let _ = fs::remove_dir_all(&out);
         fs::create_dir_all(&out)?;
-        let stage = Stage::start(self.options, &self.stock, 16 << 20 << (number % 2), &out)?;
+        let (scale, memory_bytes) = (Scale::of(number), 16 << 20 << (number % 2));
+        let stage = Stage::start(self.options, &self.stock, scale, memory_bytes, &out)?;
 
         let mut told = BTreeSet::new();
         let mut tell = || {
@@ -117,7 +161,7 @@ impl Run<'_> {
             let mut kept = None;
             for round in number * rounds..(number + 1) * rounds {
                 let mut random = StdRng::seed_from_u64(hash((seed, round)));
-                stage.round(self.deck[round % self.deck.len()], &mut kept, &mut random)?;
+                stage.round(deck[round % deck.len()], &mut kept, &mut random)?;
                 tell();
             }
             stage.close()
@@ -142,6 +186,6 @@ impl Run<'_> {
             Ok(()) if violations == 0 => fs::remove_dir_all(out.join("logs"))?,
             _ => ensure!(tally.joins > joins_before, "cluster {number} never got as far as a join"),
         }
-        Ok(())
+        Ok(tally.joins - joins_before)
     }
 }

@@ -53,7 +53,8 @@ impl Stage<'_> {
             target if target.is_fatal() => Outlook::Fatal,
             _ => Outlook::Survivable,
         };
-        let clients = Clients { stage: self, outlook, submitted: Vec::new().into() };
+        let only_hot = first.1 == Target::HotReceiver;
+        let clients = Clients { stage: self, outlook, only_hot, submitted: Vec::new().into() };
         let scripts = (0..CLIENTS).map(|_| clients.script(random)).collect::<Result<_>>()?;
         self.weather(&storm, &clients, scripts, random.random())?;
 
@@ -61,6 +62,7 @@ impl Stage<'_> {
         let did = |damage| storm.iter().any(|strike| strike.damage_to_workers() == damage);
         let spoiled = outlook == Outlook::Wrecking || did(Damage::Silent);
         self.wait_for_jobs(submitted.iter().map(|make| make.job.clone()).collect())?;
+        self.read_logs()?;
         self.wait_for_status(if spoiled { Goal::Up } else { Goal::Repaired })?;
 
         let mut tables: BTreeSet<String> = submitted.into_iter().map(|make| make.table).collect();
@@ -112,6 +114,7 @@ impl Stage<'_> {
     /// Records what the operating system and the logs say of each node, over all its lives.
     pub fn examine_nodes(&self) {
         let (cluster, at_ms) = (&self.cluster, self.now_ms());
+        self.examine_summaries();
         for node in cluster.workers().chain(cluster.coordinators()) {
             self.notice_crash(node);
             let log = cluster.log(node);
@@ -152,11 +155,15 @@ impl Stage<'_> {
             }
         };
         let strike = |strike: &Strike| {
-            thread::sleep(strike.delay.unwrap_or_default());
-            let outcome = self.inflict(strike, || {
+            let hold = || {
                 ready.store(true, Ordering::SeqCst);
                 strike.hold.map_or_else(|| wait_for(&done), thread::sleep);
-            });
+            };
+            if strike.target == Target::HotReceiver {
+                return self.hunt(strike, &done, hold);
+            }
+            thread::sleep(strike.delay.unwrap_or_default());
+            let outcome = self.inflict(strike, hold);
             ready.store(true, Ordering::SeqCst);
             outcome
         };
@@ -174,8 +181,12 @@ impl Stage<'_> {
             done.store(true, Ordering::SeqCst);
             outcome
         };
-        let parts: [Script; 3] =
-            [Box::new(|| at_once(storm, strike)), Box::new(watch), Box::new(act)];
+        let parts: [Script; 4] = [
+            Box::new(|| at_once(storm, strike)),
+            Box::new(|| self.observe(&done)),
+            Box::new(watch),
+            Box::new(act),
+        ];
         at_once(parts, |part| part())
     }
 
@@ -203,7 +214,7 @@ impl Stage<'_> {
 
     /// Attaches the inputs anew, and loads the others too if asked.
     fn stock_up(&self, load: bool) -> Result<()> {
-        at_once(self.stock.pairs.iter().filter(|pair| pair.attached || load), |pair| {
+        at_once(self.pairs().filter(|pair| pair.attached || load), |pair| {
             pair.data.tables().into_iter().zip(&pair.names).try_for_each(|(table, name)| {
                 let call =
                     self.call(Request::Make(self.upload(name, &table.dir, pair.attached)?))?;

@@ -10,15 +10,16 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use lazyjoin_testbed::network::{Links, Network, Rate};
+use lazyjoin_testbed::network::{Links, Network};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use super::Options;
 use super::disk::{Disk, contents_under};
-use super::stock::Stock;
+use super::lookout::{LOG_FILTER, Lookout};
+use super::scale::Scale;
+use super::stock::{Pair, Stock};
 use crate::history::{Call, End, Entry, Folder, Request, Source, Span};
 
-pub const LINK_RATE: Rate = Rate::mbit(16.0);
 /// Each attached file is on two of these many workers.
 pub const INPUT_HOLDERS: usize = 4;
 pub const WORKERS: usize = 5;
@@ -32,6 +33,8 @@ const SAID_LINES: usize = 6;
 pub struct Stage<'a> {
     pub cluster: Cluster,
     pub stock: &'a Stock,
+    pub scale: Scale,
+    lookout: Mutex<Lookout>,
     roster: Mutex<Roster>,
     history: Mutex<(File, Vec<Entry>)>,
     began: (Instant, u64),
@@ -59,14 +62,22 @@ impl<'a> Stage<'a> {
     pub fn start(
         options: &Options,
         stock: &'a Stock,
+        scale: Scale,
         memory_bytes: u64,
         out: &Path,
     ) -> Result<Self> {
+        let mut env = vec![("LD_PRELOAD".into(), stock.shim.display().to_string())];
+        if scale != Scale::Small {
+            let more = std::env::var("LAZYJOIN_LOG").map(|more| format!(",{more}"));
+            env.push(("LAZYJOIN_LOG".into(), LOG_FILTER.to_owned() + &more.unwrap_or_default()));
+        }
+        let scratch = scale.scratch_bytes().map(|bytes| format!("--scratch={}MiB", bytes >> 20));
         let cluster = Cluster::prepare(ClusterSpec {
             spare_workers: SPARE_WORKERS + 1,
             memory_bytes,
-            env: vec![("LD_PRELOAD".into(), stock.shim.display().to_string())],
-            links: Some(Links::new(LINK_RATE, 1500)),
+            env,
+            worker_args: scratch.into_iter().collect(),
+            links: Some(Links::new(scale.link_rate(), 1500)),
             work_dir: options.work_dir.canonicalize()?,
             log_dir: Some(out.join("logs")),
             timeout: CALL_TIME_MAX,
@@ -80,6 +91,8 @@ impl<'a> Stage<'a> {
         let stage = Self {
             cluster,
             stock,
+            scale,
+            lookout: Mutex::default(),
             roster: Mutex::new(roster),
             history: Mutex::new((File::create(out.join("history.jsonl"))?, Vec::new())),
             began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64),
@@ -92,6 +105,7 @@ impl<'a> Stage<'a> {
             .try_for_each(|node| stage.disk(node).install())?;
         stage.scatter_input()?;
         stage.nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
+        *stage.lookout() = Lookout::follow(cluster)?;
         cluster.run(&["keygen", &stage.other_keys()])?.succeeded()?;
         cluster.run(&["init"])?.succeeded()?;
         Ok(stage)
@@ -100,7 +114,7 @@ impl<'a> Stage<'a> {
     /// The first file of every table is on the first two holders.
     fn scatter_input(&self) -> Result<()> {
         const HOLDERS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
-        for pair in self.stock.pairs.iter().filter(|pair| pair.attached) {
+        for pair in self.pairs().filter(|pair| pair.attached) {
             for (table, name) in pair.data.tables().into_iter().zip(&pair.names) {
                 for (file, holders) in table.files.iter().zip(HOLDERS.iter().cycle()) {
                     for dir in holders.map(|holder| self.cluster.input_dir(holder).join(name)) {
@@ -111,6 +125,16 @@ impl<'a> Stage<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The tables that this cluster has.
+    pub fn pairs(&self) -> impl Iterator<Item = &'a Pair> {
+        let large = self.stock.large_pairs.iter().filter(|_| self.scale != Scale::Small);
+        self.stock.pairs.iter().chain(large)
+    }
+
+    pub fn lookout(&self) -> MutexGuard<'_, Lookout> {
+        self.lookout.lock().expect("no panic")
     }
 
     pub fn roster(&self) -> MutexGuard<'_, Roster> {

@@ -15,6 +15,8 @@ use crate::history::Digest;
 
 pub struct Stock {
     pub pairs: Vec<Pair>,
+    /// Empty if no cluster of the run needs them.
+    pub large_pairs: Vec<Pair>,
     pub shim: PathBuf,
     checker: Checker,
     /// By the hash of the question, since many exports are the same bytes.
@@ -38,8 +40,19 @@ const RECIPES: [(&str, Keys, u64, bool); 5] = [
     ("hotboth", Keys::HotBoth, 1_500_000, false),
 ];
 
+/// Over 4 MiB for each of seven workers.
+pub const LARGE_BYTES: u64 = 32_000_000;
+pub const LARGE_HOT: &str = "largehot";
+pub const FEW_MATCHES: &str = "few";
+const LARGE_RECIPES: [(&str, Keys, u64, bool); 4] = [
+    (LARGE_HOT, Keys::Hot, LARGE_BYTES, true),
+    ("largezipf", Keys::Zipf, LARGE_BYTES, false),
+    (FEW_MATCHES, Keys::FewMatches, LARGE_BYTES, true),
+    ("tiny", Keys::Hot, 400_000, true),
+];
+
 impl Stock {
-    pub fn new(work_dir: &Path, seed: u64) -> Result<Self> {
+    pub fn new(work_dir: &Path, seed: u64, with_large: bool) -> Result<Self> {
         let dir = Workdir::new_in(work_dir)?;
         let generate = |(name, keys, bytes, attached): (&str, _, _, _)| {
             let data = Nightly { bytes, files: 16, keys, seed }.generate(&dir.path().join(name))?;
@@ -49,7 +62,14 @@ impl Stock {
                 attached,
             })
         };
+        let recipes = LARGE_RECIPES.into_iter().filter(|_| with_large);
+        let mut large_pairs = recipes.map(generate).collect::<Result<Vec<_>>>()?;
+        // One seed spells keys alike at any size, so the large scans match the tiny table, hot key included.
+        if let [hot, .., tiny] = &mut large_pairs[..] {
+            tiny.data.left = hot.data.left.clone();
+        }
         Ok(Self {
+            large_pairs,
             pairs: RECIPES.into_iter().map(generate).collect::<Result<_>>()?,
             shim: build_shim(dir.path())?,
             checker: Checker::install()?.working_in(work_dir),

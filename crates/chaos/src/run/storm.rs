@@ -50,6 +50,8 @@ pub enum Target {
     Leader,
     Follower,
     Spare,
+    /// Whichever worker has just been given some of a hot key. Until then every worker is a victim.
+    HotReceiver,
     LeaderAndWorker,
     TwoWorkers,
     TwoCoordinators,
@@ -117,6 +119,13 @@ pub fn kinds() -> Vec<Kind> {
     kinds
 }
 
+/// Kinds that only large tables give a target.
+pub const AIMED: [Kind; 3] = [
+    (Act::Kill, Target::HotReceiver),
+    (Act::Restart, Target::HotReceiver),
+    (Act::EmptyDisk, Target::HotReceiver),
+];
+
 pub fn name((act, target): Kind) -> String {
     format!("{act:?}:{target:?}")
 }
@@ -181,6 +190,7 @@ fn victims(target: Target, roster: &Roster, random: &mut StdRng) -> Vec<Node> {
     coordinators.shuffle(random);
     match target {
         Target::Worker => vec![workers[0]],
+        Target::HotReceiver => workers,
         Target::Leader => vec![leader],
         Target::Follower => vec![follower],
         Target::Spare => roster.spares.front().copied().map(Node::Worker).into_iter().collect(),

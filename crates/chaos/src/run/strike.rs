@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::disk::Health;
-use super::stage::{INPUT_HOLDERS, LINK_RATE, STRANGER, Stage, Twist, WORKERS};
+use super::stage::{INPUT_HOLDERS, STRANGER, Stage, Twist, WORKERS};
 use super::storm::{Act, Strike, is_worker, name};
 use crate::history::{Entry, Fault, Request};
 
@@ -118,9 +118,13 @@ impl Stage<'_> {
             Act::SlowLink => {
                 let way =
                     *[Direction::In, Direction::Out, Direction::Both].choose(random).expect("some");
-                self.network().shape(&[cluster.host(victim)], way, Some(LINK_RATE.times(0.1)))?;
+                self.network().shape(
+                    &[cluster.host(victim)],
+                    way,
+                    Some(self.scale.link_rate().times(0.1)),
+                )?;
                 hold();
-                self.network().shape(&[cluster.host(victim)], way, Some(LINK_RATE))?;
+                self.network().shape(&[cluster.host(victim)], way, Some(self.scale.link_rate()))?;
                 return Ok(format!("{way:?}"));
             }
             Act::CutFull
