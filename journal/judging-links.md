@@ -43,4 +43,6 @@ the end. A link under 0.8 of typical is trusted with less than its nominal share
 what an owner must still send of its home, took `uneven` from 46.1 s to 39.9 s, though the machine was also quieter.
 
 A slow processor or disk at a sender shows as a slow outbound link, and gets the same cure. A shared uplink shows as
-several slow links. Progress output does not tell these apart.
+several slow links. `placement/causes.rs` tells these apart for the operator: by the time that a worker waits on its disk, by
+how long its joins take, and by slow links being fast to each other. A slow disk is also passed over for copies, since a copy
+that has arrived and waits for its sync looks finished to everything else. On separate machines that had cost 8 s at the end.

@@ -227,7 +227,7 @@ impl Copies {
             let shares_rack = home.rack.is_some() && home.rack == roster[to].site.rack;
             let is_last_resort = want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
-                || (speed < CRAWLING && !shares.are_fixed());
+                || ((speed < CRAWLING || fleet.is_disk_slow(to)) && !shares.are_fixed());
             load / speed
                 * if shares_rack { SAME_RACK_PENALTY } else { 1.0 }
                 * if is_last_resort { 1e9 } else { 1.0 }

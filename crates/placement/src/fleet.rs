@@ -10,12 +10,14 @@ use lazyjoin_protocol::client::{Direction, WorkerState};
 use lazyjoin_protocol::session::{Capacity, Heartbeat};
 
 use crate::ByWorker;
-use crate::links::Links;
+use crate::links::{Links, rank};
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// Both of those grow by this many heartbeats, which come less often in a large cluster.
 const HEARTBEATS_MISSED: u32 = 8;
+const DISK_MEMORY_SECONDS: f64 = 3.0;
+const DISK_SLOW_ABOVE: f64 = 0.6;
 const BENCH_MIN: Duration = Duration::from_millis(500);
 const BENCH_MAX: Duration = Duration::from_secs(8);
 const STRIKES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
@@ -31,6 +33,7 @@ pub struct Fleet {
     ticked_at: Duration,
     workers: ByWorker<Worker>,
     links: Links,
+    usual_disk_busy: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,6 +44,8 @@ struct Worker {
     silent: bool,
     draining: bool,
     disk_stalled: bool,
+    /// The part of the last few seconds for which it was waiting on its disk.
+    disk_busy: f64,
     received_at: Duration,
     unreachable: Vec<WorkerId>,
     vain_wait: Option<VainWait>,
@@ -88,6 +93,8 @@ impl Fleet {
             worker.silent = now - worker.heard_at > SILENT_AFTER + pace * HEARTBEATS_MISSED;
             worker.vain_wait.take_if(|wait| worker.silent || now - wait.last_at > MUTE_FOR);
         }
+        let busy = self.live().map(|worker| self.workers[worker].disk_busy);
+        self.usual_disk_busy = rank(busy, 0.5).unwrap_or(0.0);
         self.links.advance(now, self.round(), self.live().count());
     }
 
@@ -121,6 +128,10 @@ impl Fleet {
         worker.silent = false;
         worker.draining = heartbeat.draining;
         worker.disk_stalled = heartbeat.disk_stalled;
+        let seconds = heartbeat.interval.as_secs_f64();
+        let busy_seconds = heartbeat.disk_busy.as_secs_f64().min(seconds);
+        worker.disk_busy = (worker.disk_busy * DISK_MEMORY_SECONDS + busy_seconds)
+            / (DISK_MEMORY_SECONDS + seconds);
         worker.unreachable = unreachable;
         if flows.iter().any(|flow| flow.bytes > 0) {
             worker.received_at = self.now;
@@ -194,6 +205,11 @@ impl Fleet {
         self.workers[worker].capacity
     }
 
+    /// Whether it is mostly waiting on its disk, while others are not.
+    pub(crate) fn is_disk_slow(&self, worker: WorkerId) -> bool {
+        self.workers[worker].disk_busy > DISK_SLOW_ABOVE.max(3.0 * self.usual_disk_busy)
+    }
+
     pub fn is_disk_stalled(&self, worker: WorkerId) -> bool {
         self.workers[worker].disk_stalled
     }
@@ -217,5 +233,32 @@ impl Fleet {
 
     pub(crate) fn last_fault(&self, worker: WorkerId) -> Option<&str> {
         self.workers[worker].last_fault.as_deref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_slow_only_if_it_is_much_busier_than_the_others() {
+        let slow_disks = |busy: [f64; 5]| {
+            let mut fleet = Fleet::default();
+            let capacity =
+                Capacity { join_memory_bytes: 1, run_bytes_max: 1, block_bytes_max: 1, scans: 1 };
+            (0..5).for_each(|worker| fleet.connect(WorkerId(worker), capacity));
+            for tick in 1..100 {
+                let interval = fleet.pace();
+                fleet.set_now(interval * tick);
+                for (worker, part) in (0..).map(WorkerId).zip(busy) {
+                    let disk_busy = interval.mul_f64(part);
+                    fleet.hear(worker, &Heartbeat { interval, disk_busy, ..Heartbeat::default() });
+                }
+                fleet.tick();
+            }
+            Vec::from_iter(fleet.live().filter(|&worker| fleet.is_disk_slow(worker)))
+        };
+        assert_eq!(slow_disks([0.1, 1.0, 0.2, 0.1, 0.1]), [WorkerId(1)]);
+        assert_eq!(slow_disks([0.9, 1.0, 0.8, 0.9, 0.7]), []);
     }
 }

@@ -5,6 +5,7 @@
 //! is trusted: a bad decision costs time, and the ledger keeps the result right.
 
 mod binding;
+mod causes;
 mod claims;
 mod copies;
 mod fleet;

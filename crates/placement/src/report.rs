@@ -188,7 +188,7 @@ impl Schedule {
 }
 
 /// The first few distinct names, and how many more there are.
-fn some_of(names: impl Iterator<Item = String>) -> Option<String> {
+pub(crate) fn some_of(names: impl Iterator<Item = String>) -> Option<String> {
     let names: BTreeSet<_> = names.collect();
     let shown = Vec::from_iter(names.iter().take(NAMES_MAX).cloned()).join(", ");
     match names.len() {

@@ -46,6 +46,8 @@ pub struct Schedule {
     pub(crate) moves: u64,
     pub(crate) milestones: u64,
     pub(crate) warnings: BTreeSet<String>,
+    /// How many workers a warning has named as sharing an uplink.
+    pub(crate) named_sharing: usize,
     /// Until the first review, workers are only saying what they hold.
     is_started: bool,
     announced_at: Duration,
@@ -59,6 +61,8 @@ pub(crate) struct Receiver {
     /// The claims that it has, and that it has finished, which is what a fixed share counts.
     pub bound_bytes: f64,
     pub wrote_at: Duration,
+    /// The seconds that its joins have taken, and their cost.
+    pub joined: (f64, f64),
     /// Its inbound link is left idle until then, for the sake of what it sends.
     pub rests_until: Duration,
 }
@@ -95,6 +99,7 @@ impl Schedule {
             moves: 0,
             milestones: 0,
             warnings: BTreeSet::new(),
+            named_sharing: 0,
             is_started: false,
             announced_at: Duration::ZERO,
         }
@@ -110,6 +115,7 @@ impl Schedule {
         self.foresee(view);
         self.unstick(view, out);
         self.keep_up(view, out);
+        self.name_causes(view);
         self.copies.review(view.fleet, view.roster, &self.shares, out);
         self.foresee(view);
         self.bind_all(view, out);
@@ -311,6 +317,8 @@ impl Schedule {
         if open.stage == Stage::Joining {
             let began_at = open.stage_since.max(self.receivers[open.worker].wrote_at);
             self.patience.note_join(now - began_at);
+            let joined = &mut self.receivers[open.worker].joined;
+            *joined = (joined.0 + (now - began_at).as_secs_f64(), joined.1 + open.cost);
         }
         self.receivers[open.worker].wrote_at = now;
         self.outlook.note_result(open.cost, written.facts.bytes);

@@ -159,8 +159,11 @@ impl Schedule {
             // Even with time to spare, a copy that crawls holds back the claims of its writer.
             let spare_seconds = if speed < CRAWLING { 0.0 } else { self.outlook.seconds_left };
             let is_late = speed < SLOW && seconds > afresh + spare_seconds;
-            let is_faster = |to| self.shares.speed(view.fleet, to, Direction::Inbound) >= SLOW;
-            if is_late
+            let is_faster = |to| {
+                self.shares.speed(view.fleet, to, Direction::Inbound) >= SLOW
+                    && !view.fleet.is_disk_slow(to)
+            };
+            if (is_late || view.fleet.is_disk_slow(attempt.to))
                 && view.fleet.now() > attempt.started_at + 5 * view.fleet.pace()
                 && self.copies.other_targets(id, view.fleet, view.roster).any(is_faster)
             {

@@ -218,6 +218,8 @@ pub struct Heartbeat {
     pub progress: Vec<(SegmentId, f32)>,
     /// Totals since the job was opened.
     pub traffic: Vec<(JobId, Traffic)>,
+    /// How long at least one read, write or sync was under way.
+    pub disk_busy: Duration,
     /// A write or a sync has been under way for several seconds.
     pub disk_stalled: bool,
     /// The worker is about to stop, and wants no new work.

@@ -29,6 +29,15 @@ pub struct Disk {
 struct UnderWay {
     serial: u64,
     began: BTreeMap<u64, Instant>,
+    busy: Duration,
+    busy_since: Option<Instant>,
+}
+
+impl UnderWay {
+    fn catch_up(&mut self, now: Instant) {
+        self.busy += self.busy_since.map_or(Duration::ZERO, |since| now - since);
+        self.busy_since = (!self.began.is_empty()).then_some(now);
+    }
 }
 
 impl Disk {
@@ -44,11 +53,21 @@ impl Disk {
             under_way.serial += 1;
             let serial = under_way.serial;
             under_way.began.insert(serial, Instant::now());
+            under_way.catch_up(Instant::now());
             serial
         };
         let outcome = operation();
-        lock(&self.under_way).began.remove(&serial);
+        let mut under_way = lock(&self.under_way);
+        under_way.began.remove(&serial);
+        under_way.catch_up(Instant::now());
         outcome
+    }
+
+    /// For how long some operation has been under way, since the last call.
+    pub fn take_busy(&self, now: Instant) -> Duration {
+        let mut under_way = lock(&self.under_way);
+        under_way.catch_up(now);
+        std::mem::take(&mut under_way.busy)
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -137,6 +156,14 @@ mod tests {
         let later = Instant::now() + 100 * STALL;
         assert!(disk.watch(|| disk.is_stalled(later)));
         assert!(!disk.is_stalled(later));
+    }
+
+    #[test]
+    fn an_operation_under_way_counts_as_busy_once() {
+        let (disk, later) = (Disk::new(PathBuf::new()), Instant::now() + 100 * STALL);
+        assert_eq!(disk.take_busy(later), Duration::ZERO);
+        assert!(disk.watch(|| disk.take_busy(later)) > Duration::ZERO);
+        assert_eq!(disk.take_busy(later), Duration::ZERO);
     }
 
     #[test]

@@ -22,6 +22,7 @@ const PROBE_GAIN_CRAWLING: f64 = 1.6;
 /// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
 const IDLE_SPEED: f64 = 0.1;
 const LATELY_DECAY: f64 = 0.85;
+const NEIGHBOUR_GAIN_MIN: f64 = 2.5;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct End {
@@ -44,6 +45,9 @@ pub(super) struct End {
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
     pub current: Sample,
     previous: Sample,
+    /// All of its flows to sound links and to other slow ones, for as long as it has been slow.
+    to_sound: Sample,
+    to_slow: Sample,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,6 +70,26 @@ pub(super) struct Round {
 impl End {
     pub fn rate(&self, typical: f64) -> f64 {
         if self.limited { self.bytes_per_second } else { typical }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.limited
+    }
+
+    pub fn compare(&mut self, bytes: f64, waited_seconds: f64, is_to_slow: bool) {
+        match (self.limited, is_to_slow) {
+            (false, _) => (self.to_sound, self.to_slow) = Default::default(),
+            (true, false) => self.to_sound.add(bytes, waited_seconds, false),
+            (true, true) => self.to_slow.add(bytes, waited_seconds, false),
+        }
+    }
+
+    /// Between two links that are slow by themselves, a flow is no faster than any other.
+    pub fn is_faster_to_the_slow(&self) -> bool {
+        let pace = |sample: Sample| sample.pace().filter(|_| sample.waited_seconds > 0.5);
+        pace(self.to_slow)
+            .zip(pace(self.to_sound))
+            .is_some_and(|(slow, sound)| slow > sound * NEIGHBOUR_GAIN_MIN)
     }
 
     /// Whether it was given more than it could carry in the last round.

@@ -43,6 +43,8 @@ impl Links {
             let is_below = |offer: f64| bytes < waited * offer * BLAME_BELOW;
             let blame_sender = is_below(self.offer(&self.inbound[receiver]));
             let blame_receiver = is_below(self.offer(&self.outbound[flow.from]));
+            let is_to_slow = self.inbound[receiver].is_limited();
+            self.outbound[flow.from].compare(bytes, waited, is_to_slow);
             self.outbound[flow.from].current.add(bytes, waited, blame_sender);
             self.inbound[receiver].current.add(bytes, waited, blame_receiver);
         }
@@ -90,6 +92,10 @@ impl Links {
         self.outbound[worker] = End::default();
     }
 
+    pub fn shares_uplink(&self, worker: WorkerId) -> bool {
+        self.outbound[worker].is_faster_to_the_slow()
+    }
+
     pub fn is_drowning(&self, worker: WorkerId) -> bool {
         self.inbound[worker].is_drowning(self.typical())
     }
@@ -117,7 +123,7 @@ impl Links {
 }
 
 /// The value that `part` of all values are below.
-fn rank(values: impl Iterator<Item = f64>, part: f64) -> Option<f64> {
+pub(crate) fn rank(values: impl Iterator<Item = f64>, part: f64) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
     values.get((values.len() as f64 * part) as usize).copied()

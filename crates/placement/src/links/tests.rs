@@ -107,3 +107,28 @@ fn a_link_that_recovers_is_trusted_again_though_it_is_given_only_what_it_is_thou
     }
     assert_eq!(shuffle.slow_ends(), []);
 }
+
+#[test]
+fn slow_links_share_an_uplink_only_if_they_are_fast_to_each_other() {
+    let sharing = |speed_within: f64| {
+        let (mut links, is_slow) = (Links::default(), |worker: WorkerId| worker.0 < 3);
+        for round in 1..=12 {
+            for to in (0..WORKERS).map(WorkerId) {
+                let flows = (0..WORKERS).map(WorkerId).filter(|&from| from != to).map(|from| {
+                    let speed = match (is_slow(from), is_slow(to)) {
+                        (true, true) => speed_within,
+                        (false, false) => 1.0,
+                        _ => 0.05,
+                    };
+                    let sound = flow(from, to, HEALTHY);
+                    Flow { bytes: (sound.bytes as f64 * speed) as u64, ..sound }
+                });
+                links.observe(to, ROUND, &Vec::from_iter(flows));
+            }
+            links.advance(ROUND * round, ROUND, WORKERS as usize);
+        }
+        Vec::from_iter((0..WORKERS).filter(|&worker| links.shares_uplink(WorkerId(worker))))
+    };
+    assert_eq!(sharing(1.0), [0, 1, 2]);
+    assert_eq!(sharing(0.05), []);
+}

@@ -219,6 +219,7 @@ impl Process {
                 .chain(self.transfers.iter().filter_map(Transfer::copy_progress))
                 .collect(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.traffic)).collect(),
+            disk_busy: Duration::ZERO,
             disk_stalled: self
                 .disk_stuck_since
                 .is_some_and(|at| stage.now > at + DISK_STALLED_AFTER),

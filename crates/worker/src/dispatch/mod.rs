@@ -206,6 +206,7 @@ impl Dispatcher {
             unreachable: self.pulling.unreachable(now),
             progress: self.pulling.progress().chain(self.copy_progress()).collect(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.counters.total())).collect(),
+            disk_busy: self.node.disk.take_busy(now),
             disk_stalled: self.node.disk.is_stalled(now),
             draining: false,
         };
