@@ -60,6 +60,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether its size depends on a request or a table. A batch has at most one of these.
+    pub fn may_be_large(&self) -> bool {
+        matches!(self, Command::Submit { .. } | Command::Publish { .. } | Command::Fail(..))
+    }
+
     pub fn publishes(&self) -> Option<JobId> {
         match self {
             Command::Commit { job, .. } => Some(*job),

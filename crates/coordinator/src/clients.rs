@@ -16,7 +16,8 @@ const IDLE_MAX: Duration = Duration::from_secs(120);
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(), WireError> {
     let role = connection.role();
     if role != Role::Reader {
-        connection.set_frame_limit(FRAME_BYTES_MAX);
+        // What a client sends may have to fit, with its plan, in one entry of the log.
+        connection.set_frame_limit(FRAME_BYTES_MAX / 4);
     }
     while let Ok(request) = timeout(IDLE_MAX, connection.recv::<Request>()).await {
         let reply = match request? {

@@ -20,6 +20,10 @@ use crate::watch::Watch;
 /// A worker reads all of its files before it answers, and cannot say how far it is.
 const PATIENCES_MAX: f64 = 30.0;
 
+/// A table is one entry of the quorum's log, which bounds it at about a million files.
+const LISTING_BYTES_MAX: usize = 128 << 20;
+const ENTRY_BYTES: usize = 64;
+
 pub(crate) struct Attach {
     job: JobId,
     folder: String,
@@ -122,6 +126,10 @@ impl Attach {
     }
 
     fn table(&mut self) -> Result<Table, Failure> {
+        if self.files.keys().map(|path| path.len() + ENTRY_BYTES).sum::<usize>() > LISTING_BYTES_MAX
+        {
+            return Err(Failure::TooManyFiles(self.files.len()));
+        }
         self.schemas.sort_by(|a, b| a.0.cmp(&b.0));
         let ((first, schema), rest) =
             self.schemas.split_first().ok_or_else(|| Failure::NoFiles(self.folder.clone()))?;

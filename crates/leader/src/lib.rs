@@ -304,9 +304,10 @@ impl Leader {
         if self.cluster.catalog().credits(worker, segment) {
             tracing::warn!(%worker, %segment, "a copy is missing or damaged");
         }
-        match self.runs.get_mut(&segment.job).and_then(Run::as_join) {
-            Some(run) => run.lost(worker, segment, &mut self.cluster),
-            None => self.custody.lost(worker, segment, &mut self.cluster),
+        match self.runs.get_mut(&segment.job) {
+            Some(Run::Join(join)) => join.lost(worker, segment, &mut self.cluster),
+            Some(Run::Load(load)) => load.lost(worker, &[segment]),
+            _ => self.custody.lost(worker, segment, &mut self.cluster),
         }
     }
 

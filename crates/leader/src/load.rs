@@ -139,13 +139,17 @@ impl Load {
         }
     }
 
-    pub fn confirmed(&mut self, holder: WorkerId, answer: Answer, cluster: &mut Cluster) {
-        let (Answer::Lacking(lacking), Some(table)) = (answer, &mut self.table) else { return };
-        for file in &mut table.files {
-            if lacking.iter().any(|&segment| file.location == Location::Store(segment)) {
+    pub fn lost(&mut self, holder: WorkerId, segments: &[SegmentId]) {
+        for file in self.table.iter_mut().flat_map(|table| &mut table.files) {
+            if file.location.segment().is_some_and(|segment| segments.contains(&segment)) {
                 file.holders.retain(|&other| other != holder);
             }
         }
+    }
+
+    pub fn confirmed(&mut self, holder: WorkerId, answer: Answer, cluster: &mut Cluster) {
+        let Answer::Lacking(lacking) = answer else { return };
+        self.lost(holder, &lacking);
         self.confirmed.insert(holder, cluster.catalog().roster()[holder].incarnation);
         self.review(cluster);
     }

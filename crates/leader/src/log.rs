@@ -152,7 +152,10 @@ impl Log {
     /// `awaited` workers have not found this leader yet, but are expected to.
     pub fn advance(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
         if self.logging.is_none() && self.logged < self.due {
-            let count = self.unlogged.len().min(BATCH_COMMANDS_MAX);
+            let first_large =
+                self.unlogged.iter().take(BATCH_COMMANDS_MAX).position(Command::may_be_large);
+            let count =
+                first_large.map_or(self.unlogged.len().min(BATCH_COMMANDS_MAX), |at| at + 1);
             let batch =
                 Batch { start: self.logged, commands: self.unlogged.drain(..count).collect() };
             self.logging = Some(batch.end());

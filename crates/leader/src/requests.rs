@@ -30,7 +30,9 @@ impl Leader {
                 None => Err(Failure::NoSuchTable(name).into()),
             },
             Request::Drop { table, version } => {
-                self.cluster.log.apply_surely(Command::Drop { table, version });
+                if self.cluster.catalog().tables().named(&table).is_some() {
+                    self.cluster.log.apply_surely(Command::Drop { table, version });
+                }
                 Ok(Response::Dropped)
             }
             Request::Submit(request) => return self.submit(ticket, request),

@@ -38,6 +38,8 @@ pub enum Failure {
     CannotInit(String),
     #[error("both copies of an uploaded file were lost before the commit; load it again")]
     UploadLost,
+    #[error("{0} files are too many for one table; rewrite them as fewer, larger ones")]
+    TooManyFiles(usize),
     #[error("the job was cancelled")]
     Cancelled,
     #[error("{0} jobs are already running or waiting; submit this one when some have ended")]

@@ -143,13 +143,14 @@ impl Schedule {
             }
         }
         let side = self.homes.side;
-        for home in &mut self.homes.homes {
+        for (at, home) in self.homes.homes.iter_mut().enumerate() {
             // So far it is a count of cells. The floor tells a home with no rows from a claimed one.
             let bytes = self.sizes.cost(home.cover).max(1.0);
             home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
             let splits = view.ledger.extent().splits_read(home.cover, side);
             home.own_part = self.senders.part_assigned(home.owner, side, splits);
-            home.is_kept = view.fleet.takes_work(home.owner)
+            home.is_kept = self.homes.by_owner[home.owner] == Some(at)
+                && view.fleet.takes_work(home.owner)
                 && !self.receivers[home.owner].cut_off
                 && self.shares.speed(view.fleet, home.owner, Direction::Outbound) >= CRAWLING
                 && home.own_part >= OWN_SPLITS_PART_MIN;
@@ -189,7 +190,8 @@ impl Schedule {
     /// rows. But if the scan is too slow to keep the links full, those are worth repeating.
     fn ready_part(&self, Home { owner, cover, .. }: Home, view: View) -> Option<Cover> {
         let (side, mut ready) = (self.homes.side, self.window.clip(cover));
-        if self.senders.has_scanned_all(owner) {
+        // One of its scans may hang for ever, after another holder has done the split.
+        if self.senders.has_scanned_all(owner) || self.senders.is_scanned() {
             return Some(ready);
         }
         let early = self.claims.of(owner).filter(|open| open.is_local).count();

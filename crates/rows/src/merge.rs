@@ -101,9 +101,13 @@ impl Merge {
         Merge { filter, ..self }
     }
 
-    /// The rows that have been left out so far.
-    pub fn dropped(&self) -> Tally {
-        self.dropped
+    /// The rows that have been left out since the last call.
+    pub fn take_dropped(&mut self) -> Tally {
+        std::mem::take(&mut self.dropped)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.partitions.is_empty()
     }
 
     /// The most memory that a call to [`Merge::next`] takes, unless single rows are larger.
@@ -112,7 +116,8 @@ impl Merge {
     }
 
     /// Turns about `run_bytes_target` more bytes of the runs into blocks, in partition order.
-    /// Returns no blocks only at the end. A good target is 256 KiB to 1 MiB.
+    /// Returns no blocks only at the end, or if a filter has left out all of those rows.
+    /// A good target is 256 KiB to 1 MiB.
     pub fn next(&mut self, run_bytes_target: usize) -> Result<Vec<Block>, MergeError> {
         let target = run_bytes_target.clamp(1, 256 << 20);
         let _account = Account::open(&overdraft::MERGES, Merge::memory_bytes(target));
@@ -132,9 +137,7 @@ impl Merge {
             if !gathered.cells.is_empty() {
                 let (blocks, dropped) = self.encode(gathered);
                 self.dropped += dropped;
-                if !blocks.is_empty() {
-                    return Ok(blocks);
-                }
+                return Ok(blocks);
             }
         }
         Ok(Vec::new())

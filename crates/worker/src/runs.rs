@@ -23,6 +23,8 @@ use crate::traffic::Counters;
 
 const SHORT_RUN_BYTES: usize = 256 << 10;
 
+const DROPPED_ROWS_PER_BATCH: u64 = 100_000;
+
 pub struct Runs {
     shelf: Shelf,
     /// Their own share, and the most that they may take with what they borrow.
@@ -127,7 +129,7 @@ struct Section {
 
 pub struct Batch {
     pub blocks: Vec<StoredBlock<Outgoing>>,
-    /// The rows that the filter ruled out, in the sections that ended in this batch.
+    /// The rows that the filter ruled out.
     pub dropped: Tally,
     /// What encodes the rest, unless this batch is the last.
     pub rest: Option<Encoder>,
@@ -176,14 +178,18 @@ impl Encoder {
         let mut room = self.node.buffers.buffer(self.node.budget.merge_target_bytes);
         let (mut blocks, mut bytes, mut dropped) = (Vec::new(), 0, Tally::default());
         // Going on while the batch is small finishes a small pull in one turn on the pool.
+        // A filter may leave nothing to send for long, and silence would be taken for death.
         while bytes < room.bytes() / 8
+            && dropped.rows < DROPPED_ROWS_PER_BATCH
             && let Some(section) = self.sections.front()
         {
             let merge = self.merge.get_or_insert_with(|| section.merge(self.partitions));
-            let merged = merge.next(room.bytes()).map_err(|error| self.blame(section, error))?;
+            let (merged, is_done) = (merge.next(room.bytes()), merge.is_done());
+            dropped += merge.take_dropped();
+            let merged = merged.map_err(|error| self.blame(section, error))?;
             let (side, content) = (section.side, section.content);
-            if merged.is_empty() {
-                dropped += self.merge.take().expect("it has just been used").dropped();
+            if is_done {
+                self.merge = None;
                 self.sections.pop_front();
             }
             for block in merged {

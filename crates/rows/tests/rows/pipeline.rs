@@ -152,13 +152,14 @@ impl Job {
             for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
                 let mut merge = Merge::new(&self.shape, side, runs, cover.partitions, content)
                     .through(filter.take().map(Arc::new));
-                while let merged @ [_, ..] = merge.next(self.merge_bytes)?.as_mut_slice() {
+                while !merge.is_done() {
+                    let merged = &mut merge.next(self.merge_bytes)?[..];
                     blocks.extend(merged.iter_mut().map(|Block { partition, rows, bytes }| {
                         let handle = std::mem::take(bytes).into();
                         StoredBlock { side, content, partition: *partition, rows: *rows, handle }
                     }));
                 }
-                dropped[side] += merge.dropped();
+                dropped[side] += merge.take_dropped();
             }
         }
         Ok((Intake { blocks, owns, result_rows_max: u64::MAX }, dropped))
