@@ -117,7 +117,7 @@ pub struct Make {
     pub replace: bool,
     pub patience_s: u64,
     pub source: Source,
-    /// DuckDB's answer. There are two where an input is replaced during the job.
+    /// DuckDB's answer. There are two, the old and the new, where the right table is replaced during the job.
     pub expected: Vec<Digest>,
 }
 

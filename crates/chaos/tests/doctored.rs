@@ -201,6 +201,22 @@ fn versions_are_linearizable() {
 }
 
 #[test]
+fn a_running_join_keeps_its_inputs() {
+    let input =
+        |job| Make { replace: true, ..make(job, "in", Source::Load { dir: "in".into() }, INPUT) };
+    let change = || submit((24, 25), input("reload"), 0, "");
+    let seen_running = || job((21, 22), "second", "running");
+    let either =
+        Make { replace: true, expected: vec![FIRST, SECOND], ..join("second", "t", FIRST) };
+    let ended = |code, error| submit((20, 30), either.clone(), code, error);
+    judge([ended(0, ""), change(), export((31, 32), SECOND)], &[]);
+    judge([ended(0, ""), seen_running(), change(), export((31, 32), FIRST)], &[]);
+    judge([ended(0, ""), seen_running(), change(), export((31, 32), SECOND)], &[LinearTables]);
+    judge([ended(1, "`in` is gone"), change()], &[]);
+    judge([ended(1, "`in` is gone"), seen_running(), change()], &[Completes]);
+}
+
+#[test]
 fn a_result_survives_any_one_machine() {
     let failed = || export_with((40, 100), 1, None);
     let wiped = |damage| fault((20, 21), &[0], &[], damage);

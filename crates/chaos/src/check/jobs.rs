@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::answers::{self, JobState};
 use super::report::describe;
 use super::{Promise, Record, Violation};
-use crate::history::{Call, End, Make, Request};
+use crate::history::{Call, Digest, End, Make, Request};
 
 /// A job that was submitted, and every call that names it.
 pub struct Job<'a> {
@@ -50,6 +50,22 @@ impl<'a> Job<'a> {
             .map(|call| call.span.start_ms)
             .max()
             .unwrap_or(self.submitted_ms())
+    }
+
+    /// The moment by which the cluster had certainly taken it, and so had fixed its inputs.
+    pub fn accepted_ms(&self) -> Option<u64> {
+        self.said(JobState::Running).map(|call| call.span.end_ms).min()
+    }
+
+    /// The answers that are right. A join that was seen running before its input was replaced must read the old one.
+    pub fn answers(&self, record: &Record) -> &'a [Digest] {
+        let replaced_in_time = |input| {
+            let last = record.writes(input).map(|write| write.span.start_ms).max();
+            self.accepted_ms().zip(last).is_none_or(|(accepted_ms, last_ms)| last_ms <= accepted_ms)
+        };
+        let inputs = self.make.inputs();
+        let either = inputs.last().is_none_or(|&right| replaced_in_time(right));
+        if either { &self.make.expected } else { &self.make.expected[..1] }
     }
 
     pub fn may_have_committed(&self) -> bool {

@@ -86,6 +86,8 @@ fn submission(
             write.make().is_none() || !write.succeeded() || write.span.overlaps(life)
         })
     });
+    // A job that was seen running has its inputs, whatever is done to their names afterwards.
+    let input_gone = input_gone && job.accepted_ms().is_none();
     if code != 3 && (cancelled || name_taken || input_gone) {
         return None;
     }

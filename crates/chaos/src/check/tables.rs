@@ -56,7 +56,7 @@ fn operations<'a>(record: &Record<'a>) -> BTreeMap<String, Vec<Operation<'a>>> {
             let end_ms = job.committed_ms().unwrap_or(u64::MAX);
             operations.push(Operation {
                 span: Span { start_ms: job.uncommitted_ms().min(end_ms), end_ms },
-                effect: Effect::Publish { one_of: &job.make.expected, replace: job.make.replace },
+                effect: Effect::Publish { one_of: job.answers(record), replace: job.make.replace },
                 description: format!("the commit of job {}", job.make.job),
             });
         }
