@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hasher};
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,8 +11,6 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-
-use super::stock::hash;
 
 /// The folder that holds a node's `data` and `input`.
 pub struct Disk(PathBuf);
@@ -53,7 +53,19 @@ pub fn files_under(dir: &Path) -> Vec<(PathBuf, fs::Metadata)> {
 
 /// The hashes of the contents of the files under `dir`.
 pub fn contents_under(dir: &Path) -> HashSet<u64> {
-    files_under(dir).into_iter().filter_map(|(path, _)| fs::read(path).ok()).map(hash).collect()
+    files_under(dir).into_iter().filter_map(|(path, _)| hash_file(&path).ok()).collect()
+}
+
+/// Reads in pieces, since every megabyte that this process holds slows the start of each client and node.
+pub fn hash_file(path: &Path) -> io::Result<u64> {
+    let (mut file, mut hasher) = (File::open(path)?, DefaultHasher::new());
+    let mut piece = [0; 1 << 15];
+    loop {
+        match file.read(&mut piece)? {
+            0 => return Ok(hasher.finish()),
+            bytes => hasher.write(&piece[..bytes]),
+        }
+    }
 }
 
 impl Disk {

@@ -1,7 +1,6 @@
 //! What all clusters of a run share: the input data, and DuckDB's answers about it.
 
 use std::collections::HashMap;
-use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -10,7 +9,7 @@ use anyhow::Result;
 use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
 use lazyjoin_testbed::{Checker, Expected, Query, Workdir};
 
-use super::disk::{build_shim, files_under};
+use super::disk::{build_shim, files_under, hash_file};
 use crate::history::Digest;
 
 pub struct Stock {
@@ -85,7 +84,7 @@ impl Stock {
 
     pub fn of_folder(&self, dir: &Path) -> Result<Digest> {
         let read =
-            |(path, _): (PathBuf, _)| Ok((path.strip_prefix(dir)?.to_owned(), fs::read(&path)?));
+            |(path, _): (PathBuf, _)| Ok((path.strip_prefix(dir)?.to_owned(), hash_file(&path)?));
         let mut files = files_under(dir).into_iter().map(read).collect::<Result<Vec<_>>>()?;
         files.sort();
         self.ask_once(files, || self.checker.summarize(dir))
