@@ -209,6 +209,11 @@ pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
     Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
 }
 
+impl Mechanism {
+    pub const ALL: [Self; 6] =
+        [Self::Homes, Self::Broadcast, Self::Filter, Self::Windows, Self::HotKeyCut, Self::Resumed];
+}
+
 impl Span {
     pub fn ms(self) -> u64 {
         self.end_ms - self.start_ms

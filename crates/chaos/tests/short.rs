@@ -11,7 +11,6 @@ fn a_short_run_keeps_every_promise() {
     }
     let mut chaos = Command::new(env!("CARGO_BIN_EXE_chaos"));
     chaos.args(["run", "--seed", "1", "--joins", "36", "--parallel", "3", "--rounds", "3"]);
-    chaos.args(["--large-joins", "0"]);
     chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
     assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
 }

@@ -95,7 +95,8 @@ impl fmt::Display for Tally {
             writeln!(formatter, "{kind:36} {fired:5} {landed:14}")?;
         }
         writeln!(formatter, "\n{:36} joins   with a fault", "mechanism")?;
-        for (what, (joins, struck)) in &self.mechanisms {
+        for what in Mechanism::ALL {
+            let (joins, struck) = self.mechanisms.get(&what).copied().unwrap_or_default();
             writeln!(formatter, "{:36} {joins:5} {struck:14}", format!("{what:?}"))?;
         }
         writeln!(

@@ -30,16 +30,18 @@ use self::stock::{Stock, hash};
 use self::storm::Kind;
 use crate::check::{self, Tally};
 
+const JOINS: usize = 500;
+const LARGE_JOINS: usize = 400;
 const STORMS_PER_AIMED: usize = 6;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Start new clusters with small tables until this many joins have been submitted
-    #[arg(long, default_value_t = 500)]
-    joins: usize,
-    /// The same for clusters with large tables, whose numbers start at 1000
-    #[arg(long, default_value_t = 400)]
-    large_joins: usize,
+    /// Start new clusters with small tables until this many joins have been submitted [default: 500]
+    #[arg(long)]
+    joins: Option<usize>,
+    /// The same for clusters with large tables, whose numbers start at 1000 [default: 400, or 0 with --joins]
+    #[arg(long)]
+    large_joins: Option<usize>,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]
     parallel: usize,
@@ -92,15 +94,15 @@ pub fn run(options: &Options) -> Result<Tally> {
     }
     ensure!(!large_deck.is_empty(), "no kind of fault is named like `{}`", options.fault);
 
-    let with_large =
-        options.cluster.map_or(options.large_joins > 0, |number| number >= FIRST_LARGE);
+    let large_joins = options.large_joins.unwrap_or(options.joins.map_or(LARGE_JOINS, |_| 0));
+    let with_large = options.cluster.map_or(large_joins > 0, |number| number >= FIRST_LARGE);
     let listed = if with_large { &large_deck } else { &deck };
     let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
     let stock = Stock::new(&options.work_dir, options.seed, with_large)?;
     let run = Run { options, stock, tally };
     let series = [
-        Series::new(FIRST_LARGE, options.large_joins, large_deck),
-        Series::new(0, options.joins, deck),
+        Series::new(FIRST_LARGE, large_joins, large_deck),
+        Series::new(0, options.joins.unwrap_or(JOINS), deck),
     ];
     match options.cluster {
         Some(number) => drop(run.cluster(number, &series[usize::from(number < FIRST_LARGE)].deck)?),
