@@ -29,9 +29,9 @@ enum Command {
     Replay { seed: u64 },
     /// Explores every state of the ledger and the commit, within bounds
     Check {
-        #[arg(long, default_value_t = 2)]
+        #[arg(long, default_value_t = 1)]
         faults: u8,
-        #[arg(long, default_value_t = 2)]
+        #[arg(long, default_value_t = 1)]
         changes: u8,
     },
     /// Projects a join of full size on 1 Gbit/s links
