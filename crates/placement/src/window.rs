@@ -14,6 +14,8 @@ use crate::{Schedule, Step, View};
 /// takes on more than its share. If they prove larger still, the window is halved.
 pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
+const FRUITLESS_WINDOWS_MAX: u32 = 2;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
     pub cover: Cover,
@@ -24,11 +26,20 @@ pub(crate) struct Window {
     is_too_large: bool,
     /// The end of the furthest window that has been scanned.
     scanned_to: u32,
+    /// The ledger's segments when that last grew, and for how many windows they have not.
+    fruit: (usize, u32),
 }
 
 impl Window {
     pub fn new(extent: Extent, how: How) -> Window {
-        Window { cover: extent.whole(), how, room_bytes: None, is_too_large: false, scanned_to: 0 }
+        Window {
+            cover: extent.whole(),
+            how,
+            room_bytes: None,
+            is_too_large: false,
+            scanned_to: 0,
+            fruit: (0, 0),
+        }
     }
 
     pub fn span(&self) -> Span {
@@ -69,7 +80,10 @@ impl Schedule {
         let span = self.window.span();
         if self.senders.is_scanned() && span.end > self.window.scanned_to {
             self.window.scanned_to = span.end;
-            self.milestones += 1;
+            // Going on from window to window is no progress if nothing is ever accepted.
+            let (segments, (before, in_vain)) = (view.ledger.segments().len(), self.window.fruit);
+            self.window.fruit = (segments, if segments > before { 0 } else { in_vain + 1 });
+            self.milestones += u64::from(self.window.fruit.1 <= FRUITLESS_WINDOWS_MAX);
         }
         let fetching = || self.claims.counted().filter(|open| open.is_fetching());
         let is_used = fetching().next().is_some() || !self.is_window_claimed();
