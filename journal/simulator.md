@@ -107,6 +107,15 @@ commit tries all mixes of them. Larger bounds have not been run.
 The fourth was at first missed by the seeds, because the oracle called the broken function. It now counts
 machines itself.
 
+Those were planted by hand. `planted/run` now does it from patches, and adds a seventh: a worker that reports a segment
+before syncing it. The chaos run catches that one, with 18 violations in a run of power losses. All seven were caught.
+
+## A later failure
+
+With home partitions and windows cut by splits in place, seed 49659 hung. Two workers were cut from each other for good,
+so nothing could get a second copy. Scratch was short, and each further window that was scanned counted as progress. Only
+two windows in a row now count without a segment being accepted. Seeds 0 to 99,999 pass again.
+
 ## Full size: a projection
 
 64 TB in 1 GB files, two copies, 1 Gbit/s, no hot keys; 5% of links at 10%. It **assumes** eight threads at
