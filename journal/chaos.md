@@ -50,3 +50,44 @@ The last run showed only 7 and 8.
 - **Too weak.** A join whose input was replaced meanwhile was excused any failure. That hid one of the failures of finding 2. Now the error must name that table.
 - **Wrong.** I demanded two sound copies of a result although one had its bits flipped after its sync and before the commit. Nothing promises that a commit
   reads the copies again. A flip now counts from the submit. A wipe before the commit still excuses nothing, and the export must still succeed and be right.
+
+## The second audit
+
+It too used only the documents and the binary. The engine had gained homes, broadcast, filters and windows, and tables of 10 MB reach none of them for sure.
+
+### Large tables
+
+Larger tables in every cluster would have changed what each seed does, and a large join costs about 10 s of CPU against 2. So large clusters are a second
+series, and the small ones are as they were. Their links are three times as fast, so that faults still fall within the joins. No limit of the checker changed.
+One in three has 2 MiB of scratch. They must be separate, since short scratch turns homes off.
+
+A random kill seldom meets a hot key's claim, which is short. So three new faults follow the leader's log, and strike the worker that has just been given one.
+
+### Two checks made stricter
+
+The guarantees say that a join reads its tables as they were at the submit. The checker took the old input or the new, and excused a failure if the input was dropped.
+Now a job that was seen running before the change must give the old answer, and no job that was seen running is excused. Scratch is now measured too.
+
+### The earlier corrections, reviewed
+
+| Correction | As strict? |
+|---|---|
+| Search the disks before the export, and after commits | Stricter. A file that is on no disk is left out of the count, so it rests on exports being the stored bytes. They are: 997 exports of run 4 had a count. |
+| A failure must name the replaced table | Stricter, but still short of the guarantee. Tightened above. |
+| A bit flip counts from the submit | **Weaker**, with reason: no document promises to read copies again at the commit. It is wider than it need be. Any flip on any one worker excuses every single copy of every table submitted before it, even if the flip hit scratch. Nor are those tables then read with a machine down. They must still be readable and exact. |
+
+The simulator's oracle is judged from [its journal](simulator.md) alone.
+
+| Correction | As strict? |
+|---|---|
+| A spare copy need not be in the catalog | Weaker, and harmless to results. It no longer finds a leak of such copies while the table lives. Promise 14 finds only those that outlast the drop. |
+| Patience and the time limit run from the last new thing sent, joined, copied or covered | Weaker in time, and true to the documents, since resent bytes still do not count. There is no bound on a whole run any more, so a job that crawls passes. |
+| A failure is fair if one scan outlasts the patience and nothing new moved | **Weaker than the promise was.** Enough survives, and the join fails. The promise was narrowed to fit: the guarantees now say that patience must be longer than one scan or join. |
+
+The history has a fourth, "Accept that a load fails when an upload is truly lost" (`fb3fb4a`), which that journal does not explain. Promise 8 still demands that a load survive one lost worker.
+
+### What went wrong in the run itself
+
+- It read whole results into memory, and grew to 1.8 GB. Every client is started by a fork, so a call came to take 2 s and faults landed late. Run 3 was stopped for that. Hashed in pieces, it held 0.2 GB.
+- Run 4 found two paused workers dead, with nothing in their logs. The shell that had started the run in the background had ended during that pause. A stopped `sleep` died of SIGHUP
+  in the same way, and a running one lived. The workers' own exit status was not recorded. Runs 5 to 7 kept their shell, and did not see it again. The check was left as it is.
