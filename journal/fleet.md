@@ -54,3 +54,47 @@ up to 64 KB. A packet that is larger than the burst never gets enough tokens, an
 | A new queue | 99 | 99 | 6 | 5 | 19 | 10 | 10 | 10 |
 
 The driver now makes a new queue. The leader had been right: that night was a worker cut off for good, and the join committed without it.
+With the mended driver, two `late` nights on eight machines declared nobody down, and both were exact.
+
+## Full speed again
+
+The same size at commit 269437b, on other machines of the same kind. [docs/benchmarks.md](../docs/benchmarks.md#full-speed) has every run.
+Nothing was tuned for this size in between. Placement had changed a good deal: links are judged against what typical links carry, popular keys are joined where
+they lie, and copies are bound late. These runs cannot tell those apart, nor from a difference between the machines.
+
+| Zipf, calm | 681c53a, one run | 269437b, three runs |
+|---|--:|--:|
+| Seconds | 43.3 | 25.6 to 26.6 |
+| The scan ends at | 13.9 | 10.1 to 12.0 |
+| Inbound links during the scan | under a third | 60 to 75%, after the first 2 s |
+| Moves | 2,540 | 0, 94 and 0 |
+| GB shuffled | 10.4 | 6.5 |
+| CPU seconds | 1,681 | 978 to 1,014 |
+
+After the scan the links are over 90% full, so nearly all the idle link time is in the scan. `perf` ran on two workers for 6 s of it:
+
+| Share of the eight cores | One worker | The other |
+|---|--:|--:|
+| Scan and join threads, in the engine's code | 29% | 33% |
+| The same threads, in the kernel | 18% | 19% |
+| Merge threads, in the engine's code | 14% | 14% |
+| Idle | 16% | 9% |
+
+On the first worker, the C library took another 11%, mostly copying, and the runtime's threads under 3%.
+
+- **Wrong guesses.** The two threads of the runtime are not the limit. Nor are the disks: the wait for them was 1% at most.
+- The scan is bound by CPU, and shares it with merging. No function of ours takes over 6%.
+- **Page faults are the one large thing that is not work.** Each worker had taken 2.5 million by the end of that sample, which is 10 GB of fresh pages for a process of 250 MiB.
+  The next 11 s, mostly of joining, added under half a million. The likely cause is that a scan's buffers pass the allocator's 1 MiB threshold, and so are mapped
+  afresh for each run. The kernel's share also includes reading input and writing scratch, and was not split further.
+
+## What to try next
+
+None of these has been tried.
+
+1. Keep a scan's buffers from one run to the next. Raising the threshold would be simpler, but [costs memory](allocator.md).
+2. With Zipf keys and a slow worker, the healthy inbound links fell to 33 and 37% around the end of the scan in two runs of three, with most cores idle.
+   Those two took 33.8 and 32.8 s, and the other 30.9. The guess is that claims wait for the slow worker's splits to be scanned again elsewhere.
+3. After a `crash`, the last 2 to 4 s had one outbound link full and the inbound links mostly idle. The guess is that one worker holds too many of the copies that must be made again.
+4. One calm run of six had 94 moves. And the control run warned of a slow disk on a healthy worker, with no wait for disks to be seen.
+5. Run on 100 and 400 machines. They were not to be had, so tiny blocks, connections, start-up and the leader's link are untried there, and so is the driver.
