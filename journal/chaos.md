@@ -90,4 +90,21 @@ The history has a fourth, "Accept that a load fails when an upload is truly lost
 
 - It read whole results into memory, and grew to 1.8 GB. Every client is started by a fork, so a call came to take 2 s and faults landed late. Run 3 was stopped for that. Hashed in pieces, it held 0.2 GB.
 - Run 4 found two paused workers dead, with nothing in their logs. The shell that had started the run in the background had ended during that pause. A stopped `sleep` died of SIGHUP
-  in the same way, and a running one lived. The workers' own exit status was not recorded. Runs 5 to 7 kept their shell, and did not see it again. The check was left as it is.
+  in the same way, and a running one lived. The workers' own exit status was not recorded. Later runs kept their shell, and did not see it again. The check was left as it is.
+
+### Its runs
+
+| Run | Commit | `chaos run` | Joins | Committed | Of those, exported | Exports compared | Violations |
+|--:|---|---|--:|--:|--:|--:|--:|
+| 1 | 583d554 | `--seed 6 --joins 0 --large-joins 24 --rounds 2 --parallel 3 --fault HotRec` | 28 | 25 | 19 | 31 | 0 |
+| 2 | 583d554 | `--seed 6 --joins 0 --large-joins 32 --rounds 2 --parallel 4` | 37 | 34 | 32 | 50 | 0 |
+| 3 | 0baf403 | `--seed 7 --parallel 9` | 466 | 378 | 330 | 576 | 0 |
+| 4 | 269437b | `--seed 8 --parallel 9` | 1051 | 875 | 760 | 1411 | 2 |
+| 5 | 269437b | `--seed 8 --fault Pause:Both --joins 48 --large-joins 0 --rounds 4 --parallel 3` | 48 | 5 | 5 | 8 | 0 |
+| 6 | 269437b | `--seed 8 --cluster 5` | 32 | 25 | 20 | 32 | 0 |
+| 7 | 7b3ff16 | `--seed 8 --parallel 9` | 1051 | 865 | 760 | 1418 | 0 |
+| 8 | c31dbb0 | `--seed 1 --joins 36 --parallel 3 --rounds 3` | 49 | 43 | 31 | 53 | 0 |
+| 9 | 98a3fed | `--seed 8 --parallel 9` | 1051 | 870 | 759 | 1411 | 0 |
+
+[The audit](../docs/audit.md#runs) has, for each run, the count of every kind of fault that landed and of every mechanism reached.
+In run 4 no worker passed its `--memory` by more than 38 MiB, and scratch peaked at 1.5 of 2 MiB.
