@@ -110,6 +110,11 @@ machines itself.
 Those were planted by hand. `planted/run` now does it from patches, and adds a seventh: a worker that reports a segment
 before syncing it. The chaos run catches that one, with 18 violations in a run of power losses. All seven were caught.
 
+## A load whose upload is lost
+
+`fb3fb4a` lets a load end with a new error, that both copies of an uploaded file were lost. The oracle accepts it only if it
+finds a file of that load with no sound copy on any disk. Before, that case ended as stuck, with a message that was untrue.
+
 ## A later failure
 
 With home partitions and windows cut by splits in place, seed 49659 hung. Two workers were cut from each other for good,
