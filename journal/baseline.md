@@ -38,3 +38,8 @@ DuckDB's CPU time ranged from 575 to 917 s on data of one size, so the engine's 
 DuckDB's run than about the engine's. Compare CPU seconds directly.
 
 Workers wrote 3.0 to 3.1 bytes to disk for each input byte, and read almost none back: the machine's page cache held them.
+
+## A defect in this commit
+
+It can leave out a column's dictionary page, and DuckDB then refuses the file. None of the runs above hit that, but a later
+`slow-both` run and one at full speed did. `5a5cffc` mends it. Use the tag for timing only.

@@ -50,4 +50,4 @@ I had feared that repeating popular parcels in every worker's segments would swe
 ## Limits
 
 Homes are off when the small table's unmatched rows are kept, because one claim would need every key of the big table. They are off when scratch is short.
-A healthy owner whose home is much larger than the others' is not relieved, which costs `hot-late` about a tenth of its time.
+A healthy owner whose home is much larger than the others' is not relieved, which by the utilisation line costs `hot-late` about a tenth of its time.
