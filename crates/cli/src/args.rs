@@ -33,6 +33,8 @@ Examples:
   lazyjoin join scans parcels --on parcel_id --into enriched
   lazyjoin join scans parcels --on depot,parcel=id --how left --into enriched --replace
   lazyjoin join scans parcels --on parcel_id --into enriched --job-id nightly-0101 --json
+  lazyjoin join scans parcels --on parcel_id --into heavy --right-where 'weight_grams > 20000' \\
+      --suffixes _scan,_parcel --select parcel_id,depot_scan,weight_grams --dry-run
 
 With no cluster configured, LEFT, RIGHT and --into are paths, and the join runs in this process:
   lazyjoin join scans/ parcels.parquet --on parcel_id --into out/";
@@ -237,6 +239,21 @@ pub struct JoinArgs {
     /// Which rows to keep, as in SQL
     #[arg(long, default_value = "inner", value_parser = PossibleValuesParser::new(How::ALL.map(How::name)).try_map(|name| name.parse::<How>()))]
     pub how: How,
+    /// Join only the left rows for which this SQL expression is true
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    pub left_where: Option<String>,
+    /// Join only the right rows for which this SQL expression is true
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    pub right_where: Option<String>,
+    /// What to add to the names of columns that both tables have. One of the two may be empty
+    #[arg(long, value_name = "LEFT,RIGHT", allow_hyphen_values = true, value_parser = parse_suffixes)]
+    pub suffixes: Option<Sides<String>>,
+    /// The result's columns, in order, with any suffixes [default: the keys, then all others]
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
+    pub select: Vec<String>,
+    /// Check the join, and print its plan, sizes and expected time. Nothing is run or published
+    #[arg(long)]
+    pub dry_run: bool,
     /// How work is shared out. Only `lazy` follows the links' rates for the whole job
     #[arg(long, default_value = "lazy", value_parser = PossibleValuesParser::new(Policy::ALL.map(Policy::name)).try_map(|name| name.parse::<Policy>()))]
     pub placement: Policy,
@@ -248,7 +265,13 @@ pub struct JoinArgs {
 
 impl JoinArgs {
     pub fn spec(&self) -> JoinSpec {
-        JoinSpec { on: self.on.clone(), how: self.how }
+        JoinSpec {
+            on: self.on.clone(),
+            how: self.how,
+            predicates: Sides { left: self.left_where.clone(), right: self.right_where.clone() },
+            suffixes: self.suffixes.clone().unwrap_or_default(),
+            select: self.select.iter().map(|name| name.trim().to_owned()).collect(),
+        }
     }
 
     pub fn tables(&self) -> Sides<String> {
@@ -265,6 +288,13 @@ pub struct ExportArgs {
     /// How long to keep trying when no copy of some file can be read
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
     pub patience: Duration,
+}
+
+fn parse_suffixes(text: &str) -> Result<Sides<String>, &'static str> {
+    match text.split(',').map(str::trim).collect::<Vec<_>>()[..] {
+        [left, right] if left != right => Ok(Sides { left: left.into(), right: right.into() }),
+        _ => Err("give two different suffixes, such as _scan,_parcel or ,_right"),
+    }
 }
 
 fn parse_key(text: &str) -> Result<KeyPair, &'static str> {

@@ -20,7 +20,7 @@ impl Client {
     /// Starts a job, or finds the one that was submitted under the same name.
     pub async fn submit(&self, request: &JobRequest) -> Result<JobStatus, Error> {
         let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
-        match self.ask_about_job(Request::Submit(request.clone()), limits).await {
+        match self.ask_about_job(Request::Submit(Box::new(request.clone())), limits).await {
             Err(error) if error.is_in_doubt() => Err(error.leaving_unknown(&request.name)),
             outcome => outcome,
         }

@@ -35,7 +35,7 @@ impl Leader {
                 }
                 Ok(Response::Dropped)
             }
-            Request::Submit(request) => return self.submit(ticket, request),
+            Request::Submit(request) => return self.submit(ticket, *request),
             Request::Job { name, wait } => {
                 if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
                     load.hear_client(cluster);

@@ -12,6 +12,20 @@ use crate::{Side, Sides};
 pub struct JoinSpec {
     pub on: Vec<KeyPair>,
     pub how: How,
+    /// For each side, a SQL expression. Only the rows for which it is true take part in the join.
+    pub predicates: Sides<Option<String>>,
+    /// What each side adds to the name of a column that both have.
+    pub suffixes: Sides<String>,
+    /// The result's columns, in order, by the names that they have in it. Empty for all.
+    pub select: Vec<String>,
+}
+
+impl JoinSpec {
+    /// A join of all rows and all columns.
+    pub fn new(on: Vec<KeyPair>, how: How) -> JoinSpec {
+        let (predicates, suffixes, select) = Default::default();
+        JoinSpec { on, how, predicates, suffixes, select }
+    }
 }
 
 /// The name of one key column on each side. The result uses the left one.

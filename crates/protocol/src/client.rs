@@ -23,7 +23,7 @@ pub enum Request {
         version: JobId,
     },
     /// Answered with the job as it stands, which may be an earlier one of that name.
-    Submit(JobRequest),
+    Submit(Box<JobRequest>),
     /// Answered when the job ends, or after `wait`, whichever is first. For a load, this is also
     /// the sign that its client is alive.
     Job {

@@ -55,7 +55,7 @@ fn main() -> Result<()> {
         let (left, right) = key.split_once('=').unwrap_or((key, key));
         Sides { left: left.to_owned(), right: right.to_owned() }
     };
-    let spec = JoinSpec { on: options.on.iter().map(pair).collect(), how: options.how };
+    let spec = JoinSpec::new(options.on.iter().map(pair).collect(), options.how);
     let shape = Shape::new(&schemas, &spec)?;
     let cancelled = &AtomicBool::new(false);
     let allowance = Allowance { memory_bytes: options.memory_mib << 20, cancelled };

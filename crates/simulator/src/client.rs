@@ -56,7 +56,7 @@ impl Errand {
     fn first_request(&self) -> Request {
         match self {
             Errand::Run(request, _) | Errand::Abandon(request, _) => {
-                Request::Submit(request.clone())
+                Request::Submit(Box::new(request.clone()))
             }
             Errand::Cancel(name) => Request::Cancel(name.clone()),
             Errand::Read(table) | Errand::Drop(table) => Request::Table(table.clone()),

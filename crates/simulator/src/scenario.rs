@@ -188,7 +188,7 @@ impl Dealer {
     }
 
     fn join(&mut self, name: &str, [left, right]: [&str; 2], into: &str) -> JobRequest {
-        let spec = JoinSpec { on: vec![Sides::from_fn(|_| KEY.into())], how: self.pick(&How::ALL) };
+        let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], self.pick(&How::ALL));
         let policy = self.pick(&[Policy::Lazy, Policy::Lazy, Policy::Weighted, Policy::Even]);
         let tables = Sides { left: left.into(), right: right.into() };
         self.request(name, into, Work::Join(JoinRequest { tables, spec, policy }))

@@ -89,7 +89,7 @@ impl Job {
         let on = on.iter().map(|&name| Sides::from_fn(|_| name.to_owned())).collect();
         Ok(Job {
             _folder: folder,
-            shape: Shape::new(&schemas, &JoinSpec { on, how })?,
+            shape: Shape::new(&schemas, &JoinSpec::new(on, how))?,
             partitioning: Partitioning::plain(1, 3),
             splits,
             memory_bytes: MEMORY_BYTES_MIN,

@@ -96,7 +96,7 @@ pub fn project(scale: Scale) -> Projection {
         Night::Late => started_at + limit.mul_f64(LATE_AT),
     };
     (cluster.leader_time, cluster.leader_call_max) = Default::default();
-    let spec = JoinSpec { on: vec![Sides::from_fn(|_| KEY.into())], how: How::Inner };
+    let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], How::Inner);
     let outcome =
         cluster.run("out", Work::Join(JoinRequest { tables, spec, policy: scale.policy }));
     let Cluster { now, leader_time, leader_call_max, orders, commands, .. } = cluster;
@@ -159,7 +159,7 @@ impl Cluster {
         let (name, patience) = (into.to_owned(), AMPLE_PATIENCE);
         let request =
             JobRequest { name: name.clone(), into: name.clone(), replace: false, patience, work };
-        self.inbox.push(Input::Request(Ticket(0), Request::Submit(request)));
+        self.inbox.push(Input::Request(Ticket(0), Request::Submit(Box::new(request))));
         loop {
             match self.step() {
                 Some(JobState::Ended(outcome)) => return outcome,

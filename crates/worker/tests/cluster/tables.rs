@@ -51,7 +51,7 @@ impl Job {
                 part: Part { index: 0, count: 1 },
             }));
         }
-        let spec = JoinSpec { on: vec![Sides::from_fn(|_| "key".into())], how: How::Left };
+        let spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], How::Left);
         let extent = Extent { partitions: PARTITIONS, splits: FILES };
         Job {
             brief: Arc::new(Brief {
