@@ -9,7 +9,8 @@ use lazyjoin_model::{
 
 fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
     let (name, into, patience) = (format!("job-{job}"), into.into(), Duration::ZERO);
-    let request = Box::new(JobRequest { name, into, replace, patience, work: Work::Load });
+    let request =
+        Box::new(JobRequest { name, into, replace, patience, deadline: None, work: Work::Load });
     let plan = reads.map(|input| Plan {
         inputs: Sides::from_fn(|_| JobId(input)),
         result: Schema::default(),

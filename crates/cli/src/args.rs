@@ -9,6 +9,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides};
 
 use crate::cluster::{Cluster, parse_address};
+use crate::process::LogFormat;
 use crate::units::{parse_duration, parse_memory, parse_size};
 
 const EXAMPLES: &str = "\
@@ -146,6 +147,12 @@ pub struct NodeArgs {
     /// This node's own folder, which is made if it is missing
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+    /// Serve /healthz, /readyz and /metrics here, and from a coordinator the page too [default: off]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub http: Option<Address>,
+    /// How to write the log on stderr
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LAZYJOIN_LOG_FORMAT")]
+    pub log_format: LogFormat,
 }
 
 #[derive(clap::Args)]

@@ -87,7 +87,14 @@ pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
         let day = now[..10].replace('-', "");
         format!("{day}-{:012x}", rand::random::<u64>() >> 16)
     });
-    JobRequest { name, into: into.into(), replace: args.replace, patience: args.patience, work }
+    JobRequest {
+        name,
+        into: into.into(),
+        replace: args.replace,
+        patience: args.patience,
+        deadline: None,
+        work,
+    }
 }
 
 fn detached(name: &str) -> Stop {

@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use lazyjoin_coordinator::{Coordinator, StartError};
-use lazyjoin_model::GIB;
+use lazyjoin_model::{Address, GIB};
+use lazyjoin_web::{CoordinatorSite, Server, Site, WorkerSite};
 use lazyjoin_wire::Role;
 use lazyjoin_worker::{MEMORY_BYTES_MIN, Worker, WorkerError};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::Level;
 
 use crate::args::{CoordinatorArgs, NodeArgs, Resources, WorkerArgs};
@@ -27,14 +29,14 @@ pub fn coordinator(args: CoordinatorArgs, cluster: &Cluster) -> Result<Report, S
     };
     let security = cluster.security(Role::Node)?;
     start_logging(&args.node)?;
-    let NodeArgs { listen, advertise, data } = args.node;
+    let NodeArgs { listen, advertise, data, http, .. } = args.node;
     let config =
         lazyjoin_coordinator::Config { listen: listen.0, advertise, peers, data, one_copy: false };
     process::run(2, async |signal| {
         let life = async {
             let coordinator = Coordinator::start(config, security).await?;
-            coordinator.run(signal.clone()).await;
-            Ok(())
+            let site = CoordinatorSite(coordinator.probe());
+            beside_http(http, site, coordinator.run(signal.clone())).await
         };
         until_stopped(life, &signal).await
     })
@@ -65,7 +67,8 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
     allowance.run(async |signal| {
         let life = async {
             let worker = Worker::start(config, security).await?;
-            Ok(worker.run(signal.clone()).await?)
+            let site = WorkerSite(worker.pulse());
+            Ok(beside_http(args.node.http, site, worker.run(signal.clone())).await??)
         };
         until_stopped(life, &signal).await
     })
@@ -122,12 +125,24 @@ impl Allowance {
 }
 
 fn start_logging(node: &NodeArgs) -> Result<(), Stop> {
-    process::start_logging(Level::INFO)?;
+    process::start_logging(Level::INFO, node.log_format)?;
     let advertised = node.advertise.as_ref().unwrap_or(&node.listen);
     if advertised.0.parse::<SocketAddr>().is_ok_and(|socket| socket.ip().is_unspecified()) {
         tracing::warn!("other machines cannot reach this node at {advertised}; pass --advertise");
     }
     Ok(())
+}
+
+/// Serves `site` for as long as the node lives, if it has an `--http`.
+async fn beside_http<T>(
+    address: Option<Address>,
+    site: impl Site,
+    life: impl Future<Output = T>,
+) -> Result<T, Stop> {
+    let Some(address) = address else { return Ok(life.await) };
+    let server = Server::bind(&address).await.map_err(Stop::failed)?;
+    let _serving = AbortOnDropHandle::new(tokio::spawn(server.serve(site)));
+    Ok(life.await)
 }
 
 async fn until_stopped(

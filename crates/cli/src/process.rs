@@ -32,8 +32,15 @@ fn abort_on_bugs() {
     }));
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
 /// Logs to stderr at `level`, or as `LAZYJOIN_LOG` says, such as `info,lazyjoin_worker=debug`.
-pub fn start_logging(level: Level) -> Result<(), Stop> {
+pub fn start_logging(level: Level, format: LogFormat) -> Result<(), Stop> {
     let mut filter = match std::env::var("LAZYJOIN_LOG") {
         Ok(text) if !text.is_empty() => text.parse().map_err(|error| {
             Stop::bad_input(format!("LAZYJOIN_LOG is not a filter such as `debug`: {error}"))
@@ -45,6 +52,10 @@ pub fn start_logging(level: Level) -> Result<(), Stop> {
         filter = filter.with_target("openraft", tracing::level_filters::LevelFilter::OFF);
     }
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = match format {
+        LogFormat::Text => lines.boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
+    };
     tracing_subscriber::registry().with(lines.with_filter(filter)).init();
     Ok(())
 }

@@ -33,7 +33,7 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
     if args.job.replace {
         refuse_to_replace_inputs(out, &inputs)?;
     }
-    process::start_logging(Level::ERROR)?;
+    process::start_logging(Level::ERROR, process::LogFormat::Text)?;
     let allowance = Allowance::of(args.resources, 1);
     let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));

@@ -39,7 +39,7 @@ async fn init(node: &Node) -> Reply {
     }
 }
 
-async fn ask_leader(node: &Node, request: Request) -> Reply {
+pub(crate) async fn ask_leader(node: &Node, request: Request) -> Reply {
     let term = node.term.borrow().clone();
     let (sender, reply) = oneshot::channel();
     match term {

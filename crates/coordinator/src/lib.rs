@@ -2,6 +2,7 @@
 //! decision. It never sees a row.
 
 mod clients;
+mod probe;
 mod sessions;
 mod term;
 
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::probe::Probe;
 use crate::term::Term;
 
 /// Room for the manifest of a table with a million files.
@@ -77,6 +79,10 @@ impl Coordinator {
 
     pub fn address(&self) -> Address {
         self.node.address.clone()
+    }
+
+    pub fn probe(&self) -> Probe {
+        Probe(self.node.clone())
     }
 
     pub async fn run(mut self, shutdown: CancellationToken) {

@@ -4,7 +4,7 @@
 //! term ends.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use lazyjoin_catalog::Batch;
 use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
@@ -86,7 +86,8 @@ pub(crate) async fn lead_whenever_elected(node: Node) {
 
 async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     let (address, one_copy) = (node.address.clone(), node.one_copy);
-    let settings = Settings { address, cluster, one_copy, seed: rand::random() };
+    let (seed, began_at) = (rand::random(), SystemTime::now().into());
+    let settings = Settings { address, cluster, one_copy, seed, began_at };
     let mut shell = Shell {
         leader: Leader::new(settings, node.quorum.read(|replica| replica.0.clone())),
         started_at: Instant::now(),

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, WorkerId};
+use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Timestamp, WorkerId};
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::client::{Reply, Request, WorkerState};
 use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
@@ -75,6 +75,8 @@ pub struct Settings {
     pub one_copy: bool,
     /// The source of ids and hash seeds. It must differ from that of every other term.
     pub seed: u64,
+    /// When the term began, by which the history of joins is dated.
+    pub began_at: Timestamp,
 }
 
 /// Tells apart the requests that await a reply.

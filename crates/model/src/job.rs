@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, JoinSpec, Policy, Sides, Summary};
+use crate::{Failure, JoinSpec, Policy, Sides, Summary, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobRequest {
@@ -14,6 +14,8 @@ pub struct JobRequest {
     pub replace: bool,
     /// How long the job may go without lasting progress before it fails.
     pub patience: Duration,
+    /// When a join should have committed. It is warned of, and never enforced.
+    pub deadline: Option<Timestamp>,
     pub work: Work,
 }
 

@@ -16,6 +16,7 @@ mod span;
 mod summary;
 mod table;
 mod tally;
+mod timestamp;
 mod units;
 
 pub use cover::{Cover, Extent};
@@ -32,4 +33,5 @@ pub use span::Span;
 pub use summary::{Phases, Summary, Traffic, WorkerShare};
 pub use table::{Checksum, FileFacts, Location, Part, Schema, Table, TableFile};
 pub use tally::{SplitTotals, Tally};
+pub use timestamp::Timestamp;
 pub use units::{GIB, KIB, MIB};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
 use lazyjoin_leader::{Action, Input, Leader, Settings};
-use lazyjoin_model::{Address, ClusterId, Mark, WorkerId};
+use lazyjoin_model::{Address, ClusterId, Mark, Timestamp, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, Order, Question};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -110,7 +110,8 @@ impl World {
         note!(self.stage, "term {} begins", quorum.newest);
         self.stage.facts.note_disturbance(now);
         let (address, seed) = (Address("coordinator:7000".into()), self.stage.random.random());
-        let settings = Settings { address, cluster: CLUSTER, one_copy: false, seed };
+        let began_at = Timestamp(0) + now;
+        let settings = Settings { address, cluster: CLUSTER, one_copy: false, seed, began_at };
         quorum.terms.push(Term {
             number: quorum.newest,
             leader: Leader::new(settings, quorum.catalog.clone()),

@@ -196,7 +196,7 @@ impl Dealer {
 
     fn request(&mut self, name: &str, into: &str, work: Work) -> JobRequest {
         let (replace, patience) = (!self.one_in(3), self.patience);
-        JobRequest { name: name.into(), into: into.into(), replace, patience, work }
+        JobRequest { name: name.into(), into: into.into(), replace, patience, deadline: None, work }
     }
 
     /// Each seed has only some kinds of fault, so that those come often and together.

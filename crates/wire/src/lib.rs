@@ -22,6 +22,7 @@ pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};
 pub use keys::{Role, keygen};
 pub use listener::Listener;
+pub use lobby::{Lobby, Seat};
 pub use meter::Meter;
 pub use options::raise_descriptor_limit;
 pub use preamble::{PROTOCOL_VERSION, Purpose};

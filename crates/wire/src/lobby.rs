@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-pub(crate) struct Lobby {
+pub struct Lobby {
     free: Arc<Semaphore>,
     sitters: Mutex<Sitters>,
 }
@@ -48,7 +48,7 @@ impl Lobby {
     }
 }
 
-pub(crate) struct Seat {
+pub struct Seat {
     lobby: Arc<Lobby>,
     arrival: u64,
     eviction: Option<oneshot::Receiver<()>>,

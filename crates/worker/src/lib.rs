@@ -34,9 +34,11 @@ mod store;
 mod sums;
 mod traffic;
 mod transfer;
+mod vitals;
 mod worker;
 
 pub use budget::MEMORY_BYTES_MIN;
 pub use config::{Config, WorkerError};
 pub use store::segment_path;
+pub use vitals::{Pulse, Vitals};
 pub use worker::Worker;

@@ -19,6 +19,7 @@ use crate::scratch::Shelf;
 use crate::store::Store;
 use crate::sums::SumsCache;
 use crate::transfer::Links;
+use crate::vitals::Pulse;
 
 /// Scans and joins can wait; a piece that is not encoded in time leaves a link idle.
 const COMPUTE_NICENESS: i32 = 10;
@@ -37,6 +38,7 @@ pub struct Node {
     pub runs: Runs,
     pub blocks: Shelf,
     pub links: Links,
+    pub pulse: Pulse,
     pub damage: mpsc::UnboundedSender<Damage>,
 }
 
@@ -74,6 +76,7 @@ impl Node {
             runs: Runs::new(&budget, disk.clone()),
             blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
             links: Links::new(security),
+            pulse: Pulse::default(),
             disk,
             damage,
         }

@@ -75,6 +75,10 @@ impl Worker {
         self.hello.address.clone()
     }
 
+    pub fn pulse(&self) -> crate::Pulse {
+        self.node.pulse.clone()
+    }
+
     /// Works until `shutdown` is cancelled, and then returns promptly, whatever the disk is doing.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), WorkerError> {
         let Worker { node, hello, coordinators, security, mut listener, damage, _data_lock } = self;

@@ -65,7 +65,14 @@ impl State {
     pub fn new(left: Bounds) -> State {
         let request = |name: &str| {
             let (name, into, patience) = (name.into(), name.into(), Default::default());
-            Box::new(JobRequest { name, into, replace: false, patience, work: Work::Load })
+            Box::new(JobRequest {
+                name,
+                into,
+                replace: false,
+                patience,
+                deadline: None,
+                work: Work::Load,
+            })
         };
         let splits = Sides::from_fn(|_| vec![Split { file: 0, part: Part { index: 0, count: 1 } }]);
         let (inputs, redundancy) = (Sides::from_fn(|_| INPUT), Redundancy::TwoMachines);

@@ -119,6 +119,7 @@ impl Cluster {
             cluster: ClusterId(1),
             one_copy: false,
             seed: 0,
+            began_at: Default::default(),
         };
         let mut leader = Leader::new(settings, Catalog::default());
         let (mut workers, mut inbox) = (Vec::new(), Vec::new());
@@ -157,8 +158,14 @@ impl Cluster {
 
     fn run(&mut self, into: &str, work: Work) -> Outcome {
         let (name, patience) = (into.to_owned(), AMPLE_PATIENCE);
-        let request =
-            JobRequest { name: name.clone(), into: name.clone(), replace: false, patience, work };
+        let request = JobRequest {
+            name: name.clone(),
+            into: name.clone(),
+            replace: false,
+            patience,
+            deadline: None,
+            work,
+        };
         self.inbox.push(Input::Request(Ticket(0), Request::Submit(Box::new(request))));
         loop {
             match self.step() {

@@ -40,6 +40,8 @@ use crate::network::{Direction, Host, Network};
 use crate::workdir::create_dir;
 use crate::{Error, Result, Workdir};
 
+const HTTP_PORT: u16 = 7480;
+
 pub struct Cluster {
     spec: ClusterSpec,
     /// Declared before the site and the directory, so that the processes end first.
@@ -120,6 +122,11 @@ impl Cluster {
 
     pub fn address(&self, node: Node) -> SocketAddr {
         self.site.address(self.host(node))
+    }
+
+    /// Where the node serves HTTP, if the spec asks for that.
+    pub fn http_address(&self, node: Node) -> SocketAddr {
+        SocketAddr::new(self.address(node).ip(), HTTP_PORT)
     }
 
     /// A directory that is deleted with the cluster. Tests may keep their own files in it.

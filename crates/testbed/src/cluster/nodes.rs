@@ -142,6 +142,9 @@ impl Cluster {
         command
             .args(["--listen", &self.address(node).to_string(), "--data"])
             .arg(self.data_dir(node));
+        if self.spec.http {
+            command.args(["--http", &self.http_address(node).to_string()]);
+        }
         command
     }
 

@@ -20,6 +20,8 @@ pub struct ClusterSpec {
     pub threads: usize,
     /// More flags for every worker, such as `--scratch`.
     pub worker_args: Vec<String>,
+    /// Whether every node gets an `--http`.
+    pub http: bool,
     /// More environment for every process.
     pub env: Vec<(String, String)>,
     /// With links, each node has a namespace and the workers' links are shaped. Without, all are on loopback.
@@ -43,6 +45,7 @@ impl ClusterSpec {
             memory_bytes: 64 << 20,
             threads: 2,
             worker_args: Vec::new(),
+            http: false,
             env: Vec::new(),
             links: None,
             work_dir: std::env::temp_dir(),

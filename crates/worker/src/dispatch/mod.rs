@@ -195,6 +195,7 @@ impl Dispatcher {
     fn beat(&mut self) {
         let now = Instant::now();
         self.last_beat = now;
+        self.node.pulse.beat(now, self.session.is_some());
         self.node.links.close_old(now);
         let backlog = |events: &mpsc::Sender<Event>| events.max_capacity() - events.capacity();
         if self.session.as_ref().is_some_and(|events| backlog(events) > BACKLOG_MAX) {
@@ -210,6 +211,7 @@ impl Dispatcher {
             disk_stalled: self.node.disk.is_stalled(now),
             draining: false,
         };
+        self.node.pulse.note(&heartbeat);
         self.emit(Event::Heartbeat(heartbeat));
     }
 
