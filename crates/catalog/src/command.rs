@@ -2,7 +2,8 @@
 
 use lazyjoin_ledger::{Confirmations, Entry, Rejection};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, Member, Plan, Redundancy, SegmentId, Summary, Table, WorkerId,
+    Failure, Intent, JobId, JobRequest, Member, Plan, Redundancy, SegmentId, Summary, Table,
+    WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +58,20 @@ pub enum Command {
         worker: WorkerId,
         holds: bool,
     },
+    /// Binds a join to publish its manifest in S3, if its ledger yields one. From then on that
+    /// write may land at any time, so nothing but [`Command::Settle`] can end the job.
+    Intend {
+        job: JobId,
+        intent: Intent,
+        summary: Box<Summary>,
+    },
+    /// The intended version exists, and is the job's own or another writer's.
+    Settle {
+        job: JobId,
+        is_ours: bool,
+    },
+    /// Nobody need look for the job's leftovers in S3 again.
+    Tidied(JobId),
 }
 
 impl Command {
@@ -76,8 +91,9 @@ impl Command {
     /// Whether a client may be told of it, or data deleted because of it. Such a command must
     /// outlast any accident of the coordinators' disks, so workers witness it first.
     pub fn is_momentous(&self) -> bool {
-        use Command::{Commit, Drop, Fail, Lead, Publish};
+        use Command::{Commit, Drop, Fail, Intend, Lead, Publish, Settle};
         matches!(self, Lead | Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
+            || matches!(self, Intend { .. } | Settle { .. })
     }
 }
 
@@ -85,6 +101,10 @@ impl Command {
 pub enum Denial {
     #[error("the job is not running")]
     NotRunning,
+    #[error("the job is bound to publish")]
+    Irrevocable,
+    #[error("the job does not publish in this way")]
+    OtherWay,
     #[error(transparent)]
     Ledger(#[from] Rejection),
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lazyjoin_ledger::Ledger;
-use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Plan, Redundancy};
+use lazyjoin_model::{Failure, Intent, JobId, JobRequest, Outcome, Plan, Redundancy, Summary};
 use serde::{Deserialize, Serialize};
 
 const RUNNING_MAX: usize = 64;
@@ -35,6 +35,8 @@ pub struct Job {
 pub struct Join {
     pub plan: Arc<Plan>,
     pub ledger: Ledger,
+    /// Once this is set, neither it nor the ledger changes.
+    pub intent: Option<Box<(Intent, Summary)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +57,10 @@ impl Jobs {
 
     pub fn join(&self, id: JobId) -> Option<&Join> {
         self.running(id)?.join.as_ref()
+    }
+
+    pub fn intent(&self, id: JobId) -> Option<Intent> {
+        Some(self.join(id)?.intent.as_ref()?.0)
     }
 
     /// The job of that name, and its outcome if it has one.
@@ -93,8 +99,11 @@ impl Jobs {
         if self.running.len() >= RUNNING_MAX {
             return Err(Failure::TooManyJobs(self.running.len()));
         }
-        let join = plan
-            .map(|plan| Join { ledger: Ledger::new(plan.extent(), redundancy), plan: plan.into() });
+        let join = plan.map(|plan| Join {
+            ledger: Ledger::new(plan.extent(), redundancy),
+            plan: plan.into(),
+            intent: None,
+        });
         self.running.push(Job { id, request, redundancy, join, handovers: 0 });
         Ok(())
     }

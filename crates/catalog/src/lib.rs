@@ -6,13 +6,14 @@
 //! Claims and rates are not here: a new leader learns them from the workers.
 
 mod command;
+mod intents;
 mod jobs;
 mod tables;
 
 use lazyjoin_ledger::{Confirmations, Entry};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, Outcome, Plan, Redundancy, Roster, SegmentId, Summary, Table,
-    WorkerId,
+    Failure, JobId, JobRequest, Leftovers, Outcome, Plan, Redundancy, Roster, SegmentId, Summary,
+    Table, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ pub struct Catalog {
     roster: Roster,
     tables: Tables,
     jobs: Jobs,
+    leftovers: Vec<Leftovers>,
 }
 
 impl Catalog {
@@ -58,9 +60,12 @@ impl Catalog {
             }
             Command::Publish { table, summary } => self.publish(table, *summary)?,
             Command::Fail(job, failure) => {
-                self.jobs.running(job).ok_or(Denial::NotRunning)?;
+                self.check_revocable(job)?;
                 self.end(job, Outcome::Failed(failure));
             }
+            Command::Intend { job, intent, summary } => self.intend(job, intent, *summary)?,
+            Command::Settle { job, is_ours } => self.settle(job, is_ours)?,
+            Command::Tidied(job) => self.leftovers.retain(|it| it.job != job),
             Command::Drop { table, version } => {
                 self.tables.unname(&table, version);
                 self.bury_unused();
@@ -87,6 +92,7 @@ impl Catalog {
     }
 
     fn enter(&mut self, job: JobId, entry: Entry) -> Result<(), Denial> {
+        self.check_revocable(job)?;
         let join = self.jobs.join_mut(job).ok_or(Denial::NotRunning)?;
         Ok(join.ledger.enter(entry, &self.roster)?)
     }
@@ -106,6 +112,7 @@ impl Catalog {
     fn publish(&mut self, table: Table, summary: Summary) -> Result<(), Denial> {
         let id = table.job;
         let job = self.jobs.running(id).ok_or(Denial::NotRunning)?;
+        job.request.destination().map_or(Ok(()), |_| Err(Denial::OtherWay))?;
         self.check_target(&job.request)?;
         let version = Version::new(table, job.redundancy, &self.roster)?;
         let summary = Summary {
@@ -128,7 +135,7 @@ impl Catalog {
     }
 
     fn end(&mut self, job: JobId, outcome: Outcome) {
-        if matches!(outcome, Outcome::Failed(_)) {
+        if self.note_leftovers(job, &outcome) || matches!(outcome, Outcome::Failed(_)) {
             self.tables.bury(job);
         }
         self.jobs.end(job, outcome);

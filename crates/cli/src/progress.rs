@@ -65,6 +65,7 @@ pub fn describe(progress: &Progress) -> String {
         Phase::Scanning => "scanning",
         Phase::Shuffling => "shuffling",
         Phase::Copying => "copying",
+        Phase::Publishing => "publishing",
         Phase::Committing => "committing",
     };
     let mut text = format!("{:.0}% {phase}", (100.0 * progress.fraction).floor());

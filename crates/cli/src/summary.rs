@@ -155,6 +155,7 @@ fn spread(redundancy: Option<Redundancy>) -> &'static str {
     match redundancy {
         Some(Redundancy::TwoMachines) => "two of every file, on different machines",
         Some(Redundancy::TwoWorkers) => "two of every file, on two workers but only one machine",
+        Some(Redundancy::ObjectStore) => "stored in S3",
         Some(Redundancy::OneCopy) => "one copy only, as there is no cluster",
         None => "the attached files themselves, left where they are",
     }

@@ -114,7 +114,7 @@ impl<'a> Upload<'a> {
         match self.job.redundancy {
             Redundancy::TwoMachines => "it takes workers on two machines; see `lazyjoin status`",
             Redundancy::TwoWorkers => "it takes two workers that are up; see `lazyjoin status`",
-            Redundancy::OneCopy => "no worker is up",
+            Redundancy::OneCopy | Redundancy::ObjectStore => "no worker is up",
         }
     }
 

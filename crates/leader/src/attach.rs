@@ -126,27 +126,37 @@ impl Attach {
     }
 
     fn table(&mut self) -> Result<Table, Failure> {
-        if self.files.keys().map(|path| path.len() + ENTRY_BYTES).sum::<usize>() > LISTING_BYTES_MAX
-        {
-            return Err(Failure::TooManyFiles(self.files.len()));
-        }
-        self.schemas.sort_by(|a, b| a.0.cmp(&b.0));
-        let ((first, schema), rest) =
-            self.schemas.split_first().ok_or_else(|| Failure::NoFiles(self.folder.clone()))?;
-        let schema = rest.iter().try_fold(schema.clone(), |schema, (file, other)| {
-            lazyjoin_rows::unify(&schema, other).map_err(|error| Failure::SchemasDisagree {
-                files: [first.clone(), file.clone()],
-                reason: error.to_string(),
-            })
-        })?;
         let files = std::mem::take(&mut self.files).into_iter();
         let files = files.map(|(path, (facts, holders))| TableFile {
             location: Location::Input(path),
             facts,
             holders,
         });
-        Ok(Table { job: self.job, schema, files: files.collect() })
+        table_of(self.job, &self.folder, files.collect(), &mut self.schemas)
     }
+}
+
+/// `schemas` are the distinct ones among the files, each with a file that has it.
+pub(crate) fn table_of(
+    job: JobId,
+    folder: &str,
+    files: Vec<TableFile>,
+    schemas: &mut [(String, Schema)],
+) -> Result<Table, Failure> {
+    let entry_bytes = |file: &TableFile| file.location.to_string().len() + ENTRY_BYTES;
+    if files.iter().map(entry_bytes).sum::<usize>() > LISTING_BYTES_MAX {
+        return Err(Failure::TooManyFiles(files.len()));
+    }
+    schemas.sort_by(|a, b| a.0.cmp(&b.0));
+    let ((first, schema), rest) =
+        schemas.split_first().ok_or_else(|| Failure::NoFiles(folder.into()))?;
+    let schema = rest.iter().try_fold(schema.clone(), |schema, (file, other)| {
+        lazyjoin_rows::unify(&schema, other).map_err(|error| Failure::SchemasDisagree {
+            files: [first.clone(), file.clone()],
+            reason: error.to_string(),
+        })
+    })?;
+    Ok(Table { job, schema, files })
 }
 
 fn warnings(down: &[WorkerId], cluster: &Cluster) -> Vec<String> {

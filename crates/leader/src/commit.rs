@@ -67,6 +67,9 @@ impl Join {
         committer.attempted_at = Some(now);
 
         match view.ledger.manifest(&committer.confirmations, view.roster) {
+            Ok(_) if let Some(table) = self.brief.destination.clone() => {
+                self.survey(table, cluster)
+            }
             Ok(_) => {
                 let confirmations = committer.confirmations.clone();
                 let summary = Box::new(self.record.summary(&self.schedule, view));

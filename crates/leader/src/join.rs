@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::Cluster;
 use crate::commit::Committer;
+use crate::objects::Survey;
 use crate::summary::Record;
 use crate::watch::{Headway, Watch};
 
@@ -27,9 +28,11 @@ const ENTRIES_PER_SEGMENT_MAX: usize = 10;
 pub(crate) struct Join {
     pub job: JobId,
     policy: Policy,
-    brief: Arc<Brief>,
+    pub brief: Arc<Brief>,
     pub schedule: Schedule,
     pub committer: Committer,
+    /// The last step of a join into S3, in place of the committer's.
+    pub survey: Option<Survey>,
     pub record: Record,
     pub watch: Watch,
     headway: Headway,
@@ -52,6 +55,7 @@ impl Join {
             schemas: tables.map(|t| t.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
+            destination: running.request.destination(),
             big_side: if tables.left.bytes() < tables.right.bytes() {
                 Side::Right
             } else {
@@ -67,6 +71,7 @@ impl Join {
             schedule: new_schedule(job, brief.spec.how, policy, cluster),
             brief,
             committer: Committer::default(),
+            survey: None,
             record: Record::new(watch.started_at),
             watch,
             headway: Headway::default(),

@@ -12,6 +12,7 @@ mod custody;
 mod join;
 mod load;
 mod log;
+mod objects;
 mod outbox;
 mod requests;
 mod runs;
@@ -25,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Timestamp, WorkerId};
+use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Timestamp, Url, WorkerId};
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::client::{Reply, Request, WorkerState};
 use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
@@ -34,6 +35,7 @@ use rand::rngs::StdRng;
 
 use crate::custody::Custody;
 use crate::log::Log;
+use crate::objects::Tidying;
 use crate::outbox::{Outbox, Topic};
 use crate::requests::Poll;
 use crate::runs::Run;
@@ -53,6 +55,7 @@ pub struct Leader {
     cluster: Cluster,
     runs: BTreeMap<JobId, Run>,
     custody: Custody,
+    tidying: Tidying,
     submissions: Vec<Submission>,
     polls: Vec<Poll>,
     succession: Succession,
@@ -117,6 +120,8 @@ struct Cluster {
     random: StdRng,
     /// When any join last made progress that its ledger shows.
     gained_at: Duration,
+    /// The job that is next to publish into each table in S3.
+    turns: BTreeMap<Url, JobId>,
 }
 
 impl Leader {
@@ -127,6 +132,7 @@ impl Leader {
             settings,
             runs: BTreeMap::new(),
             custody: Custody::new(&catalog),
+            tidying: Tidying::default(),
             submissions: Vec::new(),
             polls: Vec::new(),
             succession: Succession::default(),
@@ -142,6 +148,7 @@ impl Leader {
                 outbox: Outbox::default(),
                 random,
                 gained_at: Duration::ZERO,
+                turns: BTreeMap::new(),
             },
         }
     }
@@ -210,6 +217,7 @@ impl Leader {
         self.set_pace();
         self.review_runs();
         self.custody.review(&mut self.cluster);
+        self.tidying.review(&mut self.cluster);
         self.review_submissions();
         self.review_polls();
         self.cluster.log.flush();
@@ -278,7 +286,7 @@ impl Leader {
                     match run {
                         Run::Join(join) => join.hear(worker, &heartbeat, cluster),
                         Run::Load(load) => load.hear(worker, &heartbeat, cluster),
-                        Run::Waiting { .. } | Run::Attach(_) => {}
+                        _ => {}
                     }
                 }
             }
@@ -318,6 +326,7 @@ impl Leader {
         match topic {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
             Topic::Keep => {}
+            Topic::Tidy(job) => self.tidying.answer(worker, job, answer, cluster),
             Topic::Sample(ticket) => self.sampled(ticket, answer),
             Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
             Topic::Inventory(credited) => {

@@ -108,6 +108,15 @@ impl Log {
         sequence <= self.logged
     }
 
+    /// The sequence after the last momentous command.
+    pub fn momentous(&self) -> u64 {
+        self.momentous
+    }
+
+    pub fn is_witnessed(&self, sequence: u64) -> bool {
+        sequence <= self.witnessed
+    }
+
     /// Does `action` once nothing can undo the catalog as it now is.
     pub fn when_safe(&mut self, action: Action) {
         let (logged_min, witnessed_min) = (self.catalog.sequence(), self.momentous);

@@ -29,6 +29,8 @@ pub(crate) enum Topic {
     /// An inventory of one job alone.
     Sweep(JobId),
     Job(JobId, Subject),
+    /// For an ended job's leftovers in S3.
+    Tidy(JobId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +39,12 @@ pub(crate) enum Subject {
     Files,
     /// A join's copies, as of this revision of its ledger.
     Copies(Revision),
+    /// This batch of the objects of an attach.
+    Footers(usize),
+    /// A table in S3: before its join starts, when the join is done, and the write to its log.
+    Vetting,
+    Survey,
+    Publication,
 }
 
 impl Outbox {

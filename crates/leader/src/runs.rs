@@ -1,12 +1,13 @@
 //! Starts and stops the work for each job that the catalog says is running.
 
 use lazyjoin_catalog::Command;
-use lazyjoin_model::{Failure, JobId, Work, WorkerId};
+use lazyjoin_model::{Failure, JobId, Url, Work, WorkerId};
 use lazyjoin_protocol::session::{Answer, Holdings, Order};
 
 use crate::attach::Attach;
 use crate::join::Join;
 use crate::load::Load;
+use crate::objects::{Listing, Publishing, Vetting};
 use crate::outbox::Subject;
 use crate::watch::Watch;
 use crate::{Cluster, Leader};
@@ -23,6 +24,11 @@ pub(crate) enum Run {
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
+    /// An attach of a folder in S3.
+    Listing(Listing),
+    /// A join into S3 is these, before and after it is a `Join`.
+    Vetting(Vetting),
+    Publishing(Publishing),
 }
 
 impl Run {
@@ -41,6 +47,12 @@ impl Run {
             (Run::Join(join), Subject::Copies(at)) => join.confirmed(worker, at, answer, cluster),
             (Run::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
             (Run::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
+            (Run::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
+            (Run::Vetting(vetting), Subject::Vetting) => vetting.answer(worker, answer, cluster),
+            (Run::Join(join), Subject::Survey) => join.surveyed(worker, answer, cluster),
+            (Run::Publishing(it), Subject::Publication) => it.answer(worker, answer, cluster),
+            // Another worker was quicker, and the job has moved on.
+            (_, Subject::Vetting | Subject::Survey) => {}
             _ => unreachable!("a job asks only its own kind of question"),
         }
     }
@@ -51,6 +63,9 @@ impl Run {
             Run::Join(join) => join.review(cluster),
             Run::Attach(attach) => attach.review(cluster),
             Run::Load(load) => load.review(cluster),
+            Run::Listing(listing) => listing.review(cluster),
+            Run::Vetting(vetting) => vetting.review(cluster),
+            Run::Publishing(publishing) => publishing.review(cluster),
         }
     }
 }
@@ -58,6 +73,7 @@ impl Run {
 impl Leader {
     pub(crate) fn follow_catalog(&mut self) {
         self.stop_ended();
+        self.move_on();
         if self.start_waiting() {
             self.set_pace();
             self.stop_ended();
@@ -91,6 +107,20 @@ impl Leader {
         }
     }
 
+    /// Takes the joins into S3 from one stage to the next.
+    fn move_on(&mut self) {
+        for (&job, run) in &mut self.runs {
+            if matches!(run, Run::Vetting(vetting) if vetting.is_passed) {
+                *run = Run::Waiting { submitted: 0 };
+            } else if matches!(run, Run::Join(_))
+                && let Some(intent) = self.cluster.catalog().jobs().intent(job)
+            {
+                self.cluster.outbox.broadcast(Order::Close(job));
+                *run = Run::Publishing(Publishing::new(job, intent, &self.cluster));
+            }
+        }
+    }
+
     fn start_waiting(&mut self) -> bool {
         let mut has_started = false;
         for job in Vec::from_iter(self.cluster.catalog().jobs().all_running().iter().map(|j| j.id))
@@ -102,7 +132,7 @@ impl Leader {
                 continue;
             };
             if self.cluster.log.is_logged(submitted)
-                && let Some(mut run) = self.start(job)
+                && let Some(mut run) = self.start(job, submitted > 0)
             {
                 if !self.is_gathering() {
                     run.review(&mut self.cluster);
@@ -114,11 +144,21 @@ impl Leader {
         has_started
     }
 
-    fn start(&mut self, job: JobId) -> Option<Run> {
+    fn start(&mut self, job: JobId, is_new: bool) -> Option<Run> {
         let joins = self.runs.values().filter(|run| matches!(run, Run::Join(_))).count();
         let request = &self.cluster.catalog().jobs().running(job)?.request;
         let watch = Watch::new(job, request.patience, self.cluster.fleet.now());
+        if let Some(intent) = self.cluster.catalog().jobs().intent(job) {
+            return Some(Run::Publishing(Publishing::new(job, intent, &self.cluster)));
+        }
+        // Workers would drop what they have of an older join while it was vetted.
+        if let Some(table) = request.destination().filter(|_| is_new) {
+            return Some(Run::Vetting(Vetting::new(job, table, watch)));
+        }
         Some(match &request.work {
+            Work::Attach { folder } if let Ok(folder) = Url::parse(folder) => {
+                Run::Listing(Listing::new(job, folder, watch))
+            }
             Work::Join(_) if joins >= JOINS_MAX => return None,
             Work::Join(join) => {
                 let policy = join.policy;
@@ -154,9 +194,10 @@ impl Leader {
 }
 
 impl Cluster {
-    /// Does nothing if the job has ended.
+    /// Does nothing if the job has ended, or is bound to publish.
     pub(crate) fn fail(&mut self, job: JobId, failure: Failure) {
-        if self.catalog().jobs().running(job).is_some() {
+        let jobs = self.catalog().jobs();
+        if jobs.running(job).is_some() && jobs.intent(job).is_none() {
             tracing::warn!(%job, %failure, "a job has failed");
             self.log.apply_surely(Command::Fail(job, failure));
         }

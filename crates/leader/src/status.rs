@@ -1,7 +1,7 @@
 //! Describes the cluster, its tables and its jobs to clients.
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Outcome, WorkerId};
+use lazyjoin_model::{Location, Outcome, WorkerId};
 use lazyjoin_protocol::client::{
     Direction, JobState, JobStatus, Progress, Status, TableStatus, WorkerStatus,
 };
@@ -45,7 +45,7 @@ impl Leader {
         let counts = |&w: &WorkerId| self.cluster.fleet.is_live(w) && self.custody.has_shown(w);
         let (table, roster) = (&version.table, self.cluster.catalog().roster());
         let (mut files_short, mut files_unavailable) = (0, 0);
-        for file in &table.files {
+        for file in table.files.iter().filter(|it| !matches!(it.location, Location::Object(_))) {
             let holders = || file.holders.iter().copied().filter(counts);
             files_unavailable += u64::from(holders().next().is_none());
             files_short +=
@@ -66,6 +66,7 @@ impl Leader {
         let state = match (outcome, self.runs.get(&job.id)) {
             (Some(outcome), _) => JobState::Ended(outcome.clone()),
             (None, Some(Run::Join(join))) => JobState::Running(join.progress(&self.cluster)),
+            (None, Some(Run::Publishing(it))) => JobState::Running(it.progress(&self.cluster)),
             (None, _) => JobState::Running(Progress::default()),
         };
         JobStatus { id: job.id, request: job.request.clone(), redundancy: job.redundancy, state }

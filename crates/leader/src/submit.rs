@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Command, Denial};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, JoinRequest, KeySample, Plan, Redundancy, Schema, Sides, Work,
+    Failure, JobId, JobRequest, JoinRequest, KeySample, Plan, Redundancy, Schema, Sides, Url, Work,
 };
 use lazyjoin_placement::Draft;
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Question, Sample};
-use lazyjoin_rows::Shape;
+use lazyjoin_rows::{DeltaSchema, Shape};
 use rand::Rng;
 
 use crate::outbox::Topic;
@@ -98,12 +98,17 @@ impl Leader {
             return if is_same { Ok(()) } else { Err(Failure::JobNameTaken(request.name.clone())) };
         }
         check_name(&request.name)?;
-        check_name(&request.into)?;
+        check_places(request)?;
         let plan = match &request.work {
             Work::Join(join) => Some(plan(join, submission.seed, samples, &self.cluster)?),
             Work::Attach { .. } | Work::Load => None,
         };
+        let is_for_delta = request.destination().is_some();
+        if let Some(plan) = plan.as_ref().filter(|_| is_for_delta) {
+            DeltaSchema::of(&plan.result).map_err(|error| Failure::BadJoin(error.to_string()))?;
+        }
         let redundancy = match self.settings.one_copy {
+            _ if is_for_delta => Redundancy::ObjectStore,
             true => Redundancy::OneCopy,
             false => self.cluster.catalog().roster().redundancy(),
         };
@@ -160,6 +165,17 @@ fn draft<'a>(join: &JoinRequest, cluster: &'a Cluster) -> Result<Draft<'a>, Fail
 
 fn schemas(draft: &Draft) -> Sides<Schema> {
     draft.tables.map(|table| table.schema.clone())
+}
+
+fn check_places(request: &JobRequest) -> Result<(), Failure> {
+    match &request.work {
+        Work::Join(_) if Url::is_meant_by(&request.into) => Url::parse(&request.into).map(drop),
+        Work::Attach { folder } if Url::is_meant_by(folder) => {
+            let is_for_join = request.into.starts_with(&Url::parse(folder)?.table_for(""));
+            if is_for_join { Ok(()) } else { check_name(&request.into) }
+        }
+        _ => check_name(&request.into),
+    }
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

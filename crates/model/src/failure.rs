@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
+use crate::{Address, Url};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
@@ -51,12 +51,33 @@ pub enum Failure {
         "row counts or checksums disagreed twice ({0}); suspect a worker's memory or processor"
     )]
     Mismatch(String),
+    /// The text is not repeated, since it may hold credentials.
+    #[error("write an S3 location as s3://BUCKET/FOLDER/, with no credentials, `*`, `..` or `//`")]
+    BadUrl,
+    /// S3, or what lies in it, does not allow the request.
+    #[error("cannot use `{url}`: {reason}")]
+    BadObject { url: Url, reason: String },
+    #[error("`{0}` has changed or gone since it was listed; attach or join it again")]
+    ObjectChanged(String),
+    #[error("another writer made version {version} of `{table}` first; nothing was published")]
+    Forestalled { table: Url, version: u64 },
+    #[error("`{0}` was deleted before the commit; nothing was published")]
+    ObjectLost(Url),
 }
 
 impl Failure {
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
     pub fn is_bad_input(&self) -> bool {
         use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs, UploadLost};
-        !matches!(self, Cancelled | TooManyJobs(_) | Stuck { .. } | Mismatch(_) | UploadLost)
+        !matches!(
+            self,
+            Failure::Forestalled { .. }
+                | Failure::ObjectLost(_)
+                | Cancelled
+                | TooManyJobs(_)
+                | Stuck { .. }
+                | Mismatch(_)
+                | UploadLost
+        )
     }
 }

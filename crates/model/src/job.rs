@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, JoinSpec, Policy, Sides, Summary, Timestamp};
+use crate::{Failure, JoinSpec, Policy, Sides, Summary, Timestamp, Url};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobRequest {
@@ -19,10 +19,17 @@ pub struct JobRequest {
     pub work: Work,
 }
 
+impl JobRequest {
+    /// The Delta table in S3 that the job makes, if it does not make one of the cluster's own.
+    pub fn destination(&self) -> Option<Url> {
+        Url::parse(&self.into).ok().filter(|_| matches!(self.work, Work::Join(_)))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Work {
     Join(JoinRequest),
-    /// Registers the files under this folder of the workers' `--input`.
+    /// Registers the files under this folder of the workers' `--input`, or of S3.
     Attach {
         folder: String,
     },
@@ -61,17 +68,19 @@ pub enum Redundancy {
     TwoWorkers,
     /// For a join in one process.
     OneCopy,
+    /// For a result that goes to S3. No worker keeps a copy.
+    ObjectStore,
 }
 
 impl Redundancy {
     /// Whether copies on these distinct workers are enough.
     pub fn is_met<'a>(self, holders: impl IntoIterator<Item = &'a Site>) -> bool {
         let mut holders = holders.into_iter();
-        let Some(first) = holders.next() else { return false };
+        let Some(first) = holders.next() else { return self == Redundancy::ObjectStore };
         match self {
             Redundancy::TwoMachines => holders.any(|site| site.machine != first.machine),
             Redundancy::TwoWorkers => holders.next().is_some(),
-            Redundancy::OneCopy => true,
+            Redundancy::OneCopy | Redundancy::ObjectStore => true,
         }
     }
 }

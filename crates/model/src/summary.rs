@@ -13,6 +13,8 @@ pub struct Summary {
     pub files: u64,
     /// Absent for attached files, whose copies are the user's own.
     pub redundancy: Option<Redundancy>,
+    /// The version that it wrote, if the result is a Delta table in S3.
+    pub delta_version: Option<u64>,
     pub phases: Phases,
     pub traffic: Traffic,
     /// How many claims and splits were taken from one worker and given to another.

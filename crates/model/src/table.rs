@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, SegmentId, WorkerId};
+use crate::{JobId, Object, SegmentId, WorkerId};
 
 /// One version of a table. For the result of a join, this is its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum Location {
     Input(String),
     /// In the worker's own store: part of a result, or a loaded file.
     Store(SegmentId),
+    /// In S3, where every worker can read it. It has no holders, and no checksum but its ETag.
+    Object(Box<Object>),
 }
 
 impl Location {
@@ -56,6 +58,7 @@ impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Location::Input(path) => f.write_str(path),
+            Location::Object(object) => object.url.fmt(f),
             Location::Store(segment) => write!(f, "segment {segment}"),
         }
     }

@@ -94,7 +94,12 @@ impl Schedule {
         outlook.speed_total =
             workers.iter().map(|&w| self.shares.speed_both_ways(view.fleet, w)).sum();
         outlook.bound_bytes_total = workers.iter().map(|&w| self.receivers[w].bound_bytes).sum();
-        let copied = if view.ledger.redundancy() == Redundancy::OneCopy { 0.0 } else { 1.0 };
+        let copied =
+            if matches!(view.ledger.redundancy(), Redundancy::OneCopy | Redundancy::ObjectStore) {
+                0.0
+            } else {
+                1.0
+            };
         outlook.seconds_left = (outlook.unfetched_bytes + outlook.uncopied_bytes * copied)
             / (speed * view.fleet.links().typical());
 

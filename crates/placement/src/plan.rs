@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_model::{
-    Fingerprint, Homes, How, KIB, KeySample, MIB, Part, Partitioning, Plan, Policy, Schema, Side,
-    Sides, Span, Split, SplitId, Table, WorkerId,
+    Fingerprint, Homes, How, KIB, KeySample, Location, MIB, Part, Partitioning, Plan, Policy,
+    Schema, Side, Sides, Span, Split, SplitId, Table, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
@@ -130,12 +130,18 @@ impl Draft<'_> {
     fn share_out(&self, side: Side, splits: &mut Vec<Split>) -> Vec<(WorkerId, Span)> {
         let (table, mut loads) = (self.tables[side], ByWorker::<f64>::default());
         let mut owned: Vec<_> = splits.iter().map(|&split| (None, split)).collect();
+        let live: Vec<_> = self.fleet.live().collect();
         // The first pass chooses blindly. Later ones choose knowing the others' choices.
         for _ in 0..8 {
-            for (owner, split) in &mut owned {
+            for (at, (owner, split)) in owned.iter_mut().enumerate() {
                 let bytes = split_bytes(table, *split) as f64;
                 owner.iter().for_each(|&old| loads[old] -= bytes);
-                let holders = table.files[split.file as usize].holders.iter().copied();
+                let file = &table.files[split.file as usize];
+                let is_object = matches!(file.location, Location::Object(_)) && !live.is_empty();
+                let readers =
+                    [at, at + 1 + at / live.len().max(1)].into_iter().filter(|_| is_object);
+                let readers = readers.map(|turn| live[turn % live.len()]);
+                let holders = file.holders.iter().copied().chain(readers);
                 *owner = cheapest(holders.filter(|&w| self.fleet.is_live(w)), |&w| loads[w]);
                 owner.iter().for_each(|&new| loads[new] += bytes);
             }

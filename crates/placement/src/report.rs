@@ -98,6 +98,7 @@ impl Schedule {
             fraction: self.fraction(view) as f32,
             time_left: Duration::try_from_secs_f64(seconds_left).ok().filter(|_| is_measured),
             slow_links,
+            doubt: None,
             warnings,
         }
     }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
-    Failure, How, JobId, Location, Plan, Policy, SegmentId, Sides, SplitId, Table, WorkerId,
+    Failure, How, JobId, Location, Plan, Policy, Redundancy, SegmentId, Sides, SplitId, Table,
+    WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -284,6 +285,9 @@ impl Schedule {
         let location = &self.senders.file(split, view).location;
         let (file, address) = (location.to_string(), view.roster[worker].address.clone());
         match fault {
+            Fault::Missing | Fault::Changed if matches!(location, Location::Object(_)) => {
+                out.push(Step::Fail(Failure::ObjectChanged(file)));
+            }
             Fault::Unreadable(reason) => {
                 out.push(Step::Fail(Failure::BadFile { file, worker: address, reason }));
             }
@@ -323,6 +327,9 @@ impl Schedule {
         self.receivers[open.worker].wrote_at = now;
         self.outlook.note_result(open.cost, written.facts.bytes);
         self.advance(id, Stage::Copying(written), view);
+        if redundancy == Redundancy::ObjectStore {
+            return self.accept(id, Vec::new(), out);
+        }
         if view.roster.spreads(redundancy, [open.worker]) {
             return self.accept(id, vec![open.worker], out);
         }

@@ -30,7 +30,8 @@ pub enum Request {
         name: String,
         wait: Duration,
     },
-    /// Answered with the ended job, which is committed if the cancel came too late.
+    /// Answered with the ended job, which is committed or still publishing if the cancel came
+    /// too late.
     Cancel(String),
     /// Names the files of a load, all uploaded. Answered when the job ends, or after a moment.
     /// Send it until the job has ended, since a new leader knows nothing of the files.
@@ -148,6 +149,8 @@ pub struct Progress {
     pub fraction: f32,
     pub time_left: Option<Duration>,
     pub slow_links: Vec<SlowLink>,
+    /// Why the outcome is unknown, once a write to S3 has gone unanswered for the whole patience.
+    pub doubt: Option<String>,
     pub warnings: Vec<String>,
 }
 
@@ -161,6 +164,8 @@ pub enum Phase {
     Shuffling,
     Copying,
     Committing,
+    /// The job is bound to write a version of a Delta table, and cannot be cancelled.
+    Publishing,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

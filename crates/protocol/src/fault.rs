@@ -32,4 +32,10 @@ pub enum Fault {
     TooLarge { rows: u64 },
     #[error("not allowed with these credentials")]
     Forbidden,
+    /// S3 could not be reached, or stayed busy through every retry.
+    #[error("S3 is not answering: {0}")]
+    S3Unavailable(String),
+    /// S3 has answered, and would answer this worker in the same way again.
+    #[error("{0}")]
+    S3Refused(String),
 }

@@ -5,6 +5,7 @@
 pub mod client;
 pub mod data;
 mod fault;
+pub mod objects;
 pub mod session;
 
 pub use fault::Fault;

@@ -18,11 +18,12 @@ use std::time::Duration;
 use lazyjoin_model::{
     Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, KeySample,
     Location, Mark, Part, Partitioning, Schema, SegmentId, Side, Sides, Site, Span, SplitId,
-    SplitTotals, Tally, Traffic, WorkerId,
+    SplitTotals, Tally, Traffic, Url, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
+use crate::objects::{Errand, Finding};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
@@ -108,6 +109,8 @@ pub struct Brief {
     pub extent: Extent,
     /// The side whose rows are worth filtering by the keys of the other.
     pub big_side: Side,
+    /// The table in S3 to which segments go. A claim is then written only once its segment is there.
+    pub destination: Option<Url>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +253,8 @@ pub enum Question {
     Witness(Mark),
     /// Syncs a committed job's manifest, as JSON, beside its segments.
     Keep { job: JobId, manifest: Arc<str> },
+    /// Something to do in S3.
+    Errand(Errand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -270,6 +275,7 @@ pub enum Answer {
     Inventory(Vec<(SegmentId, u64, lazyjoin_model::Checksum)>),
     Lacking(Vec<SegmentId>),
     Synced,
+    Found(Finding),
     /// `file` is the path that the fault concerns, if there is one.
     Failed {
         file: Option<String>,

@@ -46,7 +46,7 @@ pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;
 pub use sample::sample;
 pub use scan::{Keep, ScanError, Scanned, Split, scan};
-pub use schema::{SchemaError, columns, unify};
+pub use schema::{DeltaSchema, SchemaError, columns, unify};
 pub use shape::{Shape, ShapeError};
 pub use sums::{Checksummer, ChunkSums};
 

@@ -37,6 +37,7 @@ impl Disk {
         match location {
             Location::Input(path) => self.inputs.get(path),
             Location::Store(segment) => self.store.get(segment),
+            Location::Object(_) => None,
         }
     }
 

@@ -28,6 +28,7 @@ pub async fn answer(node: Arc<Node>, question: Question) -> Answer {
         }
         Question::Confirm(segments) => Ok(Answer::Lacking(store::confirm(&node, segments).await)),
         Question::Witness(mark) => chores.run(move || shared.witness.sync(mark)).await.map(synced),
+        Question::Errand(_) => Err(Fault::S3Refused("this worker cannot use S3".into())),
         Question::Keep { job, manifest } => {
             chores.run(move || shared.store.keep_manifest(job, &manifest)).await.map(synced)
         }

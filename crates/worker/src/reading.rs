@@ -33,6 +33,7 @@ impl Reading {
         let path = match &location {
             Location::Input(relative) => node.input.resolve(relative)?,
             Location::Store(segment) => node.store.path(*segment, &facts),
+            Location::Object(_) => return Err(Fault::Missing),
         };
         // To open a pipe would be to hang.
         let opened = path.metadata().map_err(read_fault).and_then(|metadata| {

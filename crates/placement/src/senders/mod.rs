@@ -5,6 +5,7 @@
 //! makes them again. Until it has, the old one goes on serving.
 
 mod balance;
+mod readers;
 mod scope;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -55,6 +56,8 @@ struct SplitState {
     scanned_by: Vec<WorkerId>,
     /// Holders whose copy is missing or changed.
     barred: Vec<WorkerId>,
+    /// Those who stand in for holders, if its file is in S3.
+    readers: Vec<WorkerId>,
     sources: Vec<WorkerId>,
 }
 
@@ -91,6 +94,7 @@ impl Senders {
                 scans: Vec::new(),
                 scanned_by: Vec::new(),
                 barred: Vec::new(),
+                readers: Vec::new(),
                 sources: Vec::new(),
             }));
         }
@@ -119,6 +123,7 @@ impl Senders {
 
     /// Reconsiders every assignee, and orders the scans that follow from that.
     pub fn review(&mut self, view: View, shares: &Shares, out: &mut Vec<Step>) {
+        self.choose_readers(view);
         self.balance(view, shares);
         self.fill_queues(view);
         for at in 0..self.splits.len() {
@@ -398,8 +403,9 @@ impl SplitState {
         &view.tables[self.id.side].files[self.split.file as usize]
     }
 
-    fn holders(&self, view: View) -> impl Iterator<Item = WorkerId> {
-        self.file(view).holders.iter().copied().filter(|holder| !self.barred.contains(holder))
+    fn holders<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = WorkerId> {
+        let holders = self.file(view).holders.iter().chain(&self.readers);
+        holders.copied().filter(|holder| !self.barred.contains(holder))
     }
 
     fn is_begun(&self) -> bool {

@@ -77,7 +77,7 @@ fn decimal(data_type: &DataType) -> Option<(u8, i8)> {
     }
 }
 
-fn element(data_type: &DataType) -> Option<&FieldRef> {
+pub fn element(data_type: &DataType) -> Option<&FieldRef> {
     use DataType::*;
     match data_type {
         List(it) | LargeList(it) | ListView(it) | LargeListView(it) | FixedSizeList(it, _) => {

@@ -4,6 +4,7 @@
 //! goes by. Its Arrow *hint* carries what Parquet cannot say (time zones, layouts, metadata), and is
 //! passed on for other readers. A [`Schema`] holds both, as a Parquet file with no rows.
 
+mod delta;
 mod hint;
 mod key;
 mod leaf;
@@ -21,6 +22,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
+pub use delta::DeltaSchema;
 pub(crate) use key::{Unjoinable, common_key};
 pub(crate) use leaf::{Leaf, Number, Physical};
 
@@ -34,6 +36,12 @@ pub enum SchemaError {
         "column `{column}` is {ours} in some files and {theirs} in others; cast it to one type"
     )]
     Differs { column: String, ours: String, theirs: String },
+    #[error(
+        "a Delta table cannot hold column `{column}`, which is {kind}; cast it, or leave it out with --select"
+    )]
+    NotForDelta { column: String, kind: String },
+    #[error("a Delta table cannot hold `{column}` beside a name that differs only in case")]
+    DeltaTwin { column: String },
 }
 
 /// The schema of a table that has files of both schemas. Columns are matched by name.

@@ -130,6 +130,7 @@ impl Worker {
 
     fn answer(&self, question: Question) -> Answer {
         match question {
+            Question::Errand(_) => unreachable!("no table is in S3"),
             // Uniform keys, which leave nothing at home.
             Question::Sample(_) => Answer::Sampled(Default::default()),
             Question::Describe { folder } => {

@@ -40,6 +40,7 @@ impl Process {
                 gear.disk.mark = gear.disk.mark.max(Some(mark));
                 Answer::Synced
             }),
+            Question::Errand(_) => Err(Fault::S3Refused("no S3 is simulated".into())),
             Question::Keep { .. } => gear.try_write(stage).map(|()| Answer::Synced),
         };
         answer.unwrap_or_else(|fault| Answer::Failed { file: None, fault })

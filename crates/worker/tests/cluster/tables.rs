@@ -55,6 +55,7 @@ impl Job {
         let extent = Extent { partitions: PARTITIONS, splits: FILES };
         Job {
             brief: Arc::new(Brief {
+                destination: None,
                 job: JOB,
                 spec,
                 schemas,
