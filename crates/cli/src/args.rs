@@ -10,6 +10,7 @@ use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides};
 
 use crate::cluster::{Cluster, parse_address};
 use crate::process::LogFormat;
+use crate::reading::{CatArgs, HeadArgs};
 use crate::units::{parse_duration, parse_memory, parse_size};
 
 const EXAMPLES: &str = "\
@@ -58,6 +59,9 @@ pub struct Args {
     /// End stdout with one JSON object, on failure too
     #[arg(long, global = true, display_order = 100)]
     pub json: bool,
+    /// Write progress and the ending to stderr as lines of JSON, for a program to follow
+    #[arg(long, global = true, display_order = 101)]
+    pub events: bool,
     #[command(flatten, next_help_heading = "Cluster")]
     pub cluster: Cluster,
 }
@@ -107,6 +111,14 @@ pub enum Command {
     /// Write a table as DIR/*.parquet: all of it, or an error and no DIR
     #[command(after_help = "Example:\n  lazyjoin export enriched out/")]
     Export(ExportArgs),
+    /// Show a table's first rows, reading only what that takes
+    #[command(
+        after_help = "Example:\n  lazyjoin head enriched -n 5 --column parcel_id --column city"
+    )]
+    Head(HeadArgs),
+    /// Write a table to stdout as an Arrow IPC stream, which is left broken if it is not whole
+    #[command(after_help = "Example:\n  lazyjoin cat enriched > enriched.arrows")]
+    Cat(CatArgs),
     /// Show the leader, the workers, running jobs, and tables short of copies
     Status,
     /// List the tables

@@ -26,6 +26,8 @@ pub struct Stop {
     pub exit: Exit,
     pub message: String,
     pub state: &'static str,
+    /// Names the cause, for programs.
+    pub kind: &'static str,
     pub job: Option<String>,
 }
 
@@ -41,7 +43,8 @@ pub enum Exit {
 impl Stop {
     pub fn new(exit: Exit, message: impl Display) -> Stop {
         let state = if exit == Exit::Unknown { "unknown" } else { "failed" };
-        Stop { exit, message: message.to_string(), state, job: None }
+        let kind = if exit == Exit::BadInput { "usage" } else { "other" };
+        Stop { exit, message: message.to_string(), state, kind, job: None }
     }
 
     pub fn failed(message: impl Display) -> Stop {
@@ -61,8 +64,12 @@ impl Stop {
     }
 
     pub fn json(&self) -> Value {
-        let mut json =
-            json!({ "state": self.state, "error": self.message, "exit_code": self.exit as u8 });
+        let mut json = json!({
+            "state": self.state,
+            "error": self.message,
+            "error_kind": self.kind,
+            "exit_code": self.exit as u8,
+        });
         if let Some(job) = &self.job {
             json["job"] = json!(job);
         }
@@ -82,7 +89,7 @@ impl From<lazyjoin_client::Error> for Stop {
             error if error.is_bad_input() => Exit::BadInput,
             _ => Exit::Failed,
         };
-        let stop = Stop::new(exit, &error);
+        let stop = Stop { kind: error.kind(), ..Stop::new(exit, &error) };
         match error {
             lazyjoin_client::Error::Failed(failure) => {
                 Stop { state: state_after(&failure), ..stop }

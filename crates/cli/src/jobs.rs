@@ -114,7 +114,9 @@ pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {
     if matches!(job.state, JobState::Ended(Outcome::Committed(_))) {
         let table = &job.request.into;
         let message = format!("too late: job `{name}` has committed table `{table}`");
-        return Err(Stop { state: "committed", ..Stop::failed(message) }.of_job(name));
+        return Err(
+            Stop { state: "committed", kind: "too_late", ..Stop::failed(message) }.of_job(name)
+        );
     }
     Ok(describe(&job))
 }
@@ -129,7 +131,8 @@ pub fn describe(job: &JobStatus) -> Report {
         }
         JobState::Ended(Outcome::Failed(failure)) => {
             let text = format!("{failure}\nnothing was published");
-            (state_after(failure), Report { text, json: json!({ "error": failure.to_string() }) })
+            let json = json!({ "error": failure.to_string(), "error_kind": failure.kind() });
+            (state_after(failure), Report { text, json })
         }
     };
     let mut json = summary::job_json(request, state);
@@ -140,12 +143,5 @@ pub fn describe(job: &JobStatus) -> Report {
 fn running(request: &JobRequest, progress: &Progress) -> Report {
     let mut text = format!("making `{}`: {}", request.into, progress::describe(progress));
     text.extend(progress.warnings.iter().map(|warning| format!("\nwarning: {warning}")));
-    let json = json!({
-        "phase": progress.phase,
-        "fraction": progress.fraction,
-        "seconds_left": progress.time_left.map(|left| left.as_secs_f64()),
-        "slow_links": progress.slow_links,
-        "warnings": progress.warnings,
-    });
-    Report { text, json }
+    Report { text, json: progress::json(progress) }
 }

@@ -15,6 +15,7 @@ mod local;
 mod node;
 mod process;
 mod progress;
+mod reading;
 mod standalone;
 mod summary;
 mod units;
@@ -34,10 +35,16 @@ fn main() -> ExitCode {
         Ok(args) => args,
         Err(error) => return explain_usage(&error),
     };
+    if args.events {
+        console::start_events();
+    }
+    // An Arrow stream leaves its last line open.
+    let line_end = if matches!(args.command, Command::Cat(_)) { "\n" } else { "" };
     match run(args.command, &args.cluster) {
         Ok(report) => {
+            console::event("done", || report.json.clone());
             match args.json {
-                true => console::answer(report.json),
+                true => console::answer(format_args!("{line_end}{}", report.json)),
                 false if report.text.is_empty() => {}
                 false => console::answer(report.text.trim_end()),
             }
@@ -45,8 +52,9 @@ fn main() -> ExitCode {
         }
         Err(stop) => {
             console::remark(format_args!("error: {}", stop.message));
+            console::event("error", || stop.json());
             if args.json {
-                console::answer(stop.json());
+                console::answer(format_args!("{line_end}{}", stop.json()));
             }
             stop.exit.into()
         }
@@ -73,6 +81,8 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
         Command::Join(args) if cluster.is_configured() => jobs::join(args, cluster),
         Command::Join(args) => standalone::join(&args),
         Command::Export(args) => cluster.ask(async |client| catalog::export(client, &args).await),
+        Command::Head(args) => cluster.ask(async |client| reading::head(client, &args).await),
+        Command::Cat(args) => cluster.ask(async |client| reading::cat(client, &args).await),
         Command::Status => cluster.ask(catalog::status),
         Command::Tables => cluster.ask(catalog::tables),
         Command::Job { id } => cluster.ask(async |client| jobs::show(client, &id).await),
@@ -94,9 +104,14 @@ fn explain_usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() {
         return ExitCode::SUCCESS;
     }
-    if std::env::args_os().any(|arg| arg == "--json") {
-        let text = error.to_string();
-        let problem = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+    let text = error.to_string();
+    let problem = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+    let has_flag = |flag: &str| std::env::args_os().any(|arg| arg == flag);
+    if has_flag("--events") {
+        console::start_events();
+        console::event("error", || Stop::bad_input(problem).json());
+    }
+    if has_flag("--json") {
         console::answer(Stop::bad_input(problem).json());
     }
     Exit::BadInput.into()

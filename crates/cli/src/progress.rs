@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
+use serde_json::{Value, json};
 
 use crate::{console, units};
 
@@ -33,6 +34,11 @@ impl Meter {
         self.warn(&progress.warnings);
         let time_left = progress.time_left.or_else(|| self.extrapolate(progress.fraction));
         let progress = &Progress { time_left, ..progress.clone() };
+        console::event("progress", || {
+            let mut json = json(progress);
+            json["text"] = describe(progress).into();
+            json
+        });
         if !self.bar.is_hidden() {
             self.bar.set_position((progress.fraction * BAR_STEPS as f32) as u64);
             self.bar.set_message(describe(progress));
@@ -57,6 +63,16 @@ impl Meter {
             }
         }
     }
+}
+
+pub fn json(progress: &Progress) -> Value {
+    json!({
+        "phase": progress.phase,
+        "fraction": progress.fraction,
+        "seconds_left": progress.time_left.map(|left| left.as_secs_f64()),
+        "slow_links": progress.slow_links,
+        "warnings": progress.warnings,
+    })
 }
 
 pub fn describe(progress: &Progress) -> String {

@@ -8,7 +8,8 @@ use lazyjoin_model::Failure;
 use lazyjoin_rows::FileError;
 use lazyjoin_wire::WireError;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Error {
     /// The cluster refused the request, or the job failed. Nothing was published.
     #[error(transparent)]
@@ -44,13 +45,24 @@ pub enum Error {
     OutputExists(PathBuf),
     #[error("cannot write `{}`: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
-    #[error(
-        "table `{0}` was dropped or kept being replaced while it was read; nothing was written"
-    )]
+    #[error("table `{0}` was dropped or replaced while it was read")]
     Withdrawn(String),
+    #[error("table `{table}` has no column `{column}`; it has {}", columns.join(", "))]
+    NoSuchColumn { table: String, column: String, columns: Vec<String> },
+    /// The bytes are as recorded, so every other copy would fail in the same way.
+    #[error("cannot read {what} as Arrow: {reason}; `lazyjoin export` gives the files as they are")]
+    Undecodable { what: String, reason: String },
 }
 
 impl Error {
+    /// The name of the variant, or of the failure within it. Users' programs match on it.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Error::Failed(failure) => failure.kind(),
+            other => other.into(),
+        }
+    }
+
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
     pub fn is_bad_input(&self) -> bool {
         match self {
@@ -60,6 +72,8 @@ impl Error {
             | Error::BadFile { .. }
             | Error::FileChanged(_)
             | Error::NoFiles(_)
+            | Error::NoSuchColumn { .. }
+            | Error::Undecodable { .. }
             | Error::OutputExists(_) => true,
             Error::NoLeader { .. }
             | Error::OutcomeUnknown { .. }

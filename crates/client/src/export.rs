@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Failure, Table, TableFile, WorkerId};
+use lazyjoin_model::{Failure, Location, Table, TableFile, WorkerId};
 use lazyjoin_protocol::client::{Progress, WorkerState, WorkerStatus};
 use tokio::time::{Instant, sleep};
 
@@ -169,15 +169,19 @@ struct Unfetched {
 }
 
 fn obstacles(failures: &[Unfetched]) -> Vec<String> {
-    let describe = |Unfetched { file, reasons, .. }: &Unfetched| match reasons.is_empty() {
-        true => format!("no worker holds `{}`", file.location),
-        false => format!("cannot read `{}` ({})", file.location, reasons.join(", ")),
-    };
+    let describe = |Unfetched { file, reasons, .. }: &Unfetched| obstacle(&file.location, reasons);
     let mut obstacles: Vec<_> = failures.iter().take(OBSTACLES_MAX).map(describe).collect();
     if failures.len() > OBSTACLES_MAX {
         obstacles.push(format!("and {} more files", failures.len() - OBSTACLES_MAX));
     }
     obstacles
+}
+
+pub(crate) fn obstacle(file: &Location, reasons: &[String]) -> String {
+    match reasons.is_empty() {
+        true => format!("no worker holds `{file}`"),
+        false => format!("cannot read `{file}` ({})", reasons.join(", ")),
+    }
 }
 
 struct Round<'a> {

@@ -4,7 +4,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Url};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Failure {
     #[error("there is no table `{0}`; `lazyjoin tables` lists them")]
     NoSuchTable(String),
@@ -66,6 +77,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The variant's name, such as `no_such_table`. Users' programs match on it.
+    pub fn kind(&self) -> &'static str {
+        self.into()
+    }
+
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
     pub fn is_bad_input(&self) -> bool {
         use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs, UploadLost};

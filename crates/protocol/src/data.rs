@@ -20,6 +20,11 @@ pub enum DataRequest {
     /// Followed by the file's bytes and an end from the client. Answered by an end once the file
     /// has the checksum in `facts` and is synced.
     Write { segment: SegmentId, facts: FileFacts },
+    /// Answered by the hash of each chunk of the file, as bytes, and an end. A worker that must
+    /// first read the whole file sends empty pieces meanwhile.
+    Sums { location: Location, facts: FileFacts },
+    /// Answered by the bytes of one chunk and an end. The reader checks them against the sums.
+    Chunk { location: Location, facts: FileFacts, index: u64 },
 }
 
 /// Asks for the blocks of some cells. The answer counts only when it is whole, and then it also

@@ -13,7 +13,7 @@ pub fn expects_panic() -> bool {
 }
 
 /// Returns `None` if `parse` panics.
-pub(crate) fn guarded<T>(parse: impl FnOnce() -> T) -> Option<T> {
+pub fn guarded<T>(parse: impl FnOnce() -> T) -> Option<T> {
     let outer = GUARDED.replace(true);
     let parsed = catch_unwind(AssertUnwindSafe(parse));
     GUARDED.set(outer);

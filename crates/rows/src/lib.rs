@@ -39,7 +39,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use block::{Block, Content};
 pub use filter::KeyFilter;
-pub use guard::expects_panic;
+pub use guard::{expects_panic, guarded};
 pub use input::{Description, FileError, Stow, describe, describe_with, stow_in_memory};
 pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
@@ -48,7 +48,7 @@ pub use sample::sample;
 pub use scan::{Keep, ScanError, Scanned, Split, scan};
 pub use schema::{DeltaSchema, SchemaError, columns, unify};
 pub use shape::{Shape, ShapeError};
-pub use sums::{Checksummer, ChunkSums};
+pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The least `memory_bytes` within which [`scan`] and [`join`] promise to stay.
 pub const MEMORY_BYTES_MIN: usize = 6 << 20;

@@ -1,10 +1,10 @@
 //! The checksums of files.
 
-use lazyjoin_model::Checksum;
+use lazyjoin_model::{Checksum, FileFacts};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
+pub const CHUNK_BYTES: u64 = 1 << 20;
 
 /// The hash of each MiB of a file, so that a reader can verify just the parts that it reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,21 @@ impl ChunkSums {
         self.bytes
     }
 
-    pub(crate) fn hash(&self, chunk: u64) -> Option<u64> {
+    pub fn is_true_chunk(&self, chunk: u64, bytes: &[u8]) -> bool {
+        self.hash(chunk) == Some(xxh3_64(bytes))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect()
+    }
+
+    /// Returns `None` unless these are the sums of the file that has these facts.
+    pub fn decode(encoded: &[u8], facts: &FileFacts) -> Option<ChunkSums> {
+        let hashes = encoded.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        Some(ChunkSums { bytes: facts.bytes, hashes }).filter(|it| it.checksum() == facts.checksum)
+    }
+
+    pub fn hash(&self, chunk: u64) -> Option<u64> {
         self.hashes.get(chunk as usize).copied()
     }
 }

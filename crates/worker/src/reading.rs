@@ -3,7 +3,8 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -64,6 +65,13 @@ impl Reading {
         self.unread -= bytes.len() as u64;
         self.checksummer.update(&bytes);
         Ok(bytes)
+    }
+
+    /// Reads from anywhere, and leaves the checking to the caller.
+    pub fn read_at(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let read = self.node.disk.watch(|| self.file.read_exact_at(&mut bytes, range.start));
+        read.map(|()| bytes).map_err(|error| self.condemn(read_fault(error)))
     }
 
     /// Reads whatever is left, and judges the whole.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lazyjoin_model::{FileFacts, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX, Piece, Pull};
-use lazyjoin_rows::{Content, StoredBlock};
+use lazyjoin_rows::{CHUNK_BYTES, Checksummer, Content, StoredBlock};
 use lazyjoin_wire::{Connection, Listener, Meter, Purpose, Role, WireError};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -23,6 +23,7 @@ use crate::transfer::{Arrival, IDLE_MAX};
 const CONNECTIONS_MAX: usize = 4096;
 /// A peer that moves no byte for so long in the middle of a request is hung up on.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+const READS_PER_SIGN_OF_LIFE: usize = 16;
 
 /// Serves until it is dropped.
 pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
@@ -71,6 +72,10 @@ impl Conversation {
             }
             DataRequest::Pull(_) => Err(Fault::Forbidden),
             DataRequest::Read { location, facts } => self.read(location, facts).await?,
+            DataRequest::Sums { location, facts } => self.sums(location, facts).await?,
+            DataRequest::Chunk { location, facts, index } => {
+                self.chunk(location, facts, index).await?
+            }
             DataRequest::Write { segment, facts } => return self.write(segment, facts).await,
         };
         self.end(end).await
@@ -133,6 +138,64 @@ impl Conversation {
                 Err(fault) => return Ok(Err(fault)),
             };
             next = rest.map(|reading| step(Some(reading)));
+            self.queue_bytes(bytes.into()).await?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// Hashes a piece at a time, so that a large file holds no thread for long.
+    async fn sums(&mut self, location: Location, facts: FileFacts) -> Served {
+        let mut known = self.node.sums.get(facts.checksum);
+        let mut reading = None;
+        let sums = loop {
+            if let Some(sums) = known {
+                break sums;
+            }
+            let (node, location) = (self.node.clone(), location.clone());
+            let step = self.node.disk.streams.run_in(Lane::Steady, move |cancelled| {
+                let open = || Reading::open(node.clone(), location, facts);
+                let mut reading = reading.map_or_else(open, Ok)?;
+                for _ in 0..READS_PER_SIGN_OF_LIFE {
+                    reading.read(READ_BYTES)?;
+                }
+                let sums = reading.is_at_end().then(|| reading.verify(cancelled)).transpose()?;
+                Ok((sums.map(|sums| node.sums.insert(sums)), Some(reading)))
+            });
+            (known, reading) = match step.await {
+                Ok(stepped) => stepped,
+                Err(fault) => return Ok(Err(fault)),
+            };
+            self.connection.queue(&Piece::Bytes(Bytes::new()))?;
+            self.flush().await?;
+        };
+        self.queue_bytes(sums.encode().into()).await.map(Ok)
+    }
+
+    /// The reader checks the chunk. It is checked here too, so that a damaged copy is made again.
+    async fn chunk(&mut self, location: Location, facts: FileFacts, index: u64) -> Served {
+        let mut start = index.saturating_mul(CHUNK_BYTES).min(facts.bytes);
+        let end = start.saturating_add(CHUNK_BYTES).min(facts.bytes);
+        let mut checksummer = Checksummer::new();
+        while start < end {
+            let (node, location) = (self.node.clone(), location.clone());
+            let step = self.node.disk.streams.run(move || {
+                let room = node.buffers.buffer(READ_BYTES as u64);
+                let reading = Reading::open(node.clone(), location, facts)?;
+                let bytes = reading.read_at(start..end.min(start + room.bytes() as u64))?;
+                checksummer.update(&bytes);
+                start += bytes.len() as u64;
+                if let Some(sums) = node.sums.get(facts.checksum).filter(|_| start == end)
+                    && checksummer.clone().finish().hash(0) != sums.hash(index)
+                {
+                    return Err(reading.condemn(Fault::Changed));
+                }
+                Ok((bytes, room, start, checksummer))
+            });
+            let (bytes, _room);
+            (bytes, _room, start, checksummer) = match step.await {
+                Ok(stepped) => stepped,
+                Err(fault) => return Ok(Err(fault)),
+            };
             self.queue_bytes(bytes.into()).await?;
         }
         Ok(Ok(()))

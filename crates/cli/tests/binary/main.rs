@@ -7,6 +7,7 @@ mod interruptions;
 mod local;
 mod random_joins;
 mod random_tables;
+mod reading;
 mod samples;
 mod standalone;
 mod transfers;
