@@ -2,8 +2,8 @@
 
 use lazyjoin_ledger::{Confirmations, Entry, Rejection};
 use lazyjoin_model::{
-    Failure, Intent, JobId, JobRequest, Member, Plan, Redundancy, SegmentId, Summary, Table,
-    WorkerId,
+    Failure, Intent, JobId, JobRequest, Losses, Member, Plan, Redundancy, Seating, SegmentId,
+    Summary, Table, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,12 @@ pub enum Command {
     /// The leader is about to step aside for a better placed one. It counts against each running job.
     HandOver,
     Enrol(Member),
+    /// Begins a worker's retirement, or with `None`, calls it off.
+    SetRetiring(WorkerId, Option<Losses>),
+    /// Takes a worker off the roster, and off every table.
+    Retire(WorkerId),
+    /// Has no effect unless it is newer than the last.
+    Reseat(Seating),
     /// A join comes with its plan.
     Submit {
         job: JobId,
@@ -94,6 +100,7 @@ impl Command {
         use Command::{Commit, Drop, Fail, Intend, Lead, Publish, Settle};
         matches!(self, Lead | Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
             || matches!(self, Intend { .. } | Settle { .. })
+            || matches!(self, Command::SetRetiring(..) | Command::Retire(_) | Command::Reseat(_))
     }
 }
 

@@ -12,8 +12,8 @@ mod tables;
 
 use lazyjoin_ledger::{Confirmations, Entry};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, Leftovers, Outcome, Plan, Redundancy, Roster, SegmentId, Summary,
-    Table, WorkerId,
+    Failure, JobId, JobRequest, Leftovers, Outcome, Plan, Redundancy, Roster, Seating, SegmentId,
+    Summary, Table, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub struct Catalog {
     /// How many commands have been applied.
     sequence: u64,
     roster: Roster,
+    /// Absent until a coordinator has been replaced.
+    seating: Option<Seating>,
     tables: Tables,
     jobs: Jobs,
     leftovers: Vec<Leftovers>,
@@ -51,6 +53,16 @@ impl Catalog {
             Command::Lead => {}
             Command::HandOver => self.jobs.count_handover(),
             Command::Enrol(member) => self.roster.enrol(member),
+            Command::SetRetiring(worker, losses) => self.roster.set_retiring(worker, losses),
+            Command::Retire(worker) => {
+                self.roster.remove(worker);
+                self.tables.remove_holder(worker);
+            }
+            Command::Reseat(seating) => {
+                if self.seating.as_ref().map_or(0, |last| last.version) < seating.version {
+                    self.seating = Some(seating);
+                }
+            }
             Command::Submit { job, request, redundancy, plan } => {
                 self.submit(job, *request, redundancy, plan)?;
             }
@@ -167,6 +179,10 @@ impl Catalog {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn seating(&self) -> Option<&Seating> {
+        self.seating.as_ref()
     }
 
     pub fn tables(&self) -> &Tables {

@@ -32,6 +32,9 @@ impl Version {
         roster: &Roster,
     ) -> Result<Version, Rejection> {
         table.files.sort_by(|a, b| a.location.cmp(&b.location));
+        for file in &mut table.files {
+            file.holders.retain(|&holder| roster.get(holder).is_some());
+        }
         let mut version = Version { table, redundancy: None };
         for file in &version.table.files {
             if let Location::Store(segment) = file.location {
@@ -101,6 +104,12 @@ impl Tables {
         for job in unused {
             self.versions.remove(&job);
             self.bury(job);
+        }
+    }
+
+    pub(crate) fn remove_holder(&mut self, worker: WorkerId) {
+        for file in self.versions.values_mut().flat_map(|version| &mut version.table.files) {
+            file.holders.retain(|&holder| holder != worker);
         }
     }
 

@@ -9,9 +9,10 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides};
 
 use crate::cluster::{Cluster, parse_address};
+use crate::membership::{ReplaceArgs, RetireArgs};
 use crate::process::LogFormat;
 use crate::reading::{CatArgs, HeadArgs};
-use crate::units::{parse_duration, parse_memory, parse_size};
+use crate::units::{parse_duration, parse_memory, parse_rate, parse_size};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -129,6 +130,10 @@ pub enum Command {
     Cancel { id: String },
     /// Remove a table. Attached files stay where they are
     Drop { table: String },
+    /// Copy a worker's files elsewhere, and then take it out of the cluster for good
+    Retire(RetireArgs),
+    /// Give a coordinator's seat to one at a new address
+    ReplaceCoordinator(ReplaceArgs),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -191,6 +196,12 @@ pub struct WorkerArgs {
     /// Two copies go to different racks where they can
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
+    /// The most that its data may take of the link, each way, such as 400Mbit [default: no limit]
+    #[arg(long, value_name = "RATE", env = "LAZYJOIN_BANDWIDTH", value_parser = parse_rate)]
+    pub bandwidth: Option<u64>,
+    /// After SIGTERM, the longest that it stays to hand over its part of running joins
+    #[arg(long, value_name = "TIME", default_value = "25s", value_parser = parse_duration)]
+    pub drain_time: Duration,
 }
 
 /// What one worker may use.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_client::Client;
+use lazyjoin_model::Address;
 use lazyjoin_protocol::client::{TableStatus, WorkerState, WorkerStatus};
 use serde_json::{Value, json};
 
@@ -29,6 +30,11 @@ pub async fn status(client: &Client) -> Result<Report, Stop> {
         status.leader,
         count(status.workers.len() as u64, "worker"),
     );
+    let coordinator = |(address, votes): &(Address, bool)| {
+        format!("{address}{}", if *votes { "" } else { " (not voting)" })
+    };
+    let coordinators = Vec::from_iter(status.coordinators.iter().map(coordinator));
+    text += &format!("coordinators: {}\n", coordinators.join(", "));
     if !status.workers.is_empty() {
         let header = ["worker", "state", "machine", "rack", "in", "out"];
         text += &format!("\n{}", table(header, 4, status.workers.iter().map(worker_row)));
@@ -41,6 +47,7 @@ pub async fn status(client: &Client) -> Result<Report, Stop> {
     let json = json!({
         "cluster": status.cluster.to_string(),
         "leader": status.leader,
+        "coordinators": status.coordinators.iter().map(coordinator_json).collect::<Value>(),
         "workers": status.workers.iter().map(worker_json).collect::<Value>(),
         "jobs": jobs.into_iter().map(|job| job.json).collect::<Value>(),
         "short": status.short.iter().map(table_json).collect::<Value>(),
@@ -82,11 +89,16 @@ pub async fn export(client: &Client, args: &ExportArgs) -> Result<Report, Stop> 
     Ok(Report { text, json })
 }
 
+fn coordinator_json((address, votes): &(Address, bool)) -> Value {
+    json!({ "address": address, "voting": votes })
+}
+
 fn worker_row(worker: &WorkerStatus) -> [String; 6] {
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".into());
     [
         worker.address.to_string(),
-        format!("{:?}", worker.state).to_lowercase(),
+        format!("{:?}", worker.state).to_lowercase()
+            + if worker.is_retiring { ", retiring" } else { "" },
         worker.site.machine.clone(),
         or_dash(worker.site.rack.clone()),
         or_dash(worker.inbound_bytes_per_second.map(rate)),
@@ -98,6 +110,7 @@ fn worker_json(worker: &WorkerStatus) -> Value {
     json!({
         "address": worker.address,
         "state": worker.state,
+        "retiring": worker.is_retiring,
         "machine": worker.site.machine,
         "rack": worker.site.rack,
         "inbound_bytes_per_second": worker.inbound_bytes_per_second,

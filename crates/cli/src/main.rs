@@ -10,8 +10,10 @@ mod cluster;
 mod console;
 mod demo;
 mod ending;
+mod format;
 mod jobs;
 mod local;
+mod membership;
 mod node;
 mod process;
 mod progress;
@@ -89,6 +91,12 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
         Command::Cancel { id } => cluster.change(async |client| jobs::cancel(client, &id).await),
         Command::Drop { table } => {
             cluster.change(async |client| catalog::drop(client, &table).await)
+        }
+        Command::Retire(args) => {
+            cluster.change(async |client| membership::retire(client, &args).await)
+        }
+        Command::ReplaceCoordinator(args) => {
+            cluster.change(async |client| membership::replace_coordinator(client, &args).await)
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();

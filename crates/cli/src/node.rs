@@ -8,7 +8,7 @@ use lazyjoin_model::{Address, GIB};
 use lazyjoin_web::{CoordinatorSite, Server, Site, WorkerSite};
 use lazyjoin_wire::Role;
 use lazyjoin_worker::{MEMORY_BYTES_MIN, Worker, WorkerError};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Level;
@@ -16,7 +16,7 @@ use tracing::Level;
 use crate::args::{CoordinatorArgs, NodeArgs, Resources, WorkerArgs};
 use crate::cluster::Cluster;
 use crate::ending::{Report, Stop};
-use crate::{allocator, process};
+use crate::{allocator, format, process};
 
 const MEMORY_BYTES_DEFAULT: u64 = 8 * GIB;
 /// A node is safe to kill at any moment, so one that is slow to stop is not waited for.
@@ -29,6 +29,7 @@ pub fn coordinator(args: CoordinatorArgs, cluster: &Cluster) -> Result<Report, S
     };
     let security = cluster.security(Role::Node)?;
     start_logging(&args.node)?;
+    format::COORDINATOR.check(&args.node.data)?;
     let NodeArgs { listen, advertise, data, http, .. } = args.node;
     let config =
         lazyjoin_coordinator::Config { listen: listen.0, advertise, peers, data, one_copy: false };
@@ -38,13 +39,14 @@ pub fn coordinator(args: CoordinatorArgs, cluster: &Cluster) -> Result<Report, S
             let site = CoordinatorSite(coordinator.probe());
             beside_http(http, site, coordinator.run(signal.clone())).await
         };
-        until_stopped(life, &signal).await
+        until_stopped(life, &signal, Duration::ZERO).await
     })
 }
 
 pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
     let (coordinators, security) = (cluster.coordinators()?, cluster.security(Role::Node)?);
     start_logging(&args.node)?;
+    format::WORKER.check(&args.node.data)?;
     if let Some(input) = args.input.as_ref().filter(|input| !input.is_dir()) {
         tracing::warn!(
             "--input {} is not a folder, so there is nothing to attach",
@@ -61,6 +63,7 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
         memory_bytes: allowance.memory_bytes,
         scratch_bytes: allowance.scratch_bytes,
         threads: allowance.threads,
+        bandwidth_bytes_per_second: args.bandwidth,
         machine: args.machine,
         rack: args.rack,
     };
@@ -68,9 +71,21 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
         let life = async {
             let worker = Worker::start(config, security).await?;
             let site = WorkerSite(worker.pulse());
-            Ok(beside_http(args.node.http, site, worker.run(signal.clone())).await??)
+            let (drain, shutdown) = (worker.drain(), CancellationToken::new());
+            let stopping = async {
+                signal.cancelled().await;
+                drain.cancel();
+                sleep(args.drain_time).await;
+                tracing::warn!("--drain-time is up, so others will redo what is left");
+                shutdown.cancel();
+                std::future::pending().await
+            };
+            tokio::select! {
+                ending = beside_http(args.node.http, site, worker.run(shutdown.clone())) => Ok(ending??),
+                never = stopping => never,
+            }
         };
-        until_stopped(life, &signal).await
+        until_stopped(life, &signal, args.drain_time).await
     })
 }
 
@@ -86,7 +101,7 @@ impl From<StartError> for Stop {
 impl From<WorkerError> for Stop {
     fn from(error: WorkerError) -> Stop {
         match error {
-            WorkerError::Refused(_) => Stop::bad_input(error),
+            WorkerError::Refused(_) | WorkerError::Retired => Stop::bad_input(error),
             _ => Stop::failed(error),
         }
     }
@@ -139,19 +154,24 @@ async fn beside_http<T>(
     site: impl Site,
     life: impl Future<Output = T>,
 ) -> Result<T, Stop> {
-    let Some(address) = address else { return Ok(life.await) };
-    let server = Server::bind(&address).await.map_err(Stop::failed)?;
-    let _serving = AbortOnDropHandle::new(tokio::spawn(server.serve(site)));
+    let mut _serving = None;
+    if let Some(address) = address {
+        let server = Server::bind(&address).await.map_err(Stop::failed)?;
+        _serving = Some(AbortOnDropHandle::new(tokio::spawn(server.serve(site))));
+    }
+    // Every port is bound. Under anything but systemd, this does nothing.
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();
     Ok(life.await)
 }
 
 async fn until_stopped(
     life: impl Future<Output = Result<(), Stop>>,
     signal: &CancellationToken,
+    drain_time: Duration,
 ) -> Result<Report, Stop> {
     let overdue = async {
         signal.cancelled().await;
-        sleep(STOP_TIME).await;
+        timeout(drain_time + STOP_TIME, process::next_stop_signal()).await.ok();
     };
     tokio::select! {
         ending = life => ending?,

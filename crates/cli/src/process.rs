@@ -15,6 +15,8 @@ use crate::ending::Stop;
 /// A thread that is stuck on a dead disk must not keep the process alive.
 const BLOCKED_THREADS_WAIT: Duration = Duration::from_millis(500);
 
+const STOP_SIGNALS: [SignalKind; 2] = [SignalKind::interrupt(), SignalKind::terminate()];
+
 pub fn prepare() {
     lazyjoin_wire::raise_descriptor_limit();
     abort_on_bugs();
@@ -69,11 +71,10 @@ pub fn run<T>(
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(io_threads).enable_all().build().map_err(failed)?;
     let ending = runtime.block_on(async {
-        let signals: io::Result<Vec<_>> = stop_signals().into_iter().map(signal).collect();
-        let mut signals = signals.map_err(failed)?;
+        let first_signal = listen_for(stop_signals()).map_err(failed)?;
         let token = CancellationToken::new();
         let relay = async {
-            select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+            first_signal.await;
             token.cancel();
             std::future::pending().await
         };
@@ -86,8 +87,20 @@ pub fn run<T>(
     ending
 }
 
+/// Waits for a further SIGINT or SIGTERM, after the one that cancelled the token of [`run`].
+pub async fn next_stop_signal() {
+    listen_for(STOP_SIGNALS.into()).expect("they are being listened for already").await;
+}
+
+fn listen_for(kinds: Vec<SignalKind>) -> io::Result<impl Future<Output = ()>> {
+    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    Ok(async move {
+        select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+    })
+}
+
 fn stop_signals() -> Vec<SignalKind> {
-    let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate()];
+    let mut kinds = Vec::from(STOP_SIGNALS);
     // SAFETY: ignoring a signal runs no code. A handler replaces this unless `nohup` had set it.
     let under_nohup = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
     if !under_nohup {

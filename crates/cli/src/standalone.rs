@@ -78,6 +78,7 @@ async fn with_nodes<T>(
         memory_bytes: allowance.memory_bytes,
         scratch_bytes: allowance.scratch_bytes,
         threads: allowance.threads,
+        bandwidth_bytes_per_second: None,
         machine: None,
         rack: None,
     };

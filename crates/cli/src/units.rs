@@ -7,12 +7,26 @@ use lazyjoin_worker::MEMORY_BYTES_MIN;
 /// Keeps all arithmetic on deadlines far from overflow.
 const DURATION_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
+/// Below this, transfers would be taken for stalled.
+const RATE_BYTES_PER_SECOND_MIN: u64 = 125_000;
+
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
     parse_size::parse_size(text).map_err(|_| "write a size such as 64MiB, 8GiB or 500MB")
 }
 
 pub fn parse_memory(text: &str) -> Result<u64, &'static str> {
     Some(parse_size(text)?).filter(|bytes| *bytes >= MEMORY_BYTES_MIN).ok_or("give at least 16MiB")
+}
+
+/// In bytes a second. A slip between bits and bytes is a factor of eight, so one must be named.
+pub fn parse_rate(text: &str) -> Result<u64, &'static str> {
+    let amount = text.strip_suffix("/s").unwrap_or(text);
+    let bytes = match amount.strip_suffix("bit").or(amount.strip_suffix("bps")) {
+        Some(bits) => parse_size(bits).ok().map(|bits| bits / 8),
+        None => parse_size(amount).ok().filter(|_| amount.ends_with('B')),
+    };
+    let bytes = bytes.filter(|&bytes| bytes >= RATE_BYTES_PER_SECOND_MIN);
+    bytes.ok_or("write a rate of at least 1Mbit, such as 400Mbit or 50MB/s")
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
@@ -58,6 +72,15 @@ pub fn count(number: u64, noun: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rate_names_bits_or_bytes() {
+        assert_eq!(
+            ["400Mbit", "0.4 Gbit/s", "400Mbps", "50MB/s"].map(parse_rate),
+            [Ok(50_000_000); 4]
+        );
+        assert!(["400", "400M", "400Mb", "0bit", "9kbit"].iter().all(|it| parse_rate(it).is_err()));
+    }
 
     #[test]
     fn sizes_are_binary_or_decimal_as_spelled() {

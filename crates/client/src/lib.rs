@@ -10,6 +10,7 @@ mod export;
 mod jobs;
 mod leader;
 mod load;
+mod membership;
 mod read;
 mod scatter;
 mod staging;

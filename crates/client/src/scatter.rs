@@ -79,6 +79,7 @@ mod tests {
             address: Address(format!("host:{id}")),
             site: Site { machine: format!("m{}", id / 2), rack: Some(format!("r{}", id / 4)) },
             state: WorkerState::Up,
+            is_retiring: false,
             inbound_bytes_per_second: None,
             outbound_bytes_per_second: None,
         };

@@ -9,7 +9,7 @@ mod term;
 use std::path::PathBuf;
 
 use lazyjoin_catalog::{Batch, Catalog};
-use lazyjoin_model::Address;
+use lazyjoin_model::{Address, Seating};
 use lazyjoin_quorum::{Machine, Quorum, Standing};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
 use serde::{Deserialize, Serialize};
@@ -85,13 +85,19 @@ impl Coordinator {
         Probe(self.node.clone())
     }
 
+    /// After `shutdown` is cancelled, it serves only until it has handed over the lead.
     pub async fn run(mut self, shutdown: CancellationToken) {
         tracing::info!(address = %self.node.address, "the coordinator is listening");
         let mut tasks = JoinSet::new();
         tasks.spawn(term::lead_whenever_elected(self.node.clone()));
+        let quorum = self.node.quorum.clone();
+        let mut drained = std::pin::pin!(async {
+            shutdown.cancelled().await;
+            quorum.step_down().await;
+        });
         loop {
             tokio::select! {
-                () = shutdown.cancelled() => break,
+                () = &mut drained => break,
                 connection = self.listener.accept() => {
                     if tasks.len() < CONNECTIONS_MAX || connection.purpose() == Purpose::Quorum {
                         tasks.spawn(self.node.clone().serve(connection));
@@ -145,6 +151,10 @@ impl Machine for Replica {
     }
 
     fn witnesses(&self) -> Vec<Address> {
-        self.0.roster().iter().map(|(_, member)| member.address.clone()).collect()
+        self.0.roster().staying().map(|(_, member)| member.address.clone()).collect()
+    }
+
+    fn seating(&self) -> Option<Seating> {
+        self.0.seating().cloned()
     }
 }

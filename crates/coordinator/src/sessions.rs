@@ -40,7 +40,11 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
             _ => {
                 let (sender, session) = oneshot::channel();
                 let _closed_if_deposed = term.calls.send(Call::Hello(hello, sender)).await;
-                let Ok(Session { id, orders, ended }) = session.await else { break };
+                let Ok(session) = session.await else { break };
+                let Some(Session { id, orders, ended }) = session else {
+                    connection.send(&Greeting::Retired).await?;
+                    continue;
+                };
                 let (cluster, term_number) = (term.cluster, term.number);
                 let welcome = Greeting::Welcome { worker: id.worker, cluster, term: term_number };
                 let (sender, receiver) = connection.split();

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_catalog::Batch;
 use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
-use lazyjoin_model::{ClusterId, WorkerId};
+use lazyjoin_model::{ClusterId, Seating, WorkerId};
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Event, Hello, Holdings, Order};
 use lazyjoin_quorum::{ProposeError, Quorum, Standing};
@@ -32,11 +32,13 @@ pub(crate) struct Term {
 }
 
 pub(crate) enum Call {
-    Hello(Hello, oneshot::Sender<Session>),
+    /// Answered with no session if the worker has been retired.
+    Hello(Hello, oneshot::Sender<Option<Session>>),
     Holdings(SessionId, Holdings),
     Events(SessionId, Vec<Event>),
     Goodbye(SessionId),
     Request(Box<Request>, oneshot::Sender<Reply>),
+    Reseat(Seating, oneshot::Sender<Reply>),
 }
 
 /// Tells a worker's session from the one that it replaced, whose last messages must not count.
@@ -170,16 +172,23 @@ impl Shell {
                 self.replies.insert(Ticket(self.calls_seen), reply);
                 self.handle(Input::Request(Ticket(self.calls_seen), *request));
             }
+            Call::Reseat(seating, reply) => {
+                self.replies.insert(Ticket(self.calls_seen), reply);
+                self.handle(Input::Reseat(Ticket(self.calls_seen), seating));
+            }
         }
     }
 
-    fn open_line(&mut self, hello: Hello) -> Session {
+    fn open_line(&mut self, hello: Hello) -> Option<Session> {
+        if self.leader.has_retired(&hello) {
+            return None;
+        }
         let worker = self.leader.welcome(self.started_at.elapsed(), hello);
         let (id, ended) = (SessionId { worker, number: self.calls_seen }, CancellationToken::new());
         let (sender, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
         let line = Line { id, orders: sender, _end_on_drop: ended.clone().drop_guard() };
         self.lines.insert(worker, line);
-        Session { id, orders, ended }
+        Some(Session { id, orders, ended })
     }
 
     fn send(&mut self, worker: WorkerId, order: Order) {

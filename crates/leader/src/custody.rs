@@ -138,11 +138,17 @@ impl Custody {
             let Some(redundancy) = version.redundancy else { continue };
             for file in &version.table.files {
                 let holders = || file.holders.iter().copied().filter(counts);
+                let staying = || holders().filter(|&holder| catalog.roster().stays(holder));
                 if let Location::Store(segment) = file.location
-                    && !catalog.roster().spreads(redundancy, holders())
+                    && !catalog.roster().spreads(redundancy, staying())
                     && holders().any(|holder| fleet.delivers(holder))
                 {
-                    short.insert(segment, (file.facts, redundancy, Vec::from_iter(holders())));
+                    // Copying from a holder that stays also shows that its own copy is sound.
+                    let sources = match staying().any(|holder| fleet.delivers(holder)) {
+                        true => Vec::from_iter(staying()),
+                        false => Vec::from_iter(holders()),
+                    };
+                    short.insert(segment, (file.facts, redundancy, sources));
                 }
             }
         }

@@ -9,6 +9,7 @@
 mod attach;
 mod commit;
 mod custody;
+mod departures;
 mod join;
 mod load;
 mod log;
@@ -26,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Timestamp, Url, WorkerId};
+use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Seating, Timestamp, Url, WorkerId};
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::client::{Reply, Request, WorkerState};
 use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
@@ -40,7 +41,7 @@ use crate::outbox::{Outbox, Topic};
 use crate::requests::Poll;
 use crate::runs::Run;
 use crate::submit::Submission;
-use crate::succession::Succession;
+use crate::succession::{Succession, coordinators};
 
 /// How often the leader shows that it lives, and how often idle workers do.
 const IDLE_PACE: Duration = Duration::from_millis(500);
@@ -63,8 +64,8 @@ pub struct Leader {
     greeted: BTreeMap<WorkerId, Capacity>,
     /// Members of the roster that have had no session in this term.
     awaited: BTreeSet<WorkerId>,
-    /// How much of the roster the workers in session know.
-    peers_announced: usize,
+    /// Members of the roster that the workers in session do not know yet.
+    newcomers: Vec<WorkerId>,
     enrolled_at: Option<Duration>,
     paced: Option<(Duration, Duration)>,
     busy_at: Duration,
@@ -95,6 +96,8 @@ pub enum Input {
     Event(WorkerId, Event),
     SessionEnded(WorkerId),
     Request(Ticket, Request),
+    /// Logs a seating unless the catalog has it, and replies once nothing can undo it.
+    Reseat(Ticket, Seating),
     /// The batch of the last [`Action::Log`] is in the quorum's log.
     Logged(Mark),
     /// The last [`Action::Confirm`] succeeded.
@@ -138,7 +141,7 @@ impl Leader {
             succession: Succession::default(),
             greeted: BTreeMap::new(),
             awaited: catalog.roster().iter().map(|(worker, _)| worker).collect(),
-            peers_announced: 0,
+            newcomers: Vec::new(),
             enrolled_at: None,
             paced: None,
             busy_at: Duration::ZERO,
@@ -160,13 +163,14 @@ impl Leader {
             Member { address: hello.address, site: hello.site, incarnation: hello.incarnation };
         let roster = self.cluster.catalog().roster();
         let known = roster.find(&member.address);
-        let worker = known.unwrap_or(WorkerId(roster.iter().len() as u32));
+        let worker = roster.id_for(&member.address);
         if roster.get(worker) != Some(&member) {
             tracing::info!(%worker, address = %member.address, "a worker has started");
             self.cluster.log.apply_surely(Command::Enrol(member));
         }
         if known.is_none() {
             self.enrolled_at = Some(now);
+            self.newcomers.push(worker);
         }
         self.end_session(worker);
         self.greeted.insert(worker, hello.capacity);
@@ -184,6 +188,7 @@ impl Leader {
             Input::Event(..) => {}
             Input::SessionEnded(worker) => self.end_session(worker),
             Input::Request(ticket, request) => self.request(ticket, request),
+            Input::Reseat(ticket, seating) => self.reseat(ticket, seating),
             Input::Logged(mark) => self.cluster.log.logged(mark),
             Input::Confirmed => self.cluster.log.confirmed(&mut self.cluster.outbox),
         }
@@ -218,6 +223,7 @@ impl Leader {
         self.review_runs();
         self.custody.review(&mut self.cluster);
         self.tidying.review(&mut self.cluster);
+        self.review_departures();
         self.review_submissions();
         self.review_polls();
         self.cluster.log.flush();
@@ -244,9 +250,14 @@ impl Leader {
         self.awaited.remove(&worker);
         let cluster = &mut self.cluster;
         cluster.fleet.connect(worker, capacity);
+        cluster.fleet.set_retiring(worker, !cluster.catalog().roster().stays(worker));
         cluster.outbox.begin_session(worker);
         cluster.outbox.order(worker, Order::Pace(cluster.fleet.pace()));
-        cluster.outbox.order(worker, peers(cluster.log.catalog(), 0));
+        let everyone = cluster.catalog().roster().iter().map(|(member, _)| member);
+        cluster.outbox.order(worker, peers(cluster.log.catalog(), everyone.collect()));
+        if let Some(order) = cluster.catalog().seating().map(coordinators) {
+            cluster.outbox.order(worker, order);
+        }
         cluster.log.show_mark(worker, &mut cluster.outbox);
         self.custody.take_inventory(worker, cluster);
         self.adopt(worker, holdings);
@@ -260,10 +271,9 @@ impl Leader {
     }
 
     fn announce_peers(&mut self) {
-        let catalog = self.cluster.log.catalog();
-        let known = std::mem::replace(&mut self.peers_announced, catalog.roster().iter().len());
-        if known < self.peers_announced {
-            self.cluster.outbox.broadcast(peers(catalog, known));
+        if !self.newcomers.is_empty() {
+            let order = peers(self.cluster.catalog(), std::mem::take(&mut self.newcomers));
+            self.cluster.outbox.broadcast(order);
         }
     }
 
@@ -353,7 +363,6 @@ impl Cluster {
     }
 }
 
-fn peers(catalog: &Catalog, known: usize) -> Order {
-    let members = catalog.roster().iter().skip(known);
-    Order::Peers(members.map(|(worker, member)| (worker, member.address.clone())).collect())
+fn peers(catalog: &Catalog, workers: Vec<WorkerId>) -> Order {
+    Order::Peers(workers.into_iter().map(|id| (id, catalog.roster()[id].address.clone())).collect())
 }

@@ -205,12 +205,15 @@ impl Log {
         let Some(round) = &self.round else { return };
         let is_able = |worker: &WorkerId| fleet.is_live(*worker) && !fleet.is_disk_stalled(*worker);
         let is_pending = |w: &WorkerId| !round.synced.contains(w) && !round.failed.contains(w);
-        let live = round.synced.len() + fleet.live().filter(is_able).filter(is_pending).count();
-        let needed = witnesses_needed(self.catalog.roster().iter().len(), live + awaited);
+        let roster = self.catalog.roster();
+        let synced = round.synced.iter().filter(|&&worker| roster.stays(worker)).count();
+        let pending =
+            fleet.live().filter(|&it| roster.stays(it)).filter(is_able).filter(is_pending);
+        let needed = witnesses_needed(roster.iter().len(), synced + pending.count() + awaited);
         let is_keeping =
             |&worker: &WorkerId| outbox.is_asking(worker, |topic| *topic == Topic::Keep);
         let mut keepers = round.keepers.iter().copied().filter(is_able);
-        if round.synced.len() >= needed && !keepers.any(|keeper| is_keeping(&keeper)) {
+        if synced >= needed && !keepers.any(|keeper| is_keeping(&keeper)) {
             tracing::debug!(mark = ?round.mark, witnesses = round.synced.len(), "witnessed");
             self.witnessed = round.sequence;
             self.round = None;
@@ -223,10 +226,9 @@ impl Log {
         let stored = self.catalog.tables().version(job).filter(|it| it.redundancy.is_some());
         let Some(version) = stored else { return Vec::new() };
         let name = self.catalog.tables().all_named().find(|(_, it)| it.table.job == job);
-        let roster = self.catalog.roster().iter().map(|(_, member)| &member.address);
         let manifest = serde_json::json!({
             "name": name.map(|(name, _)| name),
-            "workers": Vec::from_iter(roster),
+            "workers": Vec::from_iter(self.catalog.roster().addresses()),
             "table": version.table,
         });
         let manifest: Arc<str> = manifest.to_string().into();

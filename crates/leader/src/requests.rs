@@ -43,6 +43,9 @@ impl Leader {
                 self.polls.push((now + wait.min(POLL_WAIT_MAX), ticket, name));
                 return self.review_polls();
             }
+            Request::Retire(address, losses) => self.set_retiring(&address, losses),
+            Request::Retirement(address) => self.retirement(&address),
+            Request::ReplaceCoordinator { .. } => unreachable!("the coordinator takes it in steps"),
             Request::Cancel(name) => {
                 if let Some((job, None)) = self.cluster.catalog().jobs().named(&name) {
                     self.cluster.fail(job.id, Failure::Cancelled);

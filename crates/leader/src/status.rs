@@ -17,6 +17,7 @@ impl Leader {
         Status {
             cluster: self.settings.cluster,
             leader: self.settings.address.clone(),
+            coordinators: Vec::new(),
             workers: self.worker_statuses(),
             jobs: running.map(|job| self.job_status(job, None)).collect(),
             short,
@@ -30,6 +31,7 @@ impl Leader {
             address: member.address.clone(),
             site: member.site.clone(),
             state: fleet.state(id),
+            is_retiring: !roster.stays(id),
             inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),
             outbound_bytes_per_second: fleet.measured_rate(id, Direction::Outbound),
         });

@@ -1,4 +1,4 @@
-//! When to hand the lead to another coordinator.
+//! When to hand the lead to another coordinator, and the logging of one's replacement.
 //!
 //! Raft is content with a leader that only its followers can reach, but a join needs workers too.
 //! A worker without a leader keeps calling every coordinator, so the followers can tell how many
@@ -7,9 +7,12 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::Command;
+use lazyjoin_model::Seating;
+use lazyjoin_protocol::client::Response;
+use lazyjoin_protocol::session::Order;
 
-use crate::Leader;
 use crate::runs::Run;
+use crate::{Leader, Ticket};
 
 /// Longer than workers go on calling after they have found a leader.
 const SOUGHT_MIN: Duration = Duration::from_secs(4);
@@ -23,7 +26,20 @@ pub(crate) struct Succession {
     decided_at: Option<u64>,
 }
 
+pub(crate) fn coordinators(seating: &Seating) -> Order {
+    Order::Coordinators(seating.addresses().cloned().collect())
+}
+
 impl Leader {
+    pub(crate) fn reseat(&mut self, ticket: Ticket, seating: Seating) {
+        let addresses = seating.addresses().cloned().collect();
+        if self.cluster.catalog().seating().map_or(0, |last| last.version) < seating.version {
+            self.cluster.outbox.broadcast(coordinators(&seating));
+            self.cluster.log.apply_surely(Command::Reseat(seating));
+        }
+        self.reply(ticket, Ok(Response::Coordinators(addresses)));
+    }
+
     /// Whether to hand over now, to the follower that has `seekers`. Ask after each tick.
     pub fn should_hand_over(&mut self, seekers: usize) -> bool {
         let (now, log) = (self.cluster.fleet.now(), &self.cluster.log);

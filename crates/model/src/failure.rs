@@ -47,6 +47,12 @@ pub enum Failure {
     SchemasDisagree { files: [String; 2], reason: String },
     #[error("cannot form the quorum: {0}")]
     CannotInit(String),
+    #[error("no worker has the address {0}; `lazyjoin status` lists them")]
+    NoSuchWorker(Address),
+    #[error("cannot retire {worker}: {reason}; mend that, or pass --force to accept it")]
+    CannotRetire { worker: Address, reason: String },
+    #[error("cannot replace the coordinator: {0}")]
+    CannotReplace(String),
     #[error("both copies of an uploaded file were lost before the commit; load it again")]
     UploadLost,
     #[error("{0} files are too many for one table; rewrite them as fewer, larger ones")]

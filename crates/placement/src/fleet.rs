@@ -43,6 +43,7 @@ struct Worker {
     heard_at: Duration,
     silent: bool,
     draining: bool,
+    retiring: bool,
     disk_stalled: bool,
     /// The part of the last few seconds for which it was waiting on its disk.
     disk_busy: f64,
@@ -165,9 +166,25 @@ impl Fleet {
     }
 
     pub fn takes_work(&self, id: WorkerId) -> bool {
-        self.state(id) == WorkerState::Up
-            && self.now >= self.workers[id].benched_until
-            && !self.is_mute(id)
+        self.is_fit(id) && !self.is_leaving(id)
+    }
+
+    /// Whether it could work. One that is leaving still scans what nobody else can.
+    pub(crate) fn is_fit(&self, id: WorkerId) -> bool {
+        self.delivers(id) && !self.is_disk_stalled(id) && self.now >= self.workers[id].benched_until
+    }
+
+    /// It lasts until the worker's next session.
+    pub fn set_retiring(&mut self, worker: WorkerId, is_retiring: bool) {
+        self.workers[worker].retiring = is_retiring;
+    }
+
+    pub fn is_draining(&self, worker: WorkerId) -> bool {
+        self.workers[worker].draining
+    }
+
+    pub(crate) fn is_leaving(&self, worker: WorkerId) -> bool {
+        self.workers[worker].draining || self.workers[worker].retiring
     }
 
     /// Whether it heartbeats, but delivers no data to anyone. What it joined would be of no use.
@@ -188,7 +205,7 @@ impl Fleet {
     pub fn state(&self, id: WorkerId) -> WorkerState {
         let worker = &self.workers[id];
         match self.is_live(id) {
-            true if worker.draining || worker.disk_stalled => WorkerState::Resting,
+            true if self.is_leaving(id) || worker.disk_stalled => WorkerState::Resting,
             true => WorkerState::Up,
             false if self.silence(id) > DOWN_AFTER + self.pace() * HEARTBEATS_MISSED => {
                 WorkerState::Down

@@ -10,6 +10,7 @@ mod claims;
 mod copies;
 mod fleet;
 mod homes;
+mod leaving;
 mod links;
 mod outlook;
 mod plan;

@@ -114,6 +114,7 @@ impl Schedule {
         self.senders.review(view, &self.shares, out);
         self.announce(view, out);
         self.foresee(view);
+        self.relieve_leavers(view, out);
         self.unstick(view, out);
         self.keep_up(view, out);
         self.name_causes(view);

@@ -69,6 +69,7 @@ impl Schedule {
         let is_absent = |worker: &WorkerId| {
             is_gone(*worker, Duration::from_secs_f64(wait_seconds))
                 || self.upkeep.doubted.contains(worker)
+                || fleet.is_leaving(*worker)
         };
         let absent: BTreeSet<_> = view.roster.iter().map(|(id, _)| id).filter(is_absent).collect();
 
@@ -83,7 +84,8 @@ impl Schedule {
         let (redundancy, mut is_settled) = (view.ledger.redundancy(), true);
         for accepted in view.ledger.segments() {
             let segment = accepted.segment;
-            let present: Vec<_> = accepted.holders().filter(|w| !absent.contains(w)).collect();
+            let is_present = |w: &WorkerId| !absent.contains(w) && view.roster.get(*w).is_some();
+            let present: Vec<_> = accepted.holders().filter(is_present).collect();
             if view.roster.spreads(redundancy, present.iter().copied()) {
                 self.copies.end(segment.id, None, out);
                 continue;
@@ -97,7 +99,9 @@ impl Schedule {
                 out.push(Step::Enter(Entry::Retire(segment.id)));
             } else {
                 is_settled &= !present.is_empty();
-                self.copies.want(segment.id, segment.facts, redundancy, present);
+                let leaving = || accepted.holders().filter(|&it| fleet.is_leaving(it)).collect();
+                let sources = if present.is_empty() { leaving() } else { present };
+                self.copies.want(segment.id, segment.facts, redundancy, sources);
                 self.copies.avoid(segment.id, accepted.holders().collect());
             }
         }

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, ClusterId, Failure, JobId, JobRequest, Outcome, Redundancy, Schema, Site, Table,
-    TableFile, WorkerId,
+    Address, ClusterId, Failure, JobId, JobRequest, Losses, Outcome, Redundancy, Schema, Site,
+    Table, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,11 +40,24 @@ pub enum Request {
         schema: Schema,
         files: Vec<TableFile>,
     },
+    /// Begins a worker's retirement, which then goes on by itself, or with `None`, calls it off.
+    Retire(Address, Option<Losses>),
+    Retirement(Address),
+    /// Takes the next step towards giving the seat of `old` to `new`. Until `new` votes, the answer
+    /// is [`Refusal::NotReady`].
+    ReplaceCoordinator {
+        old: Address,
+        new: Address,
+    },
 }
 
 impl Request {
     pub fn is_read_only(&self) -> bool {
-        matches!(self, Request::Status | Request::Tables | Request::Table(_) | Request::Job { .. })
+        matches!(self, Request::Retirement(_))
+            || matches!(
+                self,
+                Request::Status | Request::Tables | Request::Table(_) | Request::Job { .. }
+            )
     }
 }
 
@@ -59,6 +72,8 @@ pub enum Response {
     Table(Table, Vec<WorkerStatus>),
     Dropped,
     Job(Box<JobStatus>),
+    Retirement(Retirement),
+    Coordinators(Vec<Address>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -69,7 +84,7 @@ pub enum Refusal {
     /// The request had no effect.
     #[error("the quorum has not been formed; run `lazyjoin init`")]
     Unformed,
-    /// `init` cannot go ahead yet, for this reason. Ask again soon.
+    /// The request cannot go ahead yet, for this reason. Ask again soon.
     #[error("{0}")]
     NotReady(String),
     /// The request may or may not have had its effect. Ask again.
@@ -86,6 +101,8 @@ pub enum Refusal {
 pub struct Status {
     pub cluster: ClusterId,
     pub leader: Address,
+    /// Each seat that has a coordinator, and whether that one answers and votes.
+    pub coordinators: Vec<(Address, bool)>,
     pub workers: Vec<WorkerStatus>,
     /// The jobs that have not ended.
     pub jobs: Vec<JobStatus>,
@@ -99,6 +116,7 @@ pub struct WorkerStatus {
     pub address: Address,
     pub site: Site,
     pub state: WorkerState,
+    pub is_retiring: bool,
     pub inbound_bytes_per_second: Option<u64>,
     pub outbound_bytes_per_second: Option<u64>,
 }
@@ -107,12 +125,24 @@ pub struct WorkerStatus {
 #[serde(rename_all = "lowercase")]
 pub enum WorkerState {
     Up,
-    /// Heard from, but given no work: it is draining, or its disk is stalled.
+    /// Heard from, but given no work: it is draining or retiring, or its disk is stalled.
     Resting,
     /// Not heard from for a moment. Its work goes to others.
     Silent,
     /// Not heard from for so long that its copies are being made again.
     Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    NotAsked,
+    UnderWay {
+        /// The files that cannot yet do without the worker's copy.
+        files: u64,
+        bytes: u64,
+        obstacle: Option<String>,
+    },
+    Done,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

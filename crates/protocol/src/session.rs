@@ -55,6 +55,8 @@ pub enum Greeting {
     Elsewhere { leader: Option<Address> },
     /// The worker's mark is of another cluster than this one.
     Stranger { cluster: ClusterId },
+    /// The worker must stop. Only a new process with an empty disk may enrol at its address.
+    Retired,
 }
 
 /// The work that a worker still has from earlier sessions.
@@ -77,7 +79,7 @@ pub enum Order {
     /// How often to send a heartbeat. The leader repeats this as its own sign of life, at least
     /// once a second.
     Pace(Duration),
-    /// Additions to the roster.
+    /// Additions to the roster. An id that a retired worker had can come again.
     Peers(Arc<[(WorkerId, Address)]>),
     /// Starts a job. A worker that has it open keeps its runs and claims.
     Open(Arc<Brief>),
@@ -97,6 +99,10 @@ pub enum Order {
     DeleteSegments(Vec<SegmentId>),
     /// Ends in an [`Event::Answer`] with the same number. Questions do not wait for each other.
     Ask(u64, Question),
+    /// To a worker that is draining: no join needs it any more.
+    Dismiss,
+    /// The quorum, once a coordinator has been replaced.
+    Coordinators(Vec<Address>),
 }
 
 /// What a worker needs to know about a join.

@@ -4,6 +4,7 @@
 //! the processes now running on a majority of the seats hold all that has been applied. Raft's own
 //! count will not do for that: it remembers acknowledgements from disks that are since gone.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::member::Member;
 use crate::node::{Node, TICK};
 use crate::raft::position;
 use crate::rules::{Position, majority};
-use crate::seats::Seat;
+use crate::seats::{Seat, Seats};
 use crate::{ConfirmError, Machine};
 
 #[derive(Default)]
@@ -46,22 +47,24 @@ impl<M: Machine> Member<M> {
     async fn round(&self, node: &Node<M>) -> Mark {
         let applied = || self.state.applied().last_log_id.as_ref().map(position);
         let wanted = applied();
-        let roll: FuturesUnordered<_> =
-            (0..node.seats.count()).map(|seat| self.until_held(node, seat, wanted)).collect();
-        roll.take(majority(node.seats.count())).count().await;
+        let call_roll = async |seats: Arc<Seats>| {
+            let roll = (0..seats.count()).map(|seat| self.until_held(&seats, seat, wanted));
+            FuturesUnordered::from_iter(roll).take(majority(seats.count())).count().await
+        };
+        while node.under_one_seating(call_roll).await.is_none() {}
         while self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
             sleep(TICK).await;
         }
         applied().expect("a leader has applied its first entry").mark(self.charter.past.cluster)
     }
 
-    async fn until_held(&self, node: &Node<M>, seat: Seat, wanted: Option<Position>) {
+    async fn until_held(&self, seats: &Seats, seat: Seat, wanted: Option<Position>) {
         let mut pause = Duration::from_millis(1);
         loop {
-            let holds = if seat == node.seats.own {
+            let holds = if Some(seat) == seats.own {
                 self.holds()
             } else {
-                let status = node.peers[seat].ask_status(&node.seats.addresses).await.ok();
+                let status = seats.ask_status(seat).await.ok();
                 status.and_then(|status| status.inside_of(&self.charter)?.holds)
             };
             if holds >= wanted {

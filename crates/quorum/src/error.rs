@@ -60,6 +60,33 @@ pub enum ConfirmError {
     NoMajority,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplaceError {
+    #[error("a lone coordinator has no others to decide; copy its --data to the new one instead")]
+    Alone,
+    #[error("{0} is not a coordinator; `lazyjoin status` lists them")]
+    NotSeated(Address),
+    #[error("{0} is a coordinator already")]
+    Seated(Address),
+    #[error("an earlier replacement has left a seat empty; run that command again first")]
+    Unfinished,
+    #[error("{new} cannot take part: {reason}")]
+    Unsuited { new: Address, reason: String },
+    #[error("no coordinator answers at {0}")]
+    Down(Address),
+    #[error("too few of the other coordinators vote")]
+    TooFewOthers,
+    #[error("{0} is catching up")]
+    NotVoting(Address),
+}
+
+impl ReplaceError {
+    /// Whether the same call may succeed a little later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Down(_) | Self::TooFewOthers | Self::NotVoting(_))
+    }
+}
+
 fn list(addresses: &[Address]) -> String {
     addresses.iter().map(|address| address.0.as_str()).collect::<Vec<_>>().join(", ")
 }

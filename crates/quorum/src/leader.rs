@@ -9,13 +9,13 @@ use std::time::Duration;
 use openraft::{ChangeMembers, EmptyNode, ReadPolicy};
 use tokio::time::{sleep, timeout};
 
-use crate::Machine;
 use crate::member::Member;
 use crate::message::Status;
 use crate::node::{Node, TICK};
 use crate::raft::Metrics;
-use crate::rules::Guidance;
+use crate::rules::{Guidance, majority};
 use crate::seats::Identity;
+use crate::{Machine, Standing};
 
 const STEP_TIME_MAX: Duration = Duration::from_secs(5);
 const HANDOVER_PAUSE: Duration = Duration::from_millis(500);
@@ -42,6 +42,28 @@ impl<M: Machine> Member<M> {
             && let Err(error) = self.raft.change_membership(change, false).await
         {
             tracing::debug!(%error, "a change of membership will be tried again");
+        }
+    }
+
+    /// Returns when another coordinator leads, or none can.
+    pub(crate) async fn step_down(&self, node: &Node<M>) {
+        let is_led_by_another =
+            |standing: &Standing| matches!(standing, Standing::Following { leader: Some(_) });
+        let mut standing = node.standing.subscribe();
+        while !is_led_by_another(&standing.borrow()) {
+            let voters = Vec::from_iter(self.voters(&node.statuses()).map(|it| it.identity));
+            if voters.len() < majority(node.seats().count()).max(2) {
+                return;
+            }
+            let metrics = self.metrics();
+            let handing_over = async {
+                self.hand_over(&metrics, &voters).await;
+                sleep(TICK).await;
+            };
+            tokio::select! {
+                () = handing_over => {}
+                _ = standing.wait_for(is_led_by_another) => {}
+            }
         }
     }
 

@@ -37,10 +37,11 @@ mod outside;
 mod peer;
 mod quorum;
 mod raft;
+mod reseating;
 pub mod rules;
 mod seats;
 mod serve;
 mod store;
 
-pub use error::{ConfirmError, InitError, ProposeError, StartError};
+pub use error::{ConfirmError, InitError, ProposeError, ReplaceError, StartError};
 pub use quorum::{Config, Machine, Quorum, Standing};

@@ -57,7 +57,8 @@ impl<M: Machine> Member<M> {
                 .extend(first.meta.last_membership.voter_ids().map(|voter| (voter.seat(), voter)));
         }
         let state = State::new(writer.clone(), founding.or(stored.map(|it| it.snapshot))).await?;
-        let network = Network { peers: node.peers.clone(), founder: charter.founder };
+        let network =
+            Network { seats: node.seats.subscribe(), from: identity, founder: charter.founder };
         let raft = Raft::new(identity, settings(), network, log, state.clone()).await;
         Ok(Self {
             identity,
@@ -68,7 +69,7 @@ impl<M: Machine> Member<M> {
             barrier: Barrier::default(),
             spent_term: Mutex::new(None),
             writer,
-            is_alone: node.seats.count() == 1,
+            is_alone: node.seats().count() == 1,
         })
     }
 
@@ -77,6 +78,7 @@ impl<M: Machine> Member<M> {
         tokio::select! {
             ended = self.watch(node) => ended,
             never = self.lead(node) => match never {},
+            never = self.follow_seating(node) => match never {},
         }
     }
 
@@ -98,14 +100,14 @@ impl<M: Machine> Member<M> {
             let statuses = node.statuses();
             let colleagues: Vec<_> = statuses.iter().map(|status| self.colleague(status)).collect();
             let voters = metrics.membership_config.get_joint_config();
-            if era_is_over(node.seats.count(), voters, &colleagues, guided_at.elapsed()) {
+            if era_is_over(node.seats().count(), voters, &colleagues, guided_at.elapsed()) {
                 tracing::warn!("this era of the quorum cannot elect a leader any more");
                 return Ok(());
             }
 
             // A trigger fails only once Raft has stopped, which the next turn reports.
             let entered = statuses.iter().filter(|it| it.inside_of(&self.charter).is_some());
-            if should_campaign && entered.count() >= majority(node.seats.count()) {
+            if should_campaign && entered.count() >= majority(node.seats().count()) {
                 should_campaign = false;
                 self.raft.trigger().elect(true).await.ok();
             }
@@ -142,10 +144,12 @@ impl<M: Machine> Member<M> {
             }
             _ if !votes || !self.has_caught_up() => Standing::CatchingUp,
             Guidance::Led => {
-                let seat =
-                    metrics.current_leader.map(Identity::seat).filter(|&it| it != node.seats.own);
+                let seat = metrics
+                    .current_leader
+                    .map(Identity::seat)
+                    .filter(|&it| it != self.identity.seat());
                 Standing::Following {
-                    leader: seat.and_then(|it| node.seats.addresses.get(it).cloned()),
+                    leader: seat.and_then(|it| node.seats().seating.seats.get(it).cloned()?),
                 }
             }
             _ => Standing::Following { leader: None },
@@ -187,6 +191,15 @@ impl<M: Machine> Member<M> {
 
     pub fn holds(&self) -> Option<Position> {
         self.writer.synced().filter(|_| self.has_caught_up())
+    }
+
+    /// The voters that answer and have caught up.
+    pub fn voters<'a>(&self, statuses: &'a [Status]) -> impl Iterator<Item = &'a Status> {
+        let voters: Vec<_> = self.metrics().membership_config.voter_ids().collect();
+        statuses.iter().filter(move |status| {
+            voters.contains(&status.identity)
+                && status.inside_of(&self.charter).is_some_and(|inside| inside.holds.is_some())
+        })
     }
 
     pub fn status(&self, seekers: usize) -> Status {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_model::Address;
+use lazyjoin_model::Seating;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -18,10 +18,10 @@ pub(crate) const FRAME_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The addresses let the peer check that both count the seats alike.
-    Status { seats: Vec<Address> },
-    /// Only for that very identity, and only in the era of that founder.
-    Raft { to: Identity, founder: Identity, call: Call },
+    /// Only for a peer that has this seating, or adopts it.
+    Status(Seating),
+    /// Only for that very identity, in the era of that founder, under that version of the seating.
+    Raft { to: Identity, founder: Identity, seating: u64, call: Call },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub(crate) enum Call {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Status(Status),
-    OtherSeats,
+    OtherSeats(Seating),
     /// The identity is gone, or the node has none at the moment.
     Absent,
     Appended(Appended),

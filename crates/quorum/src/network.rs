@@ -10,16 +10,17 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::watch;
 
 use crate::message::{Call, Reply, Request};
 use crate::peer::{CallError, Peer};
 use crate::raft::{Snapshot, Types, Vote};
-use crate::seats::Identity;
+use crate::seats::{Identity, Seats};
 
 #[derive(Clone)]
 pub(crate) struct Network {
-    /// By seat.
-    pub peers: Arc<[Peer]>,
+    pub seats: watch::Receiver<Arc<Seats>>,
+    pub from: Identity,
     pub founder: Identity,
 }
 
@@ -39,9 +40,15 @@ impl RaftNetworkFactory<Types> for Network {
 }
 
 impl Link {
+    fn seats(&self) -> Arc<Seats> {
+        self.network.seats.borrow().clone()
+    }
+
     async fn call(&self, call: Call, attachment: &[u8]) -> Result<Reply, Unreachable<Types>> {
-        let peer = self.network.peers.get(self.to.seat()).ok_or_else(absent)?;
-        let request = Request::Raft { to: self.to, founder: self.network.founder, call };
+        let (Network { from, founder, .. }, seats) = (&self.network, self.seats());
+        let peer = seats.peer(self.to.seat()).filter(|_| seats.own == Some(from.seat()));
+        let (peer, seating) = (peer.ok_or_else(absent)?, seats.seating.version);
+        let request = Request::Raft { to: self.to, founder: *founder, seating, call };
         peer.call(&request, attachment).await.map_err(|error| Unreachable::new(&error))
     }
 
@@ -98,8 +105,8 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         // A dead identity is offered the snapshot again and again, so ask before sending it all.
-        let peer = self.network.peers.get(self.to.seat());
-        if peer.and_then(Peer::status).is_none_or(|status| status.identity != self.to) {
+        let status = self.seats().peer(self.to.seat()).and_then(Peer::status);
+        if status.is_none_or(|status| status.identity != self.to) {
             Err(absent())?;
         }
         let call = Call::Snapshot { vote, meta, bytes: snapshot.len() };

@@ -13,7 +13,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, Mark};
+use futures::future::join_all;
+use lazyjoin_model::{Address, Mark, Seating};
 use lazyjoin_wire::Security;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -23,8 +24,8 @@ use tokio_util::sync::CancellationToken;
 use crate::member::Member;
 use crate::message::{Place, Status};
 use crate::outside::{Baggage, Outsider};
-use crate::peer::Peer;
-use crate::seats::{Identity, Seats};
+use crate::peer::{CallError, Peer};
+use crate::seats::{Identity, Seat, Seats};
 use crate::store::{Disk, WriterThread, off_runtime};
 use crate::{Machine, Standing};
 
@@ -36,14 +37,16 @@ const SEEKING_FOR: Duration = Duration::from_secs(2);
 const WITNESSES_MAX: usize = 16_384;
 
 pub(crate) struct Node<M: Machine> {
-    pub seats: Seats,
-    /// By seat. This node's own is never called.
-    pub peers: Arc<[Peer]>,
+    pub address: Address,
+    pub security: Security,
+    pub seats: watch::Sender<Arc<Seats>>,
+    /// Held while a seating is synced, so that an older one never lands after a newer.
+    pub adopting: Arc<tokio::sync::Mutex<()>>,
     pub standing: watch::Sender<Standing>,
     pub stop: CancellationToken,
     /// The operator's wish for a new cluster lapses, lest it outlast the state that it was made in.
     pub init_wanted_until: Mutex<Instant>,
-    folder: PathBuf,
+    pub folder: PathBuf,
     phase: Mutex<Phase<M>>,
     memory: Mutex<Memory>,
 }
@@ -71,17 +74,36 @@ impl Memory {
 }
 
 impl<M: Machine> Node<M> {
-    pub fn new(seats: Seats, folder: PathBuf, security: &Security) -> Self {
-        let peer = |address: &Address| Peer::new(address.clone(), security.clone());
+    pub fn new(address: Address, seating: Seating, folder: PathBuf, security: Security) -> Self {
         Self {
-            peers: seats.addresses.iter().map(peer).collect(),
-            seats,
+            seats: watch::Sender::new(Seats::new(seating, &address, &security).into()),
+            address,
+            security,
+            adopting: Default::default(),
             standing: watch::Sender::new(Standing::CatchingUp),
             stop: CancellationToken::new(),
             init_wanted_until: Mutex::new(Instant::now()),
             folder,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(Memory::blank()),
+        }
+    }
+
+    pub fn seats(&self) -> Arc<Seats> {
+        self.seats.borrow().clone()
+    }
+
+    /// Gives up on `work` if another seating is adopted first.
+    pub async fn under_one_seating<F: Future>(
+        &self,
+        work: impl FnOnce(Arc<Seats>) -> F,
+    ) -> Option<F::Output> {
+        let mut changes = self.seats.subscribe();
+        let seats = changes.borrow_and_update().clone();
+        tokio::select! {
+            biased;
+            _ = changes.changed() => None,
+            done = work(seats) => Some(done),
         }
     }
 
@@ -92,8 +114,9 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    pub fn status(&self) -> Option<Status> {
-        match &*self.phase.lock() {
+    /// An identity says nothing once its seat is no longer this coordinator's.
+    pub fn status(&self, seats: &Seats) -> Option<Status> {
+        let status = match &*self.phase.lock() {
             Phase::Loading => None,
             Phase::Inside(member) => Some(member.status(self.seekers())),
             Phase::Outside(outsider) => {
@@ -103,15 +126,29 @@ impl<M: Machine> Node<M> {
                 let place = Place::Outside { offer, era: outsider.era };
                 Some(Status { identity: outsider.identity, place })
             }
-        }
+        };
+        status.filter(|status| Some(status.identity.seat()) == seats.own)
     }
 
     /// The latest from every coordinator that answers, this one too, in order of seat.
     pub fn statuses(&self) -> Vec<Status> {
-        let status = |seat: usize| {
-            if seat == self.seats.own { self.status() } else { self.peers[seat].status() }
+        self.statuses_in(&self.seats())
+    }
+
+    pub fn statuses_in(&self, seats: &Seats) -> Vec<Status> {
+        let status = |seat| {
+            if Some(seat) == seats.own { self.status(seats) } else { seats.peer(seat)?.status() }
         };
-        (0..self.seats.count()).filter_map(status).collect()
+        (0..seats.count()).filter_map(status).collect()
+    }
+
+    /// The coordinators that answer, have caught up, and vote.
+    pub fn voters(&self) -> Vec<Address> {
+        let Some(member) = self.member() else { return Vec::new() };
+        let seats = self.seats();
+        let statuses = self.statuses_in(&seats);
+        let address = |status: &Status| seats.seating.seats[status.identity.seat()].clone();
+        member.voters(&statuses).filter_map(address).collect()
     }
 
     pub fn witness(&self, worker: Address, mark: Option<Mark>) {
@@ -144,15 +181,22 @@ impl<M: Machine> Node<M> {
     }
 
     pub async fn run(self: Arc<Self>, baggage: io::Result<Baggage<M>>) {
-        let polls = self.seats.others().map(|seat| self.poll(&self.peers[seat]));
-        let polls = self.stop.run_until_cancelled(futures::future::join_all(polls));
-        tokio::join!(polls, self.live(baggage));
+        let poll_all = async |seats: Arc<Seats>| {
+            join_all(seats.peers().map(|peer| self.poll(peer, &seats.seating))).await;
+        };
+        let polls = async { while self.under_one_seating(poll_all).await.is_none() {} };
+        tokio::join!(self.stop.run_until_cancelled(polls), self.live(baggage));
     }
 
-    async fn poll(&self, peer: &Peer) {
+    async fn poll(&self, peer: &Peer, seating: &Seating) {
         let mut warned = false;
         loop {
-            let status = peer.ask_status(&self.seats.addresses).await;
+            let status = peer.ask_status(seating).await;
+            if let Err(CallError::OtherSeats(theirs)) = &status {
+                self.adopt(theirs.clone()).await;
+                // If that changed the seating, this poll ends here.
+                tokio::task::yield_now().await;
+            }
             let fault = status.as_ref().err().filter(|error| error.is_misconfiguration());
             if let Some(error) = fault.filter(|_| !warned) {
                 tracing::error!(peer = %peer.address, %error, "a coordinator cannot take part");
@@ -190,9 +234,14 @@ impl<M: Machine> Node<M> {
 
     /// Lives one identity to its end, and gives back the disk if it can still be trusted.
     async fn spend_identity(&self, baggage: Baggage<M>) -> io::Result<Disk> {
-        let identity = Identity::draw(self.seats.own);
+        let mut seats = self.seats.subscribe();
+        let seated = async { seats.wait_for(|seats| seats.own.is_some()).await.ok()?.own };
+        let Some(seat) = self.stop.run_until_cancelled(seated).await.flatten() else {
+            return Ok(baggage.disk);
+        };
+        let identity = Identity::draw(seat);
         *self.phase.lock() = Phase::Outside(baggage.outsider(identity));
-        let Some(way_in) = self.stop.run_until_cancelled(self.find_way_in(identity)).await else {
+        let Some(way_in) = self.while_seated(seat, self.find_way_in(identity)).await else {
             return Ok(baggage.disk);
         };
         self.stand(Standing::CatchingUp);
@@ -201,7 +250,7 @@ impl<M: Machine> Node<M> {
         let served = async {
             let member = Arc::new(Member::enter(self, thread.writer().clone(), entrance).await?);
             *self.phase.lock() = Phase::Inside(member.clone());
-            let served = self.stop.run_until_cancelled(member.serve(self)).await;
+            let served = self.while_seated(seat, member.serve(self)).await;
             self.withdraw();
             member.raft.shutdown().await.ok();
             let mut memory = self.memory.lock();
@@ -213,6 +262,15 @@ impl<M: Machine> Node<M> {
         };
         let served = served.await;
         thread.finish().await.and_then(|disk| served.map(|()| disk))
+    }
+
+    async fn while_seated<T>(&self, seat: Seat, work: impl Future<Output = T>) -> Option<T> {
+        let mut seats = self.seats.subscribe();
+        tokio::select! {
+            biased;
+            _ = seats.wait_for(|seats| seats.own != Some(seat)) => None,
+            done = self.stop.run_until_cancelled(work) => done,
+        }
     }
 
     fn withdraw(&self) {

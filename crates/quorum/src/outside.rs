@@ -14,7 +14,7 @@ use crate::message::Status;
 use crate::node::{Node, TICK};
 use crate::raft::{Charter, LogId, Membership, Snapshot, SnapshotMeta};
 use crate::rules::{Era, History, LISTEN_MIN, Offer, Prospect, founder};
-use crate::seats::Identity;
+use crate::seats::{Identity, Seats};
 use crate::store::{Disk, Stored, encode, replay};
 use crate::{Machine, Standing};
 
@@ -107,7 +107,8 @@ impl<M: Machine> Node<M> {
     pub(crate) async fn find_way_in(&self, identity: Identity) -> WayIn {
         let (mut told, began) = (None, Instant::now());
         loop {
-            let statuses = self.statuses();
+            let seats = self.seats();
+            let statuses = self.statuses_in(&seats);
             let mut insides = statuses.iter().filter_map(Status::inside);
             if let Some(host) = insides.find(|inside| inside.welcomes.contains(&identity)) {
                 return WayIn::Join(host.charter.clone());
@@ -117,7 +118,7 @@ impl<M: Machine> Node<M> {
 
             let outsiders: Vec<_> = statuses.iter().filter(|it| it.offer().is_some()).collect();
             let offers: Vec<_> = outsiders.iter().filter_map(|it| it.offer().cloned()).collect();
-            let may_found = match founder(self.seats.count(), &offers) {
+            let may_found = match founder(seats.count(), &offers) {
                 Prospect::Founder(at) => outsiders[at].identity == identity,
                 Prospect::Blank => Instant::now() < *self.init_wanted_until.lock(),
                 Prospect::Blocked(obstacle) => {
@@ -130,7 +131,7 @@ impl<M: Machine> Node<M> {
                     false
                 }
             };
-            if may_found && self.are_still_outside(&outsiders).await {
+            if may_found && self.are_still_outside(&seats, &outsiders).await {
                 return self.founding(&statuses, &outsiders);
             }
             sleep(TICK).await;
@@ -139,14 +140,15 @@ impl<M: Machine> Node<M> {
 
     /// An identity is outside from its birth until it enters an era. So if each still is, there was
     /// one moment when all were, and from that moment no earlier era has had a majority.
-    async fn are_still_outside(&self, outsiders: &[&Status]) -> bool {
+    async fn are_still_outside(&self, seats: &Seats, outsiders: &[&Status]) -> bool {
         let others =
-            outsiders.iter().map(|it| it.identity).filter(|it| it.seat() != self.seats.own);
+            outsiders.iter().map(|it| it.identity).filter(|it| Some(it.seat()) != seats.own);
         let checks = others.map(async |identity| {
-            let status = self.peers[identity.seat()].ask_status(&self.seats.addresses).await;
+            let status = seats.ask_status(identity.seat()).await;
             status.is_ok_and(|status| status.identity == identity && status.offer().is_some())
         });
         join_all(checks).await.into_iter().all(|still| still)
+            && self.seats().seating == seats.seating
     }
 
     fn founding(&self, statuses: &[Status], outsiders: &[&Status]) -> WayIn {
@@ -157,6 +159,6 @@ impl<M: Machine> Node<M> {
             identities.find(|identity| identity.seat() == seat).unwrap_or(Identity::vacant(seat))
         };
         tracing::info!(era = era.0, present = outsiders.len(), "founding an era of the quorum");
-        WayIn::Found { era, voters: (0..self.seats.count()).map(voter).collect() }
+        WayIn::Found { era, voters: (0..self.seats().count()).map(voter).collect() }
     }
 }

@@ -5,7 +5,7 @@
 use std::io;
 use std::time::Duration;
 
-use lazyjoin_model::Address;
+use lazyjoin_model::{Address, Seating};
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -32,7 +32,7 @@ pub(crate) enum CallError {
     #[error(transparent)]
     Wire(#[from] WireError),
     #[error("it was started with other --peers")]
-    OtherSeats,
+    OtherSeats(Seating),
     #[error("it is not ready, or has taken a new identity")]
     Absent,
 }
@@ -41,7 +41,7 @@ impl CallError {
     pub fn is_misconfiguration(&self) -> bool {
         match self {
             Self::Wire(error) => error.is_misconfiguration(),
-            Self::OtherSeats => true,
+            Self::OtherSeats(_) => true,
             Self::Absent => false,
         }
     }
@@ -65,10 +65,10 @@ impl Peer {
         *self.heard.lock() = status.map(|status| (Instant::now(), status));
     }
 
-    pub async fn ask_status(&self, seats: &[Address]) -> Result<Status, CallError> {
-        match self.call(&Request::Status { seats: seats.into() }, &[]).await? {
+    pub async fn ask_status(&self, seating: &Seating) -> Result<Status, CallError> {
+        match self.call(&Request::Status(seating.clone()), &[]).await? {
             Reply::Status(status) => Ok(status),
-            Reply::OtherSeats => Err(CallError::OtherSeats),
+            Reply::OtherSeats(theirs) => Err(CallError::OtherSeats(theirs)),
             _ => Err(CallError::Absent),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Mark};
+use lazyjoin_model::{Address, ClusterId, Mark, Seating};
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
 use serde::Serialize;
@@ -22,12 +22,13 @@ use crate::message::{COMMAND_BYTES_MAX, Place, Status};
 use crate::node::{Node, TICK};
 use crate::raft::{Proposal, position};
 use crate::rules::{Obstacle, Prospect, founder};
-use crate::seats::{Identity, Seats};
-use crate::store::{decode, encode};
-use crate::{ConfirmError, InitError, ProposeError, StartError};
+use crate::seats::{Identity, first_seating};
+use crate::store::{decode, encode, off_runtime};
+use crate::{ConfirmError, InitError, ProposeError, ReplaceError, StartError, reseating};
 
 /// A call ends with the leadership, so this is reached only when a majority's disks are stalled.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
+const STEP_DOWN_TIME_MAX: Duration = Duration::from_secs(3);
 const INIT_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The replicated state. `apply` must depend on nothing but the state and the command.
@@ -39,13 +40,18 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
 
     /// The roster of workers.
     fn witnesses(&self) -> Vec<Address>;
+
+    /// The newest seating that was logged. See [`Quorum::next_seating`].
+    fn seating(&self) -> Option<Seating> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This coordinator's address, spelled as the others spell it in their `peers`.
     pub address: Address,
-    /// The quorum, with or without this coordinator.
+    /// The quorum, with or without this coordinator, until a coordinator has been replaced.
     pub peers: Vec<Address>,
     pub data: PathBuf,
 }
@@ -87,8 +93,10 @@ pub struct Quorum<M: Machine> {
 impl<M: Machine> Quorum<M> {
     /// Returns once the disk has been read, without waiting for any peer.
     pub async fn start(config: Config, security: Security) -> Result<Self, StartError> {
-        let seats = Seats::new(&config.address, config.peers)?;
-        let node = Arc::new(Node::new(seats, config.data.clone(), &security));
+        let (first, folder) = (first_seating(&config.address, config.peers)?, config.data.clone());
+        let kept = off_runtime(move || Ok(reseating::read(&folder))).await.ok().flatten();
+        let seating = kept.unwrap_or(first);
+        let node = Arc::new(Node::new(config.address, seating, config.data.clone(), security));
         let may_pass =
             |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let baggage = match node.open_disk().await {
@@ -131,10 +139,10 @@ impl<M: Machine> Quorum<M> {
         if let Some(cluster) = node.statuses().iter().find_map(led_cluster) {
             return Ok(cluster);
         }
-        let asked = node.seats.others().map(|seat| &node.peers[seat]);
+        let seats = node.seats();
         let asked =
-            asked.map(async |peer| (&peer.address, peer.ask_status(&node.seats.addresses).await));
-        let (mut statuses, mut down) = (Vec::from_iter(node.status()), Vec::new());
+            seats.peers().map(async |peer| (&peer.address, peer.ask_status(&seats.seating).await));
+        let (mut statuses, mut down) = (Vec::from_iter(node.status(&seats)), Vec::new());
         for (peer, answer) in join_all(asked).await {
             match answer {
                 Ok(status) => statuses.push(status),
@@ -152,10 +160,10 @@ impl<M: Machine> Quorum<M> {
             return Err(InitError::PeersDown(down));
         }
         let offers: Vec<_> = statuses.iter().filter_map(Status::offer).cloned().collect();
-        match founder(node.seats.count(), &offers) {
+        match founder(seats.count(), &offers) {
             Prospect::Blank => *node.init_wanted_until.lock() = Instant::now() + INIT_TIME_MAX,
             Prospect::Blocked(Obstacle::Behind { worker, mark })
-                if offers.len() == node.seats.count() =>
+                if offers.len() == seats.count() =>
             {
                 return Err(InitError::AlreadyWitnessed { worker, cluster: mark.cluster });
             }
@@ -230,6 +238,36 @@ impl<M: Machine> Quorum<M> {
         if let Some((member, (_, heir))) = self.leader_of(term).zip(self.most_sought()) {
             member.raft.trigger().transfer_leader(heir).await.ok();
         }
+    }
+
+    /// If this coordinator leads, returns once another does, or none can, or a moment has passed.
+    pub async fn step_down(&self) {
+        let term = self.node.standing.borrow().term();
+        if let Some(member) = term.and_then(|term| self.leader_of(term)) {
+            tracing::info!("handing over the lead");
+            timeout(STEP_DOWN_TIME_MAX, member.step_down(&self.node)).await.ok();
+        }
+    }
+
+    pub fn seating(&self) -> Seating {
+        self.node.seats().seating.clone()
+    }
+
+    /// The coordinators that answer, have caught up, and vote.
+    pub fn voters(&self) -> Vec<Address> {
+        self.node.voters()
+    }
+
+    /// The seating that the leader should log next, or nothing once `new` votes in place of `old`.
+    /// `seating` must be one that [`Quorum::seating`] gave, and have been made safe like a commit
+    /// since.
+    pub async fn next_seating(
+        &self,
+        seating: &Seating,
+        old: &Address,
+        new: &Address,
+    ) -> Result<Option<Seating>, ReplaceError> {
+        self.node.next_seating(seating, old, new).await
     }
 
     fn most_sought(&self) -> Option<(usize, Identity)> {

@@ -1,37 +1,60 @@
-//! The fixed places in a quorum, and the passing identities that fill them.
+//! The places in a quorum, and the passing identities that fill them.
 
 use std::fmt;
 
-use lazyjoin_model::Address;
+use lazyjoin_model::{Address, Seating};
+use lazyjoin_wire::Security;
 use serde::{Deserialize, Serialize};
 
 use crate::StartError;
+use crate::message::Status;
+use crate::peer::{CallError, Peer};
 
-/// An index into the coordinators' addresses, sorted.
+/// An index into a [`Seating`].
 pub type Seat = usize;
 
+/// The quorum under one seating. Coordinators answer only those who have the same one, so whatever
+/// is counted through one `Seats` was said under that seating.
 pub(crate) struct Seats {
-    pub addresses: Vec<Address>,
-    pub own: Seat,
+    pub seating: Seating,
+    /// Absent if this coordinator has been replaced, or has yet to replace another.
+    pub own: Option<Seat>,
+    peers: Vec<Option<Peer>>,
+}
+
+/// The seating that every coordinator derives from the same `--peers`.
+pub(crate) fn first_seating(own: &Address, mut seats: Vec<Address>) -> Result<Seating, StartError> {
+    seats.push(own.clone());
+    seats.sort();
+    seats.dedup();
+    if ![1, 3, 5].contains(&seats.len()) {
+        return Err(StartError::Size { seats });
+    }
+    Ok(Seating { version: 0, seats: seats.into_iter().map(Some).collect() })
 }
 
 impl Seats {
-    pub fn new(address: &Address, mut addresses: Vec<Address>) -> Result<Self, StartError> {
-        addresses.push(address.clone());
-        addresses.sort();
-        addresses.dedup();
-        if ![1, 3, 5].contains(&addresses.len()) {
-            return Err(StartError::Size { seats: addresses });
-        }
-        Ok(Self { own: addresses.partition_point(|other| other < address), addresses })
+    pub fn new(seating: Seating, own: &Address, security: &Security) -> Self {
+        let others = seating.seats.iter().map(|seat| seat.clone().filter(|address| address != own));
+        let peers = others.map(|address| Some(Peer::new(address?, security.clone()))).collect();
+        Self { own: seating.seat_of(own), seating, peers }
     }
 
     pub fn count(&self) -> usize {
-        self.addresses.len()
+        self.peers.len()
     }
 
-    pub fn others(&self) -> impl Iterator<Item = Seat> {
-        (0..self.count()).filter(|&seat| seat != self.own)
+    /// Nobody, for this coordinator's own seat and for an empty one.
+    pub fn peer(&self, seat: Seat) -> Option<&Peer> {
+        self.peers.get(seat)?.as_ref()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().flatten()
+    }
+
+    pub async fn ask_status(&self, seat: Seat) -> Result<Status, CallError> {
+        self.peer(seat).ok_or(CallError::Absent)?.ask_status(&self.seating).await
     }
 }
 

@@ -16,12 +16,19 @@ pub(crate) async fn serve<M: Machine>(
     connection.set_frame_limit(FRAME_BYTES_MAX);
     loop {
         let reply = match connection.recv().await? {
-            Request::Status { seats } if seats != node.seats.addresses => Some(Reply::OtherSeats),
-            Request::Status { .. } => node.status().map(Reply::Status),
-            Request::Raft { to, founder, call } => {
+            Request::Status(seating) => {
+                if seating.version > node.seats().seating.version {
+                    node.adopt(seating.clone()).await;
+                }
+                match node.seats() {
+                    seats if seats.seating == seating => node.status(&seats).map(Reply::Status),
+                    seats => Some(Reply::OtherSeats(seats.seating.clone())),
+                }
+            }
+            Request::Raft { to, founder, seating, call } => {
                 let attachment = attachment(&mut connection, &call).await?;
-                match node.member().filter(|it| it.identity == to && it.charter.founder == founder)
-                {
+                let member = node.member().filter(|_| node.seats().seating.version == seating);
+                match member.filter(|it| it.identity == to && it.charter.founder == founder) {
                     Some(member) => answer(&member.raft, call, attachment).await.ok(),
                     None => None,
                 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::socket::{Socket, Transport};
-use crate::{Meter, Purpose, Receiver, Role, Sender, WireError};
+use crate::{Cap, Meter, Purpose, Receiver, Role, Sender, WireError};
 
 /// A [`Sender`] and a [`Receiver`], whose methods say what each promises. Nothing here times out:
 /// only the caller knows how long its peer may take.
@@ -50,6 +50,11 @@ impl Connection {
     /// From now on counts this connection's bytes on `meter`, and on no earlier one.
     pub fn attach_meter(&self, meter: Meter) {
         self.socket.attach_meter(meter);
+    }
+
+    /// From now on this connection's bytes count against `cap`. Only the first call has an effect.
+    pub fn attach_cap(&self, cap: &Cap) {
+        self.socket.attach_cap(cap);
     }
 
     pub fn set_frame_limit(&mut self, bytes_max: usize) {

@@ -3,6 +3,7 @@
 //! This crate knows nothing of what the messages say. A dialer calls [`Security::connect`], a node
 //! calls [`Listener::accept`], and each gets a [`Connection`] whose peer has proved its [`Role`].
 
+mod cap;
 mod connection;
 mod dial;
 mod error;
@@ -17,6 +18,7 @@ mod security;
 mod sender;
 mod socket;
 
+pub use cap::Cap;
 pub use connection::Connection;
 pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};

@@ -43,6 +43,11 @@ pub(crate) fn tune(stream: &TcpStream, purpose: Purpose) -> io::Result<()> {
     Ok(())
 }
 
+/// Otherwise the kernel would take megabytes at the link's full rate, however slowly they are read.
+pub(crate) fn limit_receive_buffer(stream: &TcpStream, bytes: usize) {
+    SockRef::from(stream).set_recv_buffer_size(bytes).ok();
+}
+
 /// Both options are refinements, and a host may forbid either.
 #[cfg(target_os = "linux")]
 fn tune_for_bulk(socket: &SockRef<'_>) {

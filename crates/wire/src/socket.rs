@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -11,7 +11,8 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::{Meter, Purpose, options};
+use crate::cap::Turns;
+use crate::{Cap, Meter, Purpose, options};
 
 /// rustls asks for 4 KiB at a time, which would be a system call each.
 const READ_AHEAD_BYTES: usize = 32 * 1024;
@@ -19,11 +20,13 @@ const READ_AHEAD_BYTES: usize = 32 * 1024;
 pub(crate) struct Socket {
     stream: TcpStream,
     meter: Mutex<Option<Meter>>,
+    /// For reading and for writing, if it is capped.
+    turns: OnceLock<Box<[Mutex<Turns>; 2]>>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Arc<Self> {
-        Arc::new(Self { stream, meter: Mutex::new(None) })
+        Arc::new(Self { stream, meter: Mutex::new(None), turns: OnceLock::new() })
     }
 
     pub fn io(self: &Arc<Self>) -> SocketIo {
@@ -36,6 +39,13 @@ impl Socket {
 
     pub fn attach_meter(&self, meter: Meter) {
         *self.meter() = Some(meter);
+    }
+
+    pub fn attach_cap(&self, cap: &Cap) {
+        self.turns.get_or_init(|| {
+            options::limit_receive_buffer(&self.stream, cap.receive_buffer_bytes());
+            Box::new(cap.turns().map(Mutex::new))
+        });
     }
 
     pub fn stop_writing(&self) -> io::Result<()> {
@@ -66,7 +76,13 @@ impl Socket {
     fn poll_read(&self, cx: &mut Context<'_>, into: &mut impl BufMut) -> Poll<io::Result<usize>> {
         loop {
             ready!(self.stream.poll_read_ready(cx))?;
-            if let Some(bytes) = unless_blocked(self.stream.try_read_buf(into))? {
+            let read = match self.turns.get().map(|turns| &turns[0]) {
+                None => self.stream.try_read_buf(into),
+                Some(turns) => ready!(in_turn(turns, cx, into.remaining_mut(), |allowed| {
+                    self.stream.try_read_buf(&mut (&mut *into).limit(allowed))
+                })),
+            };
+            if let Some(bytes) = unless_blocked(read)? {
                 self.meter().iter().for_each(|meter| meter.count(bytes, 0));
                 return Poll::Ready(Ok(bytes));
             }
@@ -76,12 +92,34 @@ impl Socket {
     fn poll_write(&self, cx: &mut Context<'_>, from: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         loop {
             ready!(self.stream.poll_write_ready(cx))?;
-            if let Some(bytes) = unless_blocked(self.stream.try_write_vectored(from))? {
+            let written = match self.turns.get().map(|turns| &turns[1]) {
+                None => self.stream.try_write_vectored(from),
+                Some(turns) => {
+                    let first =
+                        from.iter().find(|slice| !slice.is_empty()).map_or(&[][..], |it| it);
+                    ready!(in_turn(turns, cx, first.len(), |allowed| {
+                        self.stream.try_write(&first[..allowed.min(first.len())])
+                    }))
+                }
+            };
+            if let Some(bytes) = unless_blocked(written)? {
                 self.meter().iter().for_each(|meter| meter.count(0, bytes));
                 return Poll::Ready(Ok(bytes));
             }
         }
     }
+}
+
+fn in_turn(
+    turns: &Mutex<Turns>,
+    cx: &mut Context<'_>,
+    wanted_bytes: usize,
+    transfer: impl FnOnce(usize) -> io::Result<usize>,
+) -> Poll<io::Result<usize>> {
+    let mut turns = turns.lock().unwrap_or_else(PoisonError::into_inner);
+    let moved = transfer(ready!(turns.poll_turn(cx, wanted_bytes)));
+    turns.spend(*moved.as_ref().unwrap_or(&0));
+    Poll::Ready(moved)
 }
 
 fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {

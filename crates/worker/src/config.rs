@@ -25,6 +25,8 @@ pub struct Config {
     pub scratch_bytes: Option<u64>,
     /// The most scans and joins at once. Fewer run if memory is short.
     pub threads: usize,
+    /// The most that blocks, copies and clients' files take of the link, in each direction.
+    pub bandwidth_bytes_per_second: Option<u64>,
     /// By default, the advertised host.
     pub machine: Option<String>,
     pub rack: Option<String>,
@@ -45,4 +47,9 @@ pub enum WorkerError {
     /// Every coordinator turned the worker away from the start, in a way that no retry can mend.
     #[error("no coordinator will have this worker: {0}")]
     Refused(String),
+    #[error(
+        "this worker has been retired; switch it off, or start it with an empty --data to enrol \
+         as a new one"
+    )]
+    Retired,
 }

@@ -12,6 +12,7 @@
 mod budget;
 mod compute;
 mod config;
+mod coordinators;
 mod disk;
 mod dispatch;
 mod filtering;

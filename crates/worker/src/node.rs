@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_wire::Security;
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
+use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::Input;
 use crate::mark::Witness;
@@ -39,6 +40,9 @@ pub struct Node {
     pub blocks: Shelf,
     pub links: Links,
     pub pulse: Pulse,
+    pub coordinators: Coordinators,
+    /// Cancelled when the worker is to hand over its work and stop.
+    pub drain: CancellationToken,
     pub damage: mpsc::UnboundedSender<Damage>,
 }
 
@@ -61,7 +65,7 @@ impl Node {
         budget: Budget,
         disk: Arc<Disk>,
         input: Option<PathBuf>,
-        security: Security,
+        links: Links,
         damage: mpsc::UnboundedSender<Damage>,
     ) -> Node {
         Node {
@@ -75,8 +79,10 @@ impl Node {
             sums: SumsCache::new(budget.sums_bytes),
             runs: Runs::new(&budget, disk.clone()),
             blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
-            links: Links::new(security),
+            links,
             pulse: Pulse::default(),
+            coordinators: Coordinators::load(disk.clone()),
+            drain: CancellationToken::new(),
             disk,
             damage,
         }

@@ -34,6 +34,7 @@ pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
                 if connection.purpose() == Purpose::Data && conversations.len() < CONNECTIONS_MAX {
                     let meter = Meter::default();
                     connection.attach_meter(meter.clone());
+                    node.links.cap(&connection);
                     conversations.spawn(Conversation { node: node.clone(), connection, meter }.run());
                 }
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Address, Incarnation, Site};
 use lazyjoin_protocol::session::Hello;
-use lazyjoin_wire::{Listener, Security};
+use lazyjoin_wire::{Cap, Listener, Security};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -17,6 +17,7 @@ use crate::disk::Disk;
 use crate::dispatch::Dispatcher;
 use crate::node::{Damage, Node};
 use crate::session::Sessions;
+use crate::transfer::Links;
 use crate::{Config, MEMORY_BYTES_MIN, WorkerError, serve, store};
 
 /// How long a stopping worker waits for its scratch to be cleared. The next start does the rest.
@@ -49,7 +50,8 @@ impl Worker {
             let (lock, free_bytes) = take_data_folder(&disk)?;
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
-            Ok::<_, WorkerError>((lock, Node::new(budget, disk, settings.input, keys, reporter)))
+            let links = Links::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
+            Ok::<_, WorkerError>((lock, Node::new(budget, disk, settings.input, links, reporter)))
         });
         let (_data_lock, node) = opening.await?;
 
@@ -79,15 +81,21 @@ impl Worker {
         self.node.pulse.clone()
     }
 
-    /// Works until `shutdown` is cancelled, and then returns promptly, whatever the disk is doing.
+    /// Once this is cancelled, the worker takes no new work, and stops when no join needs it.
+    pub fn drain(&self) -> CancellationToken {
+        self.node.drain.clone()
+    }
+
+    /// Works until it has drained, or has been retired. If `shutdown` is cancelled first, it returns
+    /// promptly, whatever the disk is doing.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), WorkerError> {
         let Worker { node, hello, coordinators, security, mut listener, damage, _data_lock } = self;
         let (signal, signals) = mpsc::channel(SIGNALS_QUEUED_MAX);
         let sessions = Sessions::new(node.clone(), security, coordinators, hello, signal);
         let outcome = tokio::select! {
             () = shutdown.cancelled() => Ok(()),
-            refusal = sessions.run() => Err(refusal),
-            never = Dispatcher::new(node.clone()).run(signals, damage) => never,
+            ending = sessions.run() => ending,
+            () = Dispatcher::new(node.clone()).run(signals, damage) => Ok(()),
             never = serve::serve(&node, &mut listener) => never,
             never = crate::litter::sweep(&node.disk) => never,
             never = store::scrub(node.clone()) => never,

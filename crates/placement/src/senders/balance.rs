@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lazyjoin_model::WorkerId;
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::client::{Direction, WorkerState};
 
 use super::{Senders, SplitState};
 use crate::shares::CRAWLING;
@@ -37,7 +37,7 @@ impl Senders {
         let is_able = |state: &SplitState, worker| {
             let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
             let can_scan = view.fleet.takes_work(worker) && !state.scans.iter().any(is_overdue);
-            let can_serve = view.fleet.is_live(worker) && !view.fleet.is_disk_stalled(worker);
+            let can_serve = view.fleet.state(worker) == WorkerState::Up;
             if state.scanned_by.contains(&worker) { can_serve } else { can_scan }
         };
 

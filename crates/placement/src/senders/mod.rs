@@ -129,7 +129,7 @@ impl Senders {
         for at in 0..self.splits.len() {
             self.list_sources(at, view, shares);
         }
-        for worker in view.fleet.willing() {
+        for worker in view.fleet.live() {
             self.dispatch(worker, view, shares, out);
         }
     }
@@ -160,9 +160,10 @@ impl Senders {
 
     /// Keeps one scan waiting at the worker beyond those that it can run.
     pub fn dispatch(&mut self, worker: WorkerId, view: View, shares: &Shares, out: &mut Vec<Step>) {
-        let capacity = view.fleet.capacity(worker).filter(|_| view.fleet.takes_work(worker));
+        let capacity = view.fleet.capacity(worker).filter(|_| view.fleet.is_fit(worker));
+        let may_steal = !shares.are_fixed() && !view.fleet.is_leaving(worker);
         while capacity.is_some_and(|capacity| self.workers[worker].scans <= capacity.scans)
-            && let Some(at) = self.next_scan(worker, shares)
+            && let Some(at) = self.next_scan(worker, may_steal)
         {
             let state = &mut self.splits[at];
             state.scans.push((worker, view.fleet.now()));
@@ -175,7 +176,7 @@ impl Senders {
         }
     }
 
-    fn next_scan(&mut self, worker: WorkerId, shares: &Shares) -> Option<usize> {
+    fn next_scan(&mut self, worker: WorkerId, may_steal: bool) -> Option<usize> {
         while let Some(at) = self.workers[worker].queue.pop_front() {
             let state = &self.splits[at];
             let is_wanted = |assignee| assignee == worker || self.workers[assignee].doubted;
@@ -183,7 +184,7 @@ impl Senders {
                 return Some(at);
             }
         }
-        if shares.are_fixed() { None } else { self.steal(worker) }
+        if may_steal { self.steal(worker) } else { None }
     }
 
     pub fn scanned(
@@ -357,6 +358,14 @@ impl Senders {
 
     pub fn has_scanned_all(&self, worker: WorkerId) -> bool {
         self.workers[worker].scans == 0 && self.workers[worker].queue.is_empty()
+    }
+
+    /// Whether some split is the worker's to serve, or has yet to be scanned by its successor.
+    pub fn needs(&self, worker: WorkerId) -> bool {
+        self.splits.iter().filter(|state| self.scope.has(state.id)).any(|state| {
+            let is_ready = state.assignee.is_some_and(|it| state.scanned_by.contains(&it));
+            state.assignee == Some(worker) || (!is_ready && state.scanned_by.contains(&worker))
+        })
     }
 
     /// Whether every split has a live holder.

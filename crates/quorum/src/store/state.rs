@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use lazyjoin_model::Seating;
 use openraft::storage::{EntryResponder, IOFlushed, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +37,7 @@ struct Shared<M> {
 struct Applied {
     meta: SnapshotMeta,
     bytes_since_snapshot: usize,
+    seating: Option<Seating>,
 }
 
 impl<M: Machine> State<M> {
@@ -60,6 +62,11 @@ impl<M: Machine> State<M> {
         self.0.applied.lock().meta.clone()
     }
 
+    /// Unlike [`State::read`], this never waits for a command to be applied.
+    pub fn seating(&self) -> Option<Seating> {
+        self.0.applied.lock().seating.clone()
+    }
+
     pub fn wants_snapshot(&self) -> bool {
         let snapshot_bytes = self.0.snapshot.lock().as_ref().map_or(0, |last| last.snapshot.len());
         self.0.applied.lock().bytes_since_snapshot > snapshot_bytes.max(LOG_BYTES_MIN)
@@ -71,7 +78,8 @@ impl<M: Machine> State<M> {
             let restored = decode(&snapshot)?;
             let mut machine = shared.machine.write();
             *machine = restored;
-            *shared.applied.lock() = Applied { meta, bytes_since_snapshot: 0 };
+            *shared.applied.lock() =
+                Applied { meta, bytes_since_snapshot: 0, seating: machine.seating() };
             Ok(())
         })
         .await
@@ -103,6 +111,7 @@ impl<M: Machine> Shared<M> {
         let outcome = command.map(|command| encode(&machine.apply(command)).into());
         let mut applied = self.applied.lock();
         applied.bytes_since_snapshot += weight_bytes(&entry);
+        applied.seating = machine.seating();
         applied.meta.last_log_id = Some(entry.log_id);
         if let EntryPayload::Membership(membership) = entry.payload {
             applied.meta.last_membership = Membership::new(Some(entry.log_id), membership);

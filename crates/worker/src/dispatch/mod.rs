@@ -37,6 +37,8 @@ const PACE_MAX: Duration = Duration::from_secs(60);
 const BACKLOG_MAX: usize = 16;
 /// Beyond this the oldest news is dropped, and the next leader learns it from an inventory.
 const UNSENT_MAX: usize = 4096;
+/// A draining worker that has had no leader for this long has nobody to hand over to.
+const LEADERLESS_MAX: Duration = Duration::from_secs(3);
 
 pub struct Dispatcher {
     node: Arc<Node>,
@@ -57,6 +59,10 @@ pub struct Dispatcher {
     copies: BTreeMap<SegmentId, CopyTask>,
     copy_turns: Arc<Semaphore>,
     questions: HashMap<Id, Task>,
+    /// The writing of the list of coordinators.
+    noting: Vec<Task>,
+    session_ended_at: Instant,
+    is_dismissed: bool,
 }
 
 impl Dispatcher {
@@ -83,18 +89,29 @@ impl Dispatcher {
             copies: BTreeMap::new(),
             copy_turns: Arc::new(Semaphore::new(COPIES_IN_FLIGHT)),
             questions: HashMap::new(),
+            noting: Vec::new(),
+            session_ended_at: Instant::now(),
+            is_dismissed: false,
         }
     }
 
+    /// Returns once the worker has drained.
     pub async fn run(
         mut self,
         mut signals: mpsc::Receiver<Signal>,
         mut damage: mpsc::UnboundedReceiver<Damage>,
-    ) -> ! {
+    ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        let drain = self.node.drain.clone();
+        let mut is_draining = false;
+        while !(is_draining && self.has_drained()) {
             tokio::select! {
+                () = drain.cancelled(), if !is_draining => {
+                    tracing::info!(joins = self.jobs.len(), "draining");
+                    is_draining = true;
+                    self.beat();
+                }
                 Some(signal) = signals.recv() => self.heed(signal),
                 Some(damage) = damage.recv() => self.report_damage(damage),
                 (task, done) = self.tasks.next() => {
@@ -109,6 +126,13 @@ impl Dispatcher {
             }
             self.drive_pulls();
         }
+    }
+
+    /// Readers and repairs are not waited for: they move to the other copy.
+    fn has_drained(&self) -> bool {
+        let is_leaderless =
+            self.session.is_none() && self.session_ended_at.elapsed() > LEADERLESS_MAX;
+        self.jobs.is_empty() || self.is_dismissed || is_leaderless
     }
 
     fn heed(&mut self, signal: Signal) {
@@ -126,7 +150,7 @@ impl Dispatcher {
             }
             Signal::Orders(orders) => orders.into_iter().for_each(|order| self.obey(order)),
             Signal::Ended => {
-                self.session = None;
+                (self.session, self.session_ended_at) = (None, Instant::now());
                 self.questions.clear();
                 self.jobs.values_mut().for_each(|job| job.scans.clear());
             }
@@ -136,7 +160,19 @@ impl Dispatcher {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Pace(pace) => self.pace = pace.clamp(PACE_MIN, PACE_MAX),
-            Order::Peers(peers) => self.roster.extend(peers.iter().cloned()),
+            Order::Peers(peers) => {
+                for (peer, address) in peers.iter() {
+                    if self.roster.insert(*peer, address.clone()).is_some_and(|old| old != *address)
+                    {
+                        self.node.links.forget(*peer);
+                    }
+                }
+            }
+            Order::Dismiss => self.is_dismissed = true,
+            Order::Coordinators(named) => {
+                let noting = self.node.coordinators.learn(named);
+                self.noting.push(self.tasks.spawn(noting, |()| Done::Noted));
+            }
             Order::Open(brief) => self.open(brief),
             Order::Job(job, order) => self.obey_for_job(job, order),
             Order::Close(job) => self.close(job),
@@ -173,6 +209,7 @@ impl Dispatcher {
             Done::Filter(claim, bytes) => self.finish_filter(claim, bytes),
             Done::Join(claim, outcome) => self.finish_join(task, claim, outcome),
             Done::Copy(segment, outcome) => self.finish_copy(task, segment, outcome),
+            Done::Noted => self.noting.retain(|it| it.id() != task),
             Done::Answer(number, answer) => {
                 if self.questions.remove(&task).is_some() {
                     self.emit(Event::Answer(number, answer));
@@ -209,7 +246,7 @@ impl Dispatcher {
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.counters.total())).collect(),
             disk_busy: self.node.disk.take_busy(now),
             disk_stalled: self.node.disk.is_stalled(now),
-            draining: false,
+            draining: self.node.drain.is_cancelled(),
         };
         self.node.pulse.note(&heartbeat);
         self.emit(Event::Heartbeat(heartbeat));

@@ -16,6 +16,7 @@ pub enum Done {
     Filter(SegmentId, Option<Bytes>),
     Join(SegmentId, Result<Written, Fault>),
     Copy(SegmentId, Result<(), Setback>),
+    Noted,
     Answer(u64, Answer),
 }
 

@@ -53,15 +53,19 @@ impl Sessions {
         Sessions { search: Search { node, security, coordinators, hello, followed: None }, signals }
     }
 
-    /// Returns only if the worker is turned away from the start.
-    pub async fn run(mut self) -> WorkerError {
+    /// Returns when the worker is retired, or with an error if it is turned away from the start.
+    pub async fn run(mut self) -> Result<(), WorkerError> {
         let mut next = None;
         loop {
             let welcome = match next {
                 Some(welcome) => welcome,
                 None => match self.search.find(None).await {
                     Ok(welcome) => welcome,
-                    Err(reason) => return WorkerError::Refused(reason),
+                    Err(WorkerError::Retired) if self.search.followed.is_some() => {
+                        tracing::info!("{}", WorkerError::Retired);
+                        return Ok(());
+                    }
+                    Err(refusal) => return Err(refusal),
                 },
             };
             self.search.followed = Some((welcome.cluster, welcome.term));
@@ -87,7 +91,7 @@ impl Sessions {
         let ended = tokio::select! {
             ended = speak(sender, held.await.ok()?, queued) => ended,
             ended = self.listen(receiver) => ended,
-            offer = self.await_successor(&leader, &meter) => return Some(offer),
+            offer = self.await_successor(&leader, &meter) => return offer,
         };
         tracing::info!(%leader, reason = ended.err().map(|error| error.to_string()), "session ended");
         None
@@ -99,7 +103,7 @@ impl Sessions {
     }
 
     /// Searches whenever the leader is silent, and stops as soon as it is heard again.
-    async fn await_successor(&self, leader: &Address, meter: &Meter) -> Welcome {
+    async fn await_successor(&self, leader: &Address, meter: &Meter) -> Option<Welcome> {
         let mut silence = Duration::ZERO;
         loop {
             let bytes = meter.bytes_read();
@@ -108,7 +112,7 @@ impl Sessions {
                 silence if silence < SILENCE_HOPELESS => (Some(Some(leader)), SILENCE_HOPELESS),
                 _ => (Some(None), Duration::MAX),
             };
-            let search = async { self.search.find(spared?).await.ok() };
+            let search = async { Some(self.search.find(spared?).await) };
             let watch = async {
                 while silence < until && meter.bytes_read() == bytes {
                     sleep(SILENCE_STEP).await;
@@ -116,7 +120,7 @@ impl Sessions {
                 }
             };
             tokio::select! {
-                Some(offer) = search => return offer,
+                Some(offer) = search => return offer.ok(),
                 () = watch => {}
             }
             if meter.bytes_read() > bytes {

@@ -12,6 +12,7 @@ use lazyjoin_protocol::session::{Greeting, Hello};
 use lazyjoin_wire::{CONNECT_TIMEOUT, Connection, Purpose, Security, WireError};
 use tokio::time::{sleep, timeout};
 
+use crate::WorkerError;
 use crate::node::Node;
 
 /// The mean pause between two hellos to one coordinator. It grows as a search drags on.
@@ -51,18 +52,21 @@ enum Reply {
     Welcome(Box<Welcome>),
     Hint(Address),
     Refusal(String),
+    Retired,
     Nothing,
 }
 
 impl Search {
     /// Says nothing to `spared`, for whom a hello would end the session that it has. Fails only
-    /// if every coordinator refuses a worker that has never had a session.
-    pub async fn find(&self, spared: Option<&Address>) -> Result<Welcome, String> {
+    /// if the worker has been retired, or has never had a session and every coordinator refuses it.
+    pub async fn find(&self, spared: Option<&Address>) -> Result<Welcome, WorkerError> {
         let began = Instant::now();
         let probe = |address, pause| {
             self.probe(Probe { address, connection: None, patience: PATIENCE_STEP }, pause)
         };
-        let listed = self.coordinators.iter().filter(|&address| Some(address) != spared);
+        let named = self.node.coordinators.named();
+        let listed =
+            self.coordinators.iter().chain(&named).filter(|&address| Some(address) != spared);
         let mut refusals: BTreeMap<_, _> = listed.map(|address| (address.clone(), None)).collect();
         let mut probes: FuturesUnordered<_> =
             refusals.keys().map(|address| probe(address.clone(), Duration::ZERO)).collect();
@@ -75,7 +79,7 @@ impl Search {
                 Reply::Hint(leader)
                     if spared.is_none()
                         && !refusals.contains_key(&leader)
-                        && refusals.len() < self.coordinators.len() + HINTS_MAX =>
+                        && refusals.len() < self.coordinators.len() + named.len() + HINTS_MAX =>
                 {
                     refusals.insert(leader.clone(), None);
                     probes.push(probe(leader, pause));
@@ -83,11 +87,12 @@ impl Search {
                 Reply::Refusal(reason) => {
                     let earlier = refusals.insert(asked.address.clone(), Some(reason.clone()));
                     if self.followed.is_none() && refusals.values().all(Option::is_some) {
-                        return Err(reason);
+                        return Err(WorkerError::Refused(reason));
                     } else if earlier.flatten().is_none() {
                         tracing::warn!("{reason}");
                     }
                 }
+                Reply::Retired => return Err(WorkerError::Retired),
                 Reply::Hint(_) | Reply::Nothing => {}
             }
             probes.push(self.probe(asked, pause));
@@ -141,6 +146,7 @@ impl Search {
                 let leader = probe.address.clone();
                 Reply::Welcome(Box::new(Welcome { connection, leader, me, cluster, term }))
             }
+            Greeting::Retired => Reply::Retired,
             Greeting::Welcome { cluster, .. } | Greeting::Stranger { cluster } => {
                 Reply::Refusal(format!(
                     "{} is in cluster {cluster}, and this worker belongs to another; check \

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lazyjoin_model::{Address, WorkerId};
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_protocol::session::Flow;
-use lazyjoin_wire::{Connection, Meter, Purpose, Security, WireError};
+use lazyjoin_wire::{Cap, Connection, Meter, Purpose, Security, WireError};
 use tokio::time::timeout;
 
 use super::Setback;
@@ -22,6 +22,7 @@ const SILENCE_STEP: Duration = Duration::from_millis(250);
 
 pub struct Links {
     security: Security,
+    cap: Option<Cap>,
     /// The most recently used is last.
     idle: Mutex<VecDeque<Idle>>,
     gauges: Mutex<Gauges>,
@@ -63,8 +64,8 @@ struct Watch<'a> {
 }
 
 impl Links {
-    pub fn new(security: Security) -> Links {
-        Links { security, idle: Mutex::default(), gauges: Mutex::default() }
+    pub fn new(security: Security, cap: Option<Cap>) -> Links {
+        Links { security, cap, idle: Mutex::default(), gauges: Mutex::default() }
     }
 
     /// Sends `request`, and returns once the answer has begun. `meter` counts what arrives.
@@ -79,6 +80,7 @@ impl Links {
         let transfer = lock(&self.gauges).begin(peer.id, meter.clone());
         let begin = async |mut connection: Box<Connection>| {
             connection.attach_meter(meter.clone());
+            self.cap(&connection);
             connection.send(request).await?;
             Ok((connection.recv().await?, connection))
         };
@@ -99,6 +101,11 @@ impl Links {
         Ok(Exchange { watch, connection: Some(connection), first: Some(first) })
     }
 
+    /// Every data connection passes here, whichever end dialled. Sessions do not, so never wait.
+    pub fn cap(&self, connection: &Connection) {
+        self.cap.iter().for_each(|cap| connection.attach_cap(cap));
+    }
+
     pub fn take_flows(&self, now: Instant) -> Vec<Flow> {
         lock(&self.gauges).take_flows(now)
     }
@@ -106,6 +113,11 @@ impl Links {
     pub fn close_old(&self, now: Instant) {
         let mut idle = lock(&self.idle);
         while idle.pop_front_if(|oldest| now - oldest.since > IDLE_MAX).is_some() {}
+    }
+
+    /// The id has gone to another worker.
+    pub fn forget(&self, peer: WorkerId) {
+        self.close_idle(|idle| idle.peer == peer);
     }
 
     fn close_idle(&self, doomed: impl Fn(&Idle) -> bool) {

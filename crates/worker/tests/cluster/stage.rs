@@ -66,6 +66,7 @@ impl Stage {
             memory_bytes: 16 * MIB,
             scratch_bytes: None,
             threads: 2,
+            bandwidth_bytes_per_second: None,
             machine: None,
             rack: None,
         }
