@@ -1,0 +1,29 @@
+"""Runs joins on a lazyjoin cluster, and streams its tables as Arrow.
+
+>>> client = lazyjoin.Client()
+>>> client.join("scans", "parcels", on="parcel_id", into="enriched")
+>>> enriched = client.read("enriched")
+>>> duckdb.sql("SELECT city, count(*) FROM enriched GROUP BY city")
+"""
+
+from lazyjoin._client import Client, JobOptions, JoinOptions
+from lazyjoin._errors import BadInputError, FailedError, LazyjoinError, OutcomeUnknownError
+from lazyjoin._progress import Progress, SlowLink
+from lazyjoin._records import Job, Summary, TableStatus
+from lazyjoin._table import Table
+
+__all__ = [
+    "BadInputError",
+    "Client",
+    "FailedError",
+    "Job",
+    "JobOptions",
+    "JoinOptions",
+    "LazyjoinError",
+    "OutcomeUnknownError",
+    "Progress",
+    "SlowLink",
+    "Summary",
+    "Table",
+    "TableStatus",
+]

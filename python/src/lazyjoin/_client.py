@@ -1,0 +1,199 @@
+"""A cluster, as its users see it. Each method is one run of the `lazyjoin` command."""
+
+import itertools
+import os
+import secrets
+from collections.abc import Callable, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import Any, Literal, TypedDict, Unpack
+
+from lazyjoin._command import Json, Run
+from lazyjoin._errors import BadInputError
+from lazyjoin._progress import Display, Progress
+from lazyjoin._records import Job, Summary, TableStatus
+from lazyjoin._table import Table
+
+Path = str | os.PathLike[str]
+Duration = str | timedelta
+Keys = str | Sequence[str] | Mapping[str, str]
+
+
+class JobOptions(TypedDict, total=False):
+    replace: bool
+    """Replace the table if it exists, atomically."""
+    job_id: str
+    """A second call with the same id attaches to the first job, and never repeats it."""
+    patience: Duration
+    """How long to go without progress, or without a quorum, before giving up."""
+    progress: bool | Callable[[Progress], object]
+    """Called about twice a second. `True`, the default, shows progress on stderr."""
+
+
+class JoinOptions(JobOptions, total=False):
+    how: Literal["inner", "left", "right", "full", "semi", "anti"]
+    left_where: str
+    """A SQL expression. Only the left rows for which it is true are joined."""
+    right_where: str
+    suffixes: tuple[str, str]
+    """For the columns that both tables have."""
+    select: Sequence[str]
+    placement: Literal["lazy", "weighted", "even"]
+
+
+class Client:
+    """Holds no connection, so it is safe to share between threads, to fork and to pickle.
+
+    What is not given comes from `LAZYJOIN_COORDINATORS` and `LAZYJOIN_KEYS`.
+    """
+
+    def __init__(
+        self,
+        coordinators: str | Sequence[str] | None = None,
+        keys: Path | None = None,
+        *,
+        insecure: bool = False,
+    ) -> None:
+        coordinators = coordinators or os.environ.get("LAZYJOIN_COORDINATORS", "").strip()
+        # Without this, `join` would take its tables for folders and join them here.
+        if not coordinators:
+            raise BadInputError(
+                "no cluster is configured; pass `coordinators` or set LAZYJOIN_COORDINATORS "
+                "(`lazyjoin local` starts a cluster on this machine)",
+                "usage",
+            )
+        self._cluster = _flags({"coordinators": coordinators, "keys": keys, "insecure": insecure})
+
+    def join(
+        self, left: str, right: str, *, on: Keys, into: str, **options: Unpack[JoinOptions]
+    ) -> Summary:
+        """Joins two tables into a third, and waits for the commit.
+
+        `on` is a column, several, or a mapping from left names to right names. An exception in
+        this process, such as Ctrl-C, leaves the job running: `cancel` stops it.
+        """
+        return self._run_job("join", [left, right], {"on": on, "into": into, **options})
+
+    def dry_run(
+        self, left: str, right: str, *, on: Keys, into: str, **options: Unpack[JoinOptions]
+    ) -> dict[str, Any]:
+        """Checks a join, and returns its plan, sizes and expected time. Nothing is run."""
+        flags = {"on": on, "into": into, **options, "progress": None, "dry_run": True}
+        return self._ask("join", [left, right], flags)
+
+    def attach(self, table: str, folder: str, **options: Unpack[JobOptions]) -> Summary:
+        """Registers the Parquet files that lie in a folder under the workers' `--input`."""
+        return self._run_job("attach", [table, folder], dict(options))
+
+    def load(self, table: str, *paths: Path, **options: Unpack[JobOptions]) -> Summary:
+        """Uploads Parquet files, or folders of them, as two scattered copies."""
+        return self._run_job("load", [table, *(os.fspath(p) for p in paths)], dict(options))
+
+    def read(
+        self,
+        table: str,
+        *,
+        columns: Sequence[str] | None = None,
+        limit: int | None = None,
+        patience: Duration | None = None,
+    ) -> Table:
+        """The table as it is committed now. Other columns, and rows past `limit`, are not fetched.
+
+        Reading fails once no copy of some file has been in reach for `patience`.
+        """
+        names = [columns] if isinstance(columns, str) else columns
+        if names is not None and not names:
+            raise BadInputError("`columns` is empty; name some, or leave it out", "usage")
+        flags = [*_flags({"patience": patience}), *(f"--column={name}" for name in names or [])]
+        return Table(["cat", *self._cluster, *flags], table, limit)
+
+    def export(self, table: str, folder: Path, *, patience: Duration | None = None) -> None:
+        """Writes a table as `folder/*.parquet`: all of it, or an error and no folder."""
+        self._ask("export", [table, os.fspath(folder)], {"patience": patience})
+
+    def tables(self) -> list[TableStatus]:
+        return [TableStatus.from_json(table) for table in self._ask("tables", [], {})["tables"]]
+
+    def status(self) -> dict[str, Any]:
+        """The leader, the workers and the running jobs, as `lazyjoin status --json` has them."""
+        return self._ask("status", [], {})
+
+    def job(self, job_id: str) -> Job:
+        return Job.from_json(self._ask("job", [job_id], {}))
+
+    def cancel(self, job_id: str) -> Job:
+        """Raises `FailedError`, of the kind `too_late`, if the job has committed."""
+        with self._start("cancel", [job_id], {}) as run:
+            return Job.from_json(run.finish(changes=True, job_id=job_id))
+
+    def drop(self, table: str) -> None:
+        with self._start("drop", [table], {}) as run:
+            run.finish(changes=True)
+
+    def job_id_for(self, task: str) -> str:
+        """The id under which to do a scheduler's `task`, on its first try or any later one.
+
+        It is the first of `task.1`, `task.2`, ... that the cluster does not record as failed or
+        cancelled. So a retry attaches to a job that is running or committed, and starts another
+        only when the last one can never publish. An error on an earlier try proves no such thing.
+        """
+        for job_id in (f"{task}.{number}" for number in itertools.count(1)):
+            try:
+                if self.job(job_id).state in ("running", "committed"):
+                    break
+            except BadInputError as error:
+                if error.kind == "no_such_job":
+                    break
+                raise
+        return job_id
+
+    def _run_job(self, command: str, words: list[str], options: dict[str, Any]) -> Summary:
+        display = Display()
+        progress = options.pop("progress", True)
+        show = display if progress is True else progress or (lambda _: None)
+        job_id = options.get("job_id") or f"{datetime.now(UTC):%Y%m%d}-{secrets.token_hex(6)}"
+        try:
+            with self._start(command, words, {**options, "job_id": job_id}) as run:
+                ending = run.finish(
+                    changes=True,
+                    job_id=job_id,
+                    on_progress=lambda json: show(Progress.from_json(job_id, json)),
+                )
+        except KeyboardInterrupt as interrupt:
+            interrupt.add_note(f"job `{job_id}` may still commit; `cancel` stops it")
+            raise
+        finally:
+            display.clear()
+        summary = Summary.from_json(ending)
+        if progress is True:
+            display.warn(summary.warnings)
+        return summary
+
+    def _ask(self, command: str, words: list[str], options: Mapping[str, object]) -> Json:
+        with self._start(command, words, options) as run:
+            return run.finish()
+
+    def _start(self, command: str, words: list[str], options: Mapping[str, object]) -> Run:
+        return Run([command, *self._cluster, *_flags(options), "--", *words])
+
+
+def _flags(options: Mapping[str, object]) -> list[str]:
+    """Each option is the flag of the same name. The command refuses those that it does not know."""
+    flags = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        match value:
+            case None | False:
+                pass
+            case True:
+                flags.append(flag)
+            case str() | os.PathLike():
+                flags.append(f"{flag}={os.fspath(value)}")
+            case timedelta():
+                flags.append(f"{flag}={value // timedelta(milliseconds=1)}ms")
+            case Mapping():
+                flags.append(f"{flag}={','.join(f'{a}={b}' for a, b in value.items())}")
+            case Sequence():
+                flags.append(f"{flag}={','.join(value)}")
+            case _:
+                raise TypeError(f"`{name}` cannot be {value!r}")
+    return flags

@@ -1,0 +1,108 @@
+"""One run of the `lazyjoin` command, followed through its `--events`.
+
+A run succeeds only if the command both says so and exits with 0. It never outlives its `with`.
+"""
+
+import functools
+import importlib.metadata
+import json
+import os
+import shutil
+import subprocess
+from collections import deque
+from collections.abc import Callable, Sequence
+from io import BufferedReader
+from pathlib import Path
+from typing import Any, Self
+
+from lazyjoin._errors import BadInputError, FailedError, OutcomeUnknownError
+
+Json = dict[str, Any]
+
+ERRORS_BY_EXIT_CODE = {1: FailedError, 2: BadInputError, 3: OutcomeUnknownError}
+# Long enough for an interrupted load to cancel itself.
+STOP_SECONDS = 5
+REMARKS_KEPT = 10
+
+
+def binary() -> str:
+    return os.environ.get("LAZYJOIN_BINARY") or _installed_binary()
+
+
+@functools.cache
+def _installed_binary() -> str:
+    """The one that came with this package, whether or not its environment is activated."""
+    try:
+        files = importlib.metadata.files("lazyjoin") or []
+    except importlib.metadata.PackageNotFoundError:
+        files = []
+    paths = (Path(file.locate()).resolve() for file in files if file.name == "lazyjoin")
+    found = next((str(path) for path in paths if path.is_file()), None) or shutil.which("lazyjoin")
+    if found is None:
+        raise BadInputError(
+            "cannot find the `lazyjoin` command; install the package again", "usage"
+        )
+    return found
+
+
+class Run:
+    def __init__(self, arguments: Sequence[str], *, keep_output: bool = False) -> None:
+        self._process = subprocess.Popen(
+            [binary(), "--events", *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE if keep_output else subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for pipe in (self._process.stdout, self._process.stderr):
+            if pipe is not None:
+                pipe.close()
+        self._process.terminate()
+        try:
+            self._process.wait(STOP_SECONDS)
+        except subprocess.TimeoutExpired:
+            self._process.kill()
+            self._process.wait()
+
+    @property
+    def output(self) -> BufferedReader:
+        assert isinstance(self._process.stdout, BufferedReader)
+        return self._process.stdout
+
+    def finish(
+        self,
+        *,
+        changes: bool = False,
+        job_id: str | None = None,
+        on_progress: Callable[[Json], object] = lambda _: None,
+    ) -> Json:
+        """Waits for the end. The death of a command that `changes` things leaves them in doubt."""
+        assert self._process.stderr is not None
+        if self._process.stdout is not None:
+            self._process.stdout.close()
+        ending: Json = {}
+        remarks: deque[str] = deque(maxlen=REMARKS_KEPT)
+        for line in self._process.stderr:
+            try:
+                event = json.loads(line) if line.startswith(b"{") else {}
+            except ValueError:
+                event = {}
+            if "progress" in event:
+                on_progress(event["progress"])
+            elif "done" in event or "error" in event:
+                ending = event
+            else:
+                remarks.append(line.decode(errors="replace").rstrip())
+
+        code = self._process.wait()
+        if code == 0 and "done" in ending:
+            return dict(ending["done"])
+        if code in ERRORS_BY_EXIT_CODE and "error" in ending:
+            error = ending["error"]
+            raise ERRORS_BY_EXIT_CODE[code](error["error"], error["error_kind"], job_id)
+        message = "\n".join([f"the `lazyjoin` command died with status {code}", *remarks])
+        raise (OutcomeUnknownError if changes else FailedError)(message, "died", job_id)

@@ -1,0 +1,90 @@
+"""A real cluster on loopback, whose processes can be killed and frozen."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lazyjoin import Client
+from lazyjoin._command import binary
+
+HANG_SECONDS = 180
+SCANS = 3000
+PARCELS = 900
+
+
+class Cluster:
+    """Two workers, so each has a copy of every file. `input` has `scans` and `parcels`."""
+
+    def __init__(self, home: Path) -> None:
+        self.home = home
+        self.input = home / "input"
+        self.keys = home / "keys"
+        scans = {"id": [row % 1000 for row in range(SCANS)], "scan": list(range(SCANS))}
+        parcels = {"id": list(range(PARCELS)), "size": [row % 7 for row in range(PARCELS)]}
+        write(self.input / "scans" / "0.parquet", pa.table(scans))
+        write(self.input / "parcels" / "0.parquet", pa.table(parcels))
+
+        flags = ["--workers=2", "--memory=256MiB", "--threads=2", f"--input={self.input}"]
+        log = home / "local.log"
+        with log.open("w") as stderr:
+            self._process = subprocess.Popen(
+                [binary(), "local", f"--data={home}", *flags],
+                stdout=subprocess.PIPE,
+                stderr=stderr,
+                text=True,
+            )
+        assert self._process.stdout is not None
+        _, _, self.addresses = self._process.stdout.readline().strip().partition("=")
+        assert self.addresses, log.read_text()
+        nodes = [line.split() for line in log.read_text().splitlines()]
+        self.workers = [int(node[2]) for node in nodes if node and node[0].startswith("worker-")]
+        self.coordinators = [int(node[2]) for node in nodes if node and "coordinator-" in node[0]]
+        self.client = Client(self.addresses, self.keys)
+
+    def environment(self) -> dict[str, str]:
+        cluster = {"LAZYJOIN_COORDINATORS": self.addresses, "LAZYJOIN_KEYS": str(self.keys)}
+        return {**os.environ, **cluster}
+
+    def copies(self, worker: int) -> list[Path]:
+        return sorted((self.home / f"worker-{worker}").rglob("*.parquet"))
+
+    def stop(self) -> None:
+        self._process.terminate()
+        self._process.communicate()
+
+
+@contextmanager
+def frozen(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def children() -> set[int]:
+    """The processes that this one has started and not reaped."""
+    lists = Path("/proc/self/task").glob("*/children")
+    return {int(pid) for path in lists for pid in path.read_text().split()}
+
+
+def write(path: Path, table: pa.Table) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(table, path)
+
+
+def wait_until(holds: Callable[[], object]) -> None:
+    began = time.monotonic()
+    while not holds():
+        assert time.monotonic() - began < HANG_SECONDS, "it never happened"
+        time.sleep(0.02)

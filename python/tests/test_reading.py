@@ -1,0 +1,178 @@
+"""Every row once and undamaged, or an error, whatever happens to the workers."""
+
+import os
+import signal
+from collections.abc import Callable, Iterable
+from datetime import date, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from harness import Cluster, children, frozen, wait_until, write
+
+from lazyjoin import Client, FailedError, Table
+
+FILES = 2
+FILE_ROWS = 2_000_000
+
+CONSUMERS: dict[str, Callable[[Table], object]] = {
+    "pyarrow": lambda table: pa.table(table).num_rows,
+    "polars": lambda table: pl.DataFrame(table).height,
+    "duckdb": lambda table: duckdb.from_arrow(table).count("*").fetchall()[0][0],
+}
+
+
+@pytest.fixture
+def big(cluster: Cluster) -> pa.Table:
+    """Each of its files is far more than a reader holds, so a fault strikes in mid-file."""
+    rows = pa.table({"row": pa.array(range(FILES * FILE_ROWS))})
+    rows = rows.append_column("noise", pc.random(len(rows), initializer=1))
+    for file in range(FILES):
+        write(cluster.input / f"big/{file}.parquet", rows.slice(file * FILE_ROWS, FILE_ROWS))
+    cluster.client.load("big", cluster.input / "big")
+    return rows
+
+
+def in_order(batches: Iterable[pa.RecordBatch]) -> pa.Table:
+    return pa.Table.from_batches(list(batches)).sort_by("row")
+
+
+def spoil_middle(path: Path) -> None:
+    with path.open("r+b") as file:
+        file.seek(path.stat().st_size * 3 // 5)
+        file.write(b"not what was written")
+
+
+def test_types_come_through_a_join(cluster: Cluster, client: Client) -> None:
+    rows = pa.table(
+        {
+            "id": pa.array([1, 2]),
+            "text": pa.array(["é", None]),
+            "kind": pa.array(["a", "b"]).dictionary_encode(),
+            "price": pa.array([Decimal("1.25"), None]),
+            "day": pa.array([date(2027, 1, 1), None]),
+            "at": pa.array([datetime(2027, 1, 1), None], pa.timestamp("us", "Europe/Oslo")),
+            "stops": pa.array([[{"depot": 1}], []]),
+            "tags": pa.array([[("k", 1)], None], pa.map_(pa.string(), pa.int32())),
+        }
+    )
+    write(cluster.input / "typed/0.parquet", rows)
+    client.attach("typed", "typed")
+    client.join("typed", "parcels", on="id", how="semi", into="out")
+    out = client.read("out")
+    assert out.schema.types == rows.schema.types
+    assert sorted(out.to_arrow().to_pylist(), key=lambda row: row["id"]) == rows.to_pylist()
+    assert [consume(out) for consume in CONSUMERS.values()] == [2, 2, 2]
+
+
+def test_files_that_differ_in_layout_have_one_schema(cluster: Cluster) -> None:
+    names = pa.array(["a", "b"])
+    write(cluster.input / "t/0.parquet", pa.table({"row": [0, 1], "name": names}))
+    coded = pa.table({"name": names.dictionary_encode(), "row": pa.array([2, 3])})
+    write(cluster.input / "t/1.parquet", coded)
+    write(cluster.input / "t/2.parquet", coded.slice(0, 0))
+    cluster.client.attach("t", "t")
+    rows = in_order(cluster.client.read("t"))
+    assert rows.to_pydict() == {"row": [0, 1, 2, 3], "name": ["a", "b", "a", "b"]}
+    excerpt = cluster.client.read("t", columns=["name", "row"], limit=3).to_arrow()
+    assert list(excerpt.to_pydict().items()) == [("name", ["a", "b", "a"]), ("row", [0, 1, 2])]
+
+
+def test_an_empty_result_has_its_schema(client: Client) -> None:
+    client.join("parcels", "scans", on="id", how="anti", into="out")
+    assert pa.table(client.read("out")).to_pydict() == {"id": [], "size": []}
+
+
+def test_duckdb_may_scan_twice_or_stop_early(cluster: Cluster, big: pa.Table) -> None:
+    others = children()
+    with duckdb.connect() as database:
+        database.register("t", cluster.client.read("big", columns=["row"]))
+        count = database.execute("SELECT count(*) FROM t JOIN t AS u USING (row)").fetchall()
+        assert count == [(big.num_rows,)]
+        assert len(database.sql("FROM t LIMIT 3").fetchall()) == 3
+    wait_until(lambda: children() == others)
+
+
+@pytest.mark.parametrize("worker", [0, 1])
+def test_a_worker_dies_in_mid_stream(cluster: Cluster, big: pa.Table, worker: int) -> None:
+    batches = iter(cluster.client.read("big"))
+    first = next(batches)
+    os.kill(cluster.workers[worker], signal.SIGKILL)
+    assert in_order([first, *batches]).equals(big)
+
+
+def test_a_worker_and_the_quorum_freeze_in_mid_stream(cluster: Cluster, big: pa.Table) -> None:
+    batches = iter(cluster.client.read("big"))
+    first = next(batches)
+    with frozen(cluster.workers[0], *cluster.coordinators):
+        assert in_order([first, *batches]).equals(big)
+
+
+def test_damaged_copies_are_passed_over_and_made_again(cluster: Cluster, big: pa.Table) -> None:
+    def is_whole(path: Path) -> bool:
+        return path.exists() and b"not what was written" not in path.read_bytes()
+
+    copies = cluster.copies(0)
+    assert len(copies) == FILES
+    for copy in copies:
+        spoil_middle(copy)
+    assert in_order(cluster.client.read("big")).equals(big)
+    wait_until(lambda: any(map(is_whole, copies)))
+
+
+def test_losing_both_copies_raises(cluster: Cluster, big: pa.Table) -> None:
+    batches = iter(cluster.client.read("big", patience="1s"))
+    next(batches)
+    for worker in cluster.workers:
+        os.kill(worker, signal.SIGKILL)
+    with pytest.raises(FailedError) as raised:
+        list(batches)
+    assert raised.value.kind == "stuck"
+
+
+@pytest.mark.parametrize("consumer", CONSUMERS)
+def test_no_consumer_takes_part_for_all(cluster: Cluster, big: pa.Table, consumer: str) -> None:
+    cluster.client.attach("attached", "big")
+    spoil_middle(cluster.input / "big/1.parquet")
+    with pytest.raises(Exception, match="its contents have changed"):
+        CONSUMERS[consumer](cluster.client.read("attached", patience="1s"))
+
+
+def test_a_killed_command_raises(cluster: Cluster, big: pa.Table) -> None:
+    others = children()
+    batches = iter(cluster.client.read("big"))
+    next(batches)
+    (command,) = children() - others
+    os.kill(command, signal.SIGKILL)
+    with pytest.raises(FailedError) as raised:
+        list(batches)
+    assert raised.value.kind == "died"
+
+
+def test_two_versions_are_never_mixed(cluster: Cluster, client: Client) -> None:
+    table = client.read("scans")
+    client.attach("scans", "parcels", replace=True)
+    with pytest.raises(FailedError) as raised:
+        list(table)
+    assert raised.value.kind == "withdrawn"
+
+
+def test_memory_does_not_grow_with_a_row_group(cluster: Cluster) -> None:
+    rows = pa.table({"noise": pc.random(32_000_000)})
+    pq.write_table(rows, cluster.home / "wide.parquet", row_group_size=rows.num_rows)
+    table_bytes = cluster.client.load("t", cluster.home / "wide.parquet").bytes
+
+    others, rows_left = children(), rows.num_rows
+    for batch in cluster.client.read("t"):
+        rows_left -= batch.num_rows
+        if rows_left < rows.num_rows // 4:
+            (command,) = children() - others
+            status = Path(f"/proc/{command}/status").read_text().split()
+            assert 1024 * int(status[status.index("VmHWM:") + 1]) < table_bytes / 3
+            break
+    assert (rows_left > 0, children()) == (True, others)
