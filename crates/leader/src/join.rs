@@ -14,8 +14,9 @@ use rand::Rng;
 use crate::Cluster;
 use crate::commit::Committer;
 use crate::objects::Survey;
+use crate::patience::Evidence;
 use crate::summary::Record;
-use crate::watch::{Headway, Watch};
+use crate::watch::Watch;
 
 /// Every serial of a job that is being redone is at least this, and every earlier one is less.
 const REDO_SERIAL_MIN: u64 = 1 << 63;
@@ -35,9 +36,7 @@ pub(crate) struct Join {
     pub survey: Option<Survey>,
     pub record: Record,
     pub watch: Watch,
-    headway: Headway,
-    /// At each, the count of steps starts afresh, through no fault of anyone.
-    milestones: u64,
+    pub evidence: Evidence,
     /// How often the ledger has gained.
     gains: usize,
 }
@@ -74,8 +73,7 @@ impl Join {
             survey: None,
             record: Record::new(watch.started_at),
             watch,
-            headway: Headway::default(),
-            milestones: 0,
+            evidence: Evidence::default(),
             gains: 0,
         };
         join.open_everywhere(cluster);
@@ -110,23 +108,11 @@ impl Join {
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.drive(cluster, Schedule::review);
         self.try_commit(cluster);
-
-        let Some(view) = cluster.view(self.job) else { return };
-        if std::mem::replace(&mut self.milestones, self.schedule.milestones()) < self.milestones {
-            self.watch.advance(cluster);
-            self.headway = Headway::default();
-        }
-        let steps = self.schedule.steps_done(view);
-        self.headway.note(steps, view.fleet.now(), &mut self.watch);
-        // Links serve claims and copies in turn, so this join may only be waiting behind another.
-        let is_queued =
-            self.schedule.has_all_inputs() && self.watch.is_recent(cluster.gained_at, cluster);
-        if self.watch.has_expired(cluster) && !self.headway.is_record(steps) && !is_queued {
-            self.watch.give_up(self.schedule.obstacles(view), cluster);
-        }
+        self.review_patience(cluster);
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &mut Cluster) {
+        self.hear_progress(worker, heartbeat, cluster);
         let Some(view) = cluster.view(self.job) else { return };
         self.schedule.hear(worker, heartbeat, view);
         if let Some(&(_, traffic)) = heartbeat.traffic.iter().find(|(job, _)| *job == self.job) {
@@ -136,6 +122,7 @@ impl Join {
 
     pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
         tracing::trace!(%worker, ?event);
+        self.hear_event(&event, cluster);
         self.record.note_event(&event, cluster.fleet.now());
         self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
     }
@@ -198,9 +185,7 @@ impl Join {
 
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
         if is_gain && self.gains <= ENTRIES_PER_SEGMENT_MAX * (segments + 10) {
-            cluster.gained_at = cluster.fleet.now();
-            self.watch.advance(cluster);
-            self.headway = Headway::default();
+            self.note_gain(cluster);
         }
         Ok(is_gain)
     }
@@ -215,7 +200,8 @@ impl Join {
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule = new_schedule(self.job, self.brief.spec.how, self.policy, cluster);
         self.committer = Committer::default();
-        (self.headway, self.gains) = (Headway::default(), 0);
+        self.gains = 0;
+        self.forget_records();
         self.open_everywhere(cluster);
     }
 }

@@ -13,8 +13,10 @@ mod departures;
 mod join;
 mod load;
 mod log;
+mod marks;
 mod objects;
 mod outbox;
+mod patience;
 mod requests;
 mod runs;
 mod status;
@@ -38,6 +40,7 @@ use crate::custody::Custody;
 use crate::log::Log;
 use crate::objects::Tidying;
 use crate::outbox::{Outbox, Topic};
+use crate::patience::Advances;
 use crate::requests::Poll;
 use crate::runs::Run;
 use crate::submit::Submission;
@@ -121,10 +124,9 @@ struct Cluster {
     fleet: Fleet,
     outbox: Outbox,
     random: StdRng,
-    /// When any join last made progress that its ledger shows.
-    gained_at: Duration,
     /// The job that is next to publish into each table in S3.
     turns: BTreeMap<Url, JobId>,
+    advances: Advances,
 }
 
 impl Leader {
@@ -150,8 +152,8 @@ impl Leader {
                 fleet: Fleet::default(),
                 outbox: Outbox::default(),
                 random,
-                gained_at: Duration::ZERO,
                 turns: BTreeMap::new(),
+                advances: Advances::default(),
             },
         }
     }

@@ -27,17 +27,22 @@ impl Watch {
         self.advanced_at = cluster.fleet.now();
     }
 
+    pub fn advance_to(&mut self, at: Duration) {
+        self.advanced_at = self.advanced_at.max(at);
+    }
+
+    /// How long something must go on before it is believed.
+    pub fn spell(&self) -> Duration {
+        self.patience / SPELLS_PER_PATIENCE
+    }
+
     /// How many times over the patience the job has now run.
     pub fn patiences_spent(&self, cluster: &Cluster) -> f64 {
         (cluster.fleet.now() - self.started_at).div_duration_f64(self.patience)
     }
 
     pub fn has_expired(&self, cluster: &Cluster) -> bool {
-        !self.is_recent(self.advanced_at, cluster)
-    }
-
-    pub fn is_recent(&self, at: Duration, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - at <= self.patience
+        cluster.fleet.now() - self.advanced_at > self.patience
     }
 
     /// Whether the job has stopped long enough to try something else, with patience left for that.
@@ -75,16 +80,15 @@ impl Headway {
         steps > self.record
     }
 
-    pub fn note(&mut self, steps: f64, now: Duration, watch: &mut Watch) {
+    /// Returns when a record was set, once that has stood for `lasting`.
+    pub fn note(&mut self, steps: f64, now: Duration, lasting: Duration) -> Option<Duration> {
         let spell = self.spell.get_or_insert(Spell { began_at: now, low: steps, high: steps });
         (spell.low, spell.high) = (spell.low.min(steps), spell.high.max(steps));
-        let is_over = |it: &mut Spell| now - it.began_at >= watch.patience / SPELLS_PER_PATIENCE;
-        if let Some(Spell { began_at, low, high }) = self.spell.take_if(is_over) {
-            if low > self.record {
-                watch.advanced_at = watch.advanced_at.max(began_at);
-            }
-            self.record = self.record.max(std::mem::replace(&mut self.last_high, high));
-        }
+        let Spell { began_at, low, high } =
+            self.spell.take_if(|it| now - it.began_at >= lasting)?;
+        let has_stood = low > self.record;
+        self.record = self.record.max(std::mem::replace(&mut self.last_high, high));
+        has_stood.then_some(began_at)
     }
 }
 
@@ -97,7 +101,8 @@ mod tests {
         let mut watch = Watch::new(JobId(0), Duration::from_secs(100), Duration::ZERO);
         let mut headway = Headway::default();
         for second in 0..1000 {
-            headway.note(steps_at(second) as f64, Duration::from_secs(second), &mut watch);
+            let (steps, now) = (steps_at(second) as f64, Duration::from_secs(second));
+            watch.advance_to(headway.note(steps, now, watch.spell()).unwrap_or_default());
         }
         watch.advanced_at.as_secs()
     }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::client::{Direction, WorkerState};
-use lazyjoin_protocol::session::{Capacity, Heartbeat};
+use lazyjoin_protocol::session::{Capacity, Computation, Heartbeat};
 
 use crate::ByWorker;
 use crate::links::{Links, rank};
+use crate::threads::Threads;
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 const DOWN_AFTER: Duration = Duration::from_secs(10);
@@ -47,6 +48,9 @@ struct Worker {
     disk_stalled: bool,
     /// The part of the last few seconds for which it was waiting on its disk.
     disk_busy: f64,
+    threads: Threads,
+    /// Whether every one of them hangs.
+    is_wedged: bool,
     received_at: Duration,
     unreachable: Vec<WorkerId>,
     vain_wait: Option<VainWait>,
@@ -133,6 +137,9 @@ impl Fleet {
         let busy_seconds = heartbeat.disk_busy.as_secs_f64().min(seconds);
         worker.disk_busy = (worker.disk_busy * DISK_MEMORY_SECONDS + busy_seconds)
             / (DISK_MEMORY_SECONDS + seconds);
+        worker.threads.hear(&heartbeat.computing, heartbeat.interval);
+        let hung = worker.threads.hung().count() as u32;
+        worker.is_wedged = worker.capacity.is_some_and(|capacity| hung >= capacity.scans.max(1));
         worker.unreachable = unreachable;
         if flows.iter().any(|flow| flow.bytes > 0) {
             worker.received_at = self.now;
@@ -171,7 +178,10 @@ impl Fleet {
 
     /// Whether it could work. One that is leaving still scans what nobody else can.
     pub(crate) fn is_fit(&self, id: WorkerId) -> bool {
-        self.delivers(id) && !self.is_disk_stalled(id) && self.now >= self.workers[id].benched_until
+        self.delivers(id)
+            && !self.is_disk_stalled(id)
+            && !self.is_wedged(id)
+            && self.now >= self.workers[id].benched_until
     }
 
     /// It lasts until the worker's next session.
@@ -185,6 +195,18 @@ impl Fleet {
 
     pub(crate) fn is_leaving(&self, worker: WorkerId) -> bool {
         self.workers[worker].draining || self.workers[worker].retiring
+    }
+
+    pub(crate) fn is_wedged(&self, worker: WorkerId) -> bool {
+        self.workers[worker].is_wedged
+    }
+
+    pub(crate) fn is_computing(&self, worker: WorkerId) -> bool {
+        self.workers[worker].threads.advance()
+    }
+
+    pub(crate) fn hung_work(&self, worker: WorkerId) -> impl Iterator<Item = Computation> {
+        self.workers[worker].threads.hung()
     }
 
     /// Whether it heartbeats, but delivers no data to anyone. What it joined would be of no use.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::{Region, WorkerId};
+use lazyjoin_model::{Cover, Region, SegmentId, WorkerId};
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
 
 use crate::claims::{Open, Stage};
@@ -143,6 +143,8 @@ impl Schedule {
             "stalled disks",
             some_of(fleet.live().filter(|&w| fleet.is_disk_stalled(w)).map(name)),
         );
+        let hung = fleet.live().filter(|&worker| fleet.hung_work(worker).next().is_some());
+        list("workers on which a scan or a join hangs", some_of(hung.map(name)));
         let faults =
             fleet.live().filter_map(|w| Some(format!("{} ({})", name(w), fleet.last_fault(w)?)));
         list("workers that failed", some_of(faults));
@@ -173,6 +175,11 @@ impl Schedule {
     /// often: work given up to be cut smaller, and each further window scanned.
     pub fn milestones(&self) -> u64 {
         self.milestones
+    }
+
+    /// The cells of a claim, while it is open.
+    pub fn cover_of(&self, claim: SegmentId) -> Option<Cover> {
+        self.claims.get(claim).map(|open| open.claim.cover)
     }
 
     pub fn has_all_inputs(&self) -> bool {

@@ -343,6 +343,12 @@ impl Schedule {
         match fault {
             Fault::TooLarge { rows } => {
                 self.milestones += 1;
+                let is_doomed = |it: &&Open| !it.is_written() && it.claim.cover == open.claim.cover;
+                for rival in
+                    Vec::from_iter(self.claims.all().filter(is_doomed).map(|it| it.claim.id))
+                {
+                    self.revoke(rival, "its cells have proved too large", out);
+                }
                 self.sizes.note_too_large(open.claim.cover, rows);
                 self.hot.extend(open.claim.cover.partitions.iter());
                 self.bind_all(view, out);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{SegmentId, WorkerId};
 use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::session::Computation;
 
 use crate::claims::{Open, Stage};
 use crate::shares::{CRAWLING, SLOW};
@@ -91,12 +92,18 @@ impl Schedule {
                         are_sources_ready
                             && is_old(fleet.received_at(worker).max(receiver.wrote_at))
                     }
-                    Stage::Joining => is_old(receiver.wrote_at),
+                    // Until some join has ended, nothing says that another worker would be quicker.
+                    Stage::Joining => {
+                        is_old(receiver.wrote_at)
+                            && !(fleet.is_computing(worker) && self.patience.join_max.is_zero())
+                    }
                     Stage::Copying(_) => false,
                 };
-            let is_hopeless = is_idle || self.copies.is_hopeless(id);
+            let is_hung = fleet.hung_work(worker).any(|work| work == Computation::Join(id));
+            let is_hopeless = is_idle || is_hung || self.copies.is_hopeless(id);
             let is_blocked = !fleet.delivers(worker)
                 || fleet.is_disk_stalled(worker)
+                || (fleet.is_wedged(worker) && !open.is_written())
                 || (receiver.cut_off && open.is_fetching());
             if !self.claims.is_spare(id) && (is_hopeless || is_blocked) {
                 is_stuck |= is_hopeless;

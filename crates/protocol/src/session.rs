@@ -225,6 +225,11 @@ pub struct Heartbeat {
     pub unreachable: Vec<WorkerId>,
     /// For each claim being fetched and each copy under way, the fraction that has arrived.
     pub progress: Vec<(SegmentId, f32)>,
+    /// The steps taken by each scan and join that has begun. On one worker, the same work takes
+    /// the same steps, and none while it hangs.
+    pub computing: Vec<(Computation, u64)>,
+    /// The jobs that wait here for a thread, a transfer or room that another job has.
+    pub queued: Vec<JobId>,
     /// Totals since the job was opened.
     pub traffic: Vec<(JobId, Traffic)>,
     /// How long at least one read, write or sync was under way.
@@ -233,6 +238,21 @@ pub struct Heartbeat {
     pub disk_stalled: bool,
     /// The worker is about to stop, and wants no new work.
     pub draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Computation {
+    Scan(JobId, SplitId),
+    Join(SegmentId),
+}
+
+impl Computation {
+    pub fn job(self) -> JobId {
+        match self {
+            Computation::Scan(job, _) => job,
+            Computation::Join(claim) => claim.job,
+        }
+    }
 }
 
 /// What a worker received from one peer, blocks and copies together.

@@ -57,8 +57,8 @@ fn main() -> Result<()> {
     };
     let spec = JoinSpec::new(options.on.iter().map(pair).collect(), options.how);
     let shape = Shape::new(&schemas, &spec)?;
-    let cancelled = &AtomicBool::new(false);
-    let allowance = Allowance { memory_bytes: options.memory_mib << 20, cancelled };
+    let (cancelled, steps) = (&AtomicBool::new(false), &Default::default());
+    let allowance = Allowance { memory_bytes: options.memory_mib << 20, cancelled, steps };
 
     let left_rows: u64 = files.left.iter().map(|(_, file)| file.facts.rows).sum();
     println!(

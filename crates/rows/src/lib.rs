@@ -35,7 +35,7 @@ mod schema;
 mod shape;
 mod sums;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use block::{Block, Content};
 pub use filter::KeyFilter;
@@ -60,10 +60,14 @@ pub struct Allowance<'a> {
     pub memory_bytes: usize,
     /// Once set, the call soon returns its `Cancelled` error.
     pub cancelled: &'a AtomicBool,
+    /// Counts the batches that the call has read or written, which tells long work from hung work.
+    pub steps: &'a AtomicU64,
 }
 
 impl Allowance<'_> {
+    /// Is asked once for each step.
     fn is_cancelled(&self) -> bool {
+        self.steps.fetch_add(1, Ordering::Relaxed);
         self.cancelled.load(Ordering::Relaxed)
     }
 }

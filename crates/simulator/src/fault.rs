@@ -43,6 +43,8 @@ pub enum Kind {
     LeaderCutOff,
     LeaderPaused,
     QuorumOutage,
+    /// Only the sluggish seeds have it, so it is not among [`Kind::ALL`].
+    ThreadsHung,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -211,6 +213,7 @@ impl Ailments {
             Kind::SlowInbound => self.inbound_loss = SLOW_LOSS,
             Kind::SlowOutbound => self.outbound_loss = SLOW_LOSS,
             Kind::SlowBothWays => (self.inbound_loss, self.outbound_loss) = (SLOW_LOSS, SLOW_LOSS),
+            Kind::ThreadsHung => self.are_threads_hung = true,
             Kind::DiskHung => self.is_disk_hung = true,
             Kind::DiskFull => self.is_disk_full = true,
             Kind::DiskErrors => self.is_disk_erring = true,

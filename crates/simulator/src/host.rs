@@ -45,6 +45,8 @@ pub struct Ailments {
     pub is_mute: bool,
     pub is_port_cut: bool,
     pub cut_from: Vec<usize>,
+    /// Scans and joins stop where they are, and nothing else shows it.
+    pub are_threads_hung: bool,
     pub is_disk_hung: bool,
     pub is_disk_full: bool,
     pub is_disk_erring: bool,

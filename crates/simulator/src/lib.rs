@@ -30,6 +30,7 @@ use std::time::Duration;
 pub use check::{Bounds, Checked, Counterexample, check};
 pub use oracle::{Promise, Violation};
 pub use scale::{Night, Projection, Scale, project};
+pub use scenario::SLUGGISH_SEEDS_FROM;
 pub use survey::{Survey, survey};
 
 use crate::scenario::Scenario;

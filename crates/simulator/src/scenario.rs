@@ -23,6 +23,8 @@ use crate::stage::{Cue, Moment};
 
 /// The default, which outlasts every fault that heals.
 pub const AMPLE_PATIENCE: Duration = Duration::from_secs(120);
+/// From this seed on, processors are so slow that one scan or one join often outlasts the patience.
+pub const SLUGGISH_SEEDS_FROM: u64 = 1_000_000_000;
 const SPARE_HOSTS: usize = 2;
 const CALM_SECONDS: Range<f64> = 1.0..6.0;
 
@@ -44,6 +46,7 @@ struct Dealer {
     input_bytes: u64,
     calm_seconds: f64,
     is_scratch_scarce: bool,
+    is_sluggish: bool,
     patience: Duration,
     inputs: Vec<(String, Rc<Content>, Vec<usize>)>,
 }
@@ -56,7 +59,8 @@ impl Scenario {
             70..97 => random.random_range(6..=10),
             _ => random.random_range(11..=30),
         };
-        let is_impatient = random.random_ratio(1, 10);
+        let is_sluggish = seed >= SLUGGISH_SEEDS_FROM;
+        let is_impatient = random.random_ratio(if is_sluggish { 7 } else { 1 }, 10);
         let mut dealer = Dealer {
             founders,
             // Only the larger joins leave popular keys at home.
@@ -65,6 +69,7 @@ impl Scenario {
                 * [1, 1, 12][seed as usize % 3],
             calm_seconds: random.random_range(CALM_SECONDS),
             is_scratch_scarce: random.random_ratio(1, 8),
+            is_sluggish,
             patience: match is_impatient {
                 true => Duration::from_secs(random.random_range(8..20)),
                 false => AMPLE_PATIENCE,
@@ -89,7 +94,8 @@ impl Dealer {
         let (per_machine, racks) = (self.pick(&[1, 1, 1, 1, 2, 3]), self.pick(&[0, 0, 2, 3]));
         let share_bytes = self.input_bytes / self.founders as u64;
         let link_bytes_per_second = 2.0 * share_bytes as f64 / self.calm_seconds;
-        let compute_bytes_per_second = link_bytes_per_second * self.pick(&[1.5, 4.0, 20.0]);
+        let speeds = if self.is_sluggish { [0.02, 0.05, 0.2] } else { [1.5, 4.0, 20.0] };
+        let compute_bytes_per_second = link_bytes_per_second * self.pick(&speeds);
         let (run_bytes_max, block_bytes_max) = match self.is_scratch_scarce {
             // Even if one worker is left to scan everything, a partition or two of it must fit.
             true => (self.input_bytes / self.pick(&[2, 4, 6]), self.input_bytes / 3),
@@ -217,7 +223,17 @@ impl Dealer {
             };
             Incident { kind, host, other, cue, lasts: (!never_heals).then(|| self.within(seconds)) }
         };
-        (0..count).map(incident).collect()
+        let mut incidents: Vec<_> = (0..count).map(incident).collect();
+        if self.is_sluggish {
+            // Any fault excuses a join that has little patience, so many of these have none.
+            incidents.truncate(self.pick(&[0, 0, 10]));
+            for host in 0..self.pick(&[0, 0, 0, 1, 1, self.founders]) {
+                let cue = Cue { after: Moment::JoinSubmitted, delay: self.within(100.0) };
+                let lasts = self.one_in(2).then(|| self.within(20.0));
+                incidents.push(Incident { kind: Kind::ThreadsHung, host, other: host, cue, lasts });
+            }
+        }
+        incidents
     }
 
     fn cue(&mut self) -> Cue {

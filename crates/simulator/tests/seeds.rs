@@ -1,6 +1,6 @@
 //! A sample of the seeds. `simulate seeds` runs many more.
 
-use lazyjoin_simulator::{run, survey};
+use lazyjoin_simulator::{SLUGGISH_SEEDS_FROM, run, survey};
 
 const SEEDS: u64 = 3000;
 
@@ -14,6 +14,16 @@ fn every_promise_holds_through_every_kind_of_fault() {
     assert_eq!(landed.count(), lazyjoin_simulator::FAULT_KINDS, "{survey}");
     for rare in ["Redo", "Retire", "TooLarge", "a window slid", "Join failed: Mismatch"] {
         assert!(survey.counts.keys().any(|what| what.ends_with(rare)), "no seed met `{rare}`");
+    }
+}
+
+#[test]
+fn scans_and_joins_may_outlast_the_patience_but_may_not_hang() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let survey = survey(SLUGGISH_SEEDS_FROM..SLUGGISH_SEEDS_FROM + SEEDS / 10, threads);
+    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+    for met in ["ThreadsHung", "Join failed: Stuck", "Join committed"] {
+        assert!(survey.counts.keys().any(|what| what.ends_with(met)), "no seed met `{met}`");
     }
 }
 

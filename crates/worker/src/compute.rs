@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use lazyjoin_model::{KeySample, Partitioning, SegmentId, Sides, Span, Tally};
@@ -17,7 +17,7 @@ use lazyjoin_rows::{
 use crate::disk::{read_fault, write_fault};
 use crate::node::Node;
 use crate::pool::{Lane, Pending};
-use crate::reading::{Reading, cancellation};
+use crate::reading::{READ_BYTES, Reading, cancellation};
 use crate::spool::Handle;
 use crate::store::Draft;
 use crate::traffic::Counters;
@@ -26,12 +26,16 @@ use crate::traffic::Counters;
 const SAMPLE_ROWS_MAX: usize = 1 << 20;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
+/// How far a scan or a join is. It is zero until the work has a thread.
+pub type Steps = Arc<AtomicU64>;
+
 pub struct ScanWork {
     pub scan: Scan,
     pub shape: Shape,
     pub partitioning: Partitioning,
     pub window: Span,
     pub counters: Counters,
+    pub steps: Steps,
 }
 
 pub type ScanOutcome = Result<(Scanned, Vec<StoredRun>), Fault>;
@@ -50,8 +54,10 @@ impl ScanWork {
     }
 
     fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
-        let ScanWork { scan, shape, partitioning, window, counters } = self;
-        let (reading, sums) = open(node, &scan, cancelled)?;
+        let ScanWork { scan, shape, partitioning, window, counters, steps } = self;
+        let memory_bytes = node.budget.scan_bytes() as usize;
+        let allowance = Allowance { memory_bytes, cancelled, steps: &steps };
+        let (reading, sums) = open(node, &scan, allowance)?;
         let stow = stow(node, counters.clone());
         let split = Split {
             id: scan.split,
@@ -60,7 +66,6 @@ impl ScanWork {
             sums: &sums,
             stow: &stow,
         };
-        let allowance = Allowance { memory_bytes: node.budget.scan_bytes() as usize, cancelled };
         let content = if scan.keys_only { Content::Keys } else { Content::Rows };
         let (keep, mut runs) = (Keep { partitions: window, content }, Vec::new());
         let sink = |run, bytes| {
@@ -87,7 +92,9 @@ pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fau
         let Sample { spec, schemas, seed, scan, keys_max } = wanted;
         let shape =
             Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
-        let (reading, sums) = open(&shared, &scan, cancelled)?;
+        let memory_bytes = shared.budget.scan_bytes() as usize;
+        let allowance = Allowance { memory_bytes, cancelled, steps: &AtomicU64::new(0) };
+        let (reading, sums) = open(&shared, &scan, allowance)?;
         let stow = stow(&shared, Counters::default());
         let split = Split {
             id: scan.split,
@@ -96,7 +103,6 @@ pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fau
             sums: &sums,
             stow: &stow,
         };
-        let allowance = Allowance { memory_bytes: shared.budget.scan_bytes() as usize, cancelled };
         let limits = (SAMPLE_ROWS_MAX, keys_max as usize);
         lazyjoin_rows::sample(&shape, seed, split, limits, allowance).map_err(file_fault)
     })
@@ -110,13 +116,22 @@ pub fn stow(node: &Arc<Node>, counters: Counters) -> Stow {
 fn open(
     node: &Arc<Node>,
     scan: &Scan,
-    cancelled: &AtomicBool,
+    Allowance { cancelled, steps, .. }: Allowance,
 ) -> Result<(Reading, Arc<ChunkSums>), Fault> {
+    steps.store(1, Ordering::Relaxed);
     let mut reading = Reading::open(node.clone(), scan.location.clone(), scan.facts)?;
     let sums = match node.sums.get(scan.facts.checksum) {
         Some(sums) => sums,
-        None => node.sums.insert(reading.verify(cancelled)?),
+        None => {
+            while !reading.is_at_end() && !cancelled.load(Ordering::Relaxed) {
+                reading.read(READ_BYTES)?;
+                steps.fetch_add(1, Ordering::Relaxed);
+            }
+            node.sums.insert(reading.verify(cancelled)?)
+        }
     };
+    // A second scan finds the sums known, and must not seem to be behind the first.
+    steps.store(1 + scan.facts.bytes.div_ceil(READ_BYTES as u64), Ordering::Relaxed);
     Ok((reading, sums))
 }
 
@@ -136,6 +151,7 @@ pub struct JoinWork {
     pub intake: Intake<Handle>,
     /// Rows that a filter kept at their senders. They count as taken in.
     pub ruled_out: Sides<Tally>,
+    pub steps: Steps,
 }
 
 impl JoinWork {
@@ -158,10 +174,11 @@ impl JoinWork {
     }
 
     fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
+        self.steps.store(1, Ordering::Relaxed);
         let draft = Draft::create(node.store.clone())?;
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
-        let allowance = Allowance { memory_bytes, cancelled };
+        let allowance = Allowance { memory_bytes, cancelled, steps: &self.steps };
         let joined = lazyjoin_rows::join(&self.shape, self.intake, allowance, &mut out);
         let joined = joined.map_err(|error| match error {
             JoinError::Write(error) => write_fault(error),

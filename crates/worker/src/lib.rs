@@ -35,6 +35,7 @@ mod store;
 mod sums;
 mod traffic;
 mod transfer;
+pub mod turns;
 mod vitals;
 mod worker;
 

@@ -5,6 +5,7 @@ mod commands;
 mod harness;
 mod interruptions;
 mod local;
+mod patience;
 mod random_joins;
 mod random_tables;
 mod reading;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::client::{Direction, WorkerState};
+use lazyjoin_protocol::session::Computation;
 
 use super::{Senders, SplitState};
 use crate::shares::CRAWLING;
@@ -34,10 +35,14 @@ impl Senders {
         let floor = if shares.are_fixed() { OVERDUE_MIN_FIXED } else { OVERDUE_MIN };
         let usual = self.scan_time.unwrap_or(floor);
         let overdue_before = view.fleet.now().checked_sub((usual * OVERDUE_FACTOR).max(floor));
+        let job = self.job;
         let is_able = |state: &SplitState, worker| {
             let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
-            let can_scan = view.fleet.takes_work(worker) && !state.scans.iter().any(is_overdue);
             let can_serve = view.fleet.state(worker) == WorkerState::Up;
+            let is_hung = |work| work == Computation::Scan(job, state.id);
+            let can_scan = view.fleet.takes_work(worker)
+                && !view.fleet.hung_work(worker).any(is_hung)
+                && !state.scans.iter().any(is_overdue);
             if state.scanned_by.contains(&worker) { can_serve } else { can_scan }
         };
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
 use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
@@ -20,9 +20,10 @@ use parquet::file::properties::WriterProperties;
 use tempfile::TempDir;
 
 static NEVER: AtomicBool = AtomicBool::new(false);
+static STEPS: AtomicU64 = AtomicU64::new(0);
 
 pub fn allowance(memory_bytes: usize) -> Allowance<'static> {
-    Allowance { memory_bytes, cancelled: &NEVER }
+    Allowance { memory_bytes, cancelled: &NEVER, steps: &STEPS }
 }
 
 pub fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {

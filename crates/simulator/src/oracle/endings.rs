@@ -27,10 +27,7 @@ impl World {
             }
             (Failure::Stuck { obstacles, .. }, Work::Join(_)) => {
                 let is_named = |text: &String| text.contains(":7000") || text.contains('`');
-                // One scan or one join can take longer than a short patience.
-                let was_still = self.stage.now - facts.progressed_at >= job.request.patience;
-                let is_hasty =
-                    job.request.patience < AMPLE_PATIENCE && (facts.has_seen_faults || was_still);
+                let is_hasty = job.request.patience < AMPLE_PATIENCE && facts.has_seen_faults;
                 obstacles.iter().any(is_named) && (is_hasty || !self.survives_enough(job))
             }
             (Failure::UploadLost, Work::Load) => {

@@ -13,6 +13,7 @@ use crate::world::World;
 const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
 /// How long a ledger may take in and retire the same cells, with nothing done for the first time.
 const CIRCLING_MAX: Duration = Duration::from_secs(600);
+const JOINS_AT_ONCE: usize = 4;
 const SETTLING_MAX: Duration = Duration::from_secs(180);
 /// Longer than any of the leader's delays when nothing is wrong.
 const REST_MIN: Duration = Duration::from_millis(2500);
@@ -20,6 +21,7 @@ const REST_MIN: Duration = Duration::from_millis(2500);
 impl World {
     /// Returns whether all has come to rest as it should.
     pub fn judge_liveness(&mut self) -> bool {
+        self.note_waiting();
         let (stage, jobs) = (&self.stage, self.quorum.catalog.jobs().all_running());
         let (facts, now) = (&stage.facts, stage.now);
         if !self.has_healed() {
@@ -36,6 +38,7 @@ impl World {
             let why = if is_circling { "goes in circles" } else { "hangs" };
             (is_circling || idle > patience + UNLOGGED_PROGRESS_MAX)
                 .then(|| broken(Promise::Ends, format!("a client or a job of {names:?} {why}")))
+                .or_else(|| self.stuck_join())
         } else {
             let Some(unrest) = self.unrest() else { return self.quorum.is_steady() };
             (idle > SETTLING_MAX).then_some(unrest)
@@ -44,6 +47,29 @@ impl World {
             self.stage.violate(promise, detail);
         }
         false
+    }
+
+    fn note_waiting(&mut self) {
+        let joins = self.quorum.catalog.jobs().all_running().iter().filter(|it| it.join.is_some());
+        for (place, job) in joins.enumerate() {
+            let is_kept_waiting = |Host { gear, process }: &Host| {
+                process.as_ref().is_some_and(|process| process.keeps_waiting(job.id, gear))
+            };
+            if place >= JOINS_AT_ONCE || self.hosts.iter().any(is_kept_waiting) {
+                self.stage.facts.stirred_at.insert(job.id, self.stage.now);
+            }
+        }
+    }
+
+    /// The progress of other jobs is no excuse.
+    fn stuck_join(&self) -> Option<Violation> {
+        let (facts, jobs) = (&self.stage.facts, self.quorum.catalog.jobs().all_running());
+        let stuck = jobs.iter().filter(|job| job.join.is_some()).find(|job| {
+            let stirred_at = facts.stirred_at.get(&job.id).copied().unwrap_or_default();
+            let idle = self.stage.now - stirred_at.max(facts.disturbed_at);
+            idle > job.request.patience + UNLOGGED_PROGRESS_MAX
+        })?;
+        Some(broken(Promise::Ends, format!("`{}` hangs beside other jobs", stuck.request.name)))
     }
 
     fn unrest(&self) -> Option<Violation> {

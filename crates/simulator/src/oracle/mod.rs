@@ -48,6 +48,13 @@ pub struct Violation {
     pub detail: String,
 }
 
+/// A scan of a window by one host, or a join of some cells.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Effort {
+    Scan(SplitId, Span, usize),
+    Join(Cover),
+}
+
 /// The history that verdicts rest on.
 #[derive(Default)]
 pub struct Facts {
@@ -69,8 +76,12 @@ pub struct Facts {
     sent: BTreeMap<(JobId, SplitId, Sides<Span>), Vec<bool>>,
     joined: BTreeSet<Gist>,
     copied: BTreeSet<Gist>,
-    /// When something was last sent, joined, copied or covered for the first time.
-    pub progressed_at: Duration,
+    /// The furthest that each scan and join has come.
+    computed: BTreeMap<(JobId, Effort), u64>,
+    /// When something was last scanned, sent, joined, copied or covered for the first time.
+    progressed_at: Duration,
+    /// The same for each job, or when it last waited behind another, or its ledger changed.
+    stirred_at: BTreeMap<JobId, Duration>,
     /// The most cells that each join's ledger has covered, and when any ledger last changed.
     covered_max: BTreeMap<JobId, u128>,
     entered_at: Duration,
@@ -86,15 +97,28 @@ impl Facts {
     }
 
     pub fn note_joined(&mut self, content: &Content, now: Duration) {
-        if content.origin.as_ref().is_some_and(|origin| self.joined.insert(origin.gist())) {
-            self.progressed_at = now;
+        if let Some(origin) = content.origin.as_ref().filter(|it| self.joined.insert(it.gist())) {
+            self.note_progress(origin.job, now);
         }
+    }
+
+    pub fn note_computed(&mut self, job: JobId, effort: Effort, steps: u64, now: Duration) {
+        let steps_max = self.computed.entry((job, effort)).or_default();
+        if steps > *steps_max {
+            *steps_max = steps;
+            self.note_progress(job, now);
+        }
+    }
+
+    pub fn note_progress(&mut self, job: JobId, now: Duration) {
+        self.progressed_at = now;
+        self.stirred_at.insert(job, now);
     }
 
     /// Work may have been lost, and to do it again is progress.
     pub fn note_disturbance(&mut self, now: Duration) {
         self.disturbed_at = now;
-        (self.sent, self.joined, self.copied) = Default::default();
+        (self.sent, self.joined, self.copied, self.computed) = Default::default();
     }
 
     /// Returns whether any of these cells is being sent for the first time.
@@ -120,7 +144,9 @@ impl Facts {
         if covered > *covered_max || matches!(entry, Entry::Redo { .. }) {
             (*covered_max, self.progressed_at) = (covered, now);
             self.copied.clear();
+            self.computed.retain(|&(of, _), _| of != job);
         }
+        self.stirred_at.insert(job, now);
         self.entered_at = now;
     }
 

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, Side, Sides, Span, SplitId, Tally};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Brief, Event, JobEvent, Question, Scan, Scanned, Written};
+use lazyjoin_protocol::session::{
+    Brief, Computation, Event, JobEvent, Question, Scan, Scanned, Written,
+};
 use rand::Rng;
 
 use super::{Process, Runs};
 use crate::data::{self, BYTES_PER_ROW, Content, Origin, Piece, Skew};
 use crate::disk::File;
 use crate::host::Gear;
+use crate::oracle::Effort;
 use crate::stage::{STEP, Stage, note, variant};
 
 const RESULT_BYTES_PER_BYTE: f64 = 0.9;
@@ -23,6 +26,7 @@ const BYTES_PER_HOT_ROW: u64 = 2;
 pub struct Chore {
     pub task: Task,
     left: Duration,
+    steps: u64,
 }
 
 pub enum Task {
@@ -36,16 +40,24 @@ pub enum Task {
 impl Chore {
     pub fn computing(task: Task, bytes: u64, gear: &Gear) -> Chore {
         let seconds = bytes as f64 / gear.spec.compute_bytes_per_second;
-        Chore { task, left: Duration::from_secs_f64(seconds) }
+        Chore { task, left: Duration::from_secs_f64(seconds), steps: 0 }
     }
 
     pub fn on_disk(task: Task, stage: &mut Stage) -> Chore {
-        Chore { task, left: stage.lag() }
+        Chore { task, left: stage.lag(), steps: 0 }
     }
 
     pub fn scans(&self, job: JobId) -> Option<SplitId> {
         match &self.task {
             Task::Scan(of, scan) if *of == job => Some(scan.split),
+            _ => None,
+        }
+    }
+
+    pub fn computation(&self) -> Option<(Computation, u64)> {
+        match &self.task {
+            Task::Scan(job, scan) => Some((Computation::Scan(*job, scan.split), self.steps)),
+            Task::Join(id) => Some((Computation::Join(*id), self.steps)),
             _ => None,
         }
     }
@@ -82,9 +94,23 @@ impl Process {
         self.disk_stuck_since = None;
         let mut threads = 0..gear.spec.capacity.scans;
         for chore in &mut self.chores {
-            if !matches!(chore.task, Task::Scan(..) | Task::Join(_)) || threads.next().is_some() {
-                chore.left = chore.left.saturating_sub(STEP);
+            let work = match &chore.task {
+                Task::Scan(job, scan) => {
+                    Some((*job, Effort::Scan(scan.split, self.jobs[job].window, gear.spec.number)))
+                }
+                Task::Join(id) => {
+                    Some((id.job, Effort::Join(self.jobs[&id.job].claims[id].claim.cover)))
+                }
+                _ => None,
+            };
+            if let Some((job, effort)) = work {
+                if threads.next().is_none() || (gear.ailments.are_threads_hung && chore.steps > 0) {
+                    continue;
+                }
+                chore.steps += 1;
+                stage.facts.note_computed(job, effort, chore.steps, stage.now);
             }
+            chore.left = chore.left.saturating_sub(STEP);
         }
         while let Some(at) = self.chores.iter().position(|chore| chore.left.is_zero()) {
             let task = self.chores.remove(at).task;

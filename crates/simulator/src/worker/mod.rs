@@ -15,6 +15,7 @@ use lazyjoin_protocol::session::{
     Brief, Claim, Event, Flow, Heartbeat, Hello, Holdings, JobEvent, JobHoldings, Scanned, Written,
 };
 use lazyjoin_worker::pulling::{Limits, Pulling};
+use lazyjoin_worker::turns::queued;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -25,7 +26,7 @@ use crate::quorum::Quorum;
 use crate::session::{Report, Session};
 use crate::stage::Stage;
 use chores::{Chore, Task};
-use transfers::Transfer;
+use transfers::{COPIES_IN_FLIGHT, Transfer};
 
 /// After this much silence a worker looks for a later leader, and then for any.
 const SILENCE_SUSPECT: Duration = Duration::from_millis(2500);
@@ -69,6 +70,7 @@ struct Job {
     runs: BTreeMap<SplitId, Runs>,
     claims: BTreeMap<SegmentId, OpenClaim>,
     traffic: Traffic,
+    lacks_scratch: bool,
 }
 
 struct Runs {
@@ -160,6 +162,29 @@ impl Process {
         !self.jobs.is_empty()
     }
 
+    /// Whether some of the job's work is in line here while another job's is ahead of it.
+    pub fn keeps_waiting(&self, job: JobId, gear: &Gear) -> bool {
+        let is_behind = |line: Vec<JobId>, served: usize| {
+            let (ahead, behind) = line.split_at(served.min(line.len()));
+            behind.contains(&job) && ahead.iter().any(|&other| other != job)
+        };
+        let threads = self.chores.iter().filter_map(Chore::computation).map(|it| it.0.job());
+        let is_pulling = |job: &Job| job.claims.values().any(|open| !open.is_fetched);
+        let others_hold = |holds: fn(&Job) -> bool| {
+            self.jobs.iter().any(|(&other, open)| other != job && holds(open))
+        };
+        is_behind(threads.collect(), gear.spec.capacity.scans as usize)
+            || is_behind(self.copy_turns().map(|it| it.0).collect(), COPIES_IN_FLIGHT)
+            || (others_hold(|other| !other.claims.is_empty())
+                && self
+                    .jobs
+                    .get(&job)
+                    .is_some_and(|open| open.claims.is_empty() || is_pulling(open))
+                && self.pulling.turns().any(|turn| turn == (job, false)))
+            || (self.jobs.get(&job).is_some_and(|open| open.lacks_scratch)
+                && others_hold(|other| !other.runs.is_empty() || !other.claims.is_empty()))
+    }
+
     fn seek_leader(&mut self, gear: &Gear, quorum: &mut Quorum, stage: &mut Stage) {
         let silence = stage.now - self.heard_at;
         let term_min = match &self.session {
@@ -211,6 +236,8 @@ impl Process {
     }
 
     fn beat(&mut self, stage: &mut Stage) {
+        let computations = || self.chores.iter().filter_map(Chore::computation);
+        let threads = queued(computations().map(|(what, steps)| (what.job(), steps > 0)));
         let heartbeat = Heartbeat {
             interval: stage.now - std::mem::replace(&mut self.beat_at, stage.now),
             flows: std::mem::take(&mut self.flows).into_values().collect(),
@@ -218,6 +245,8 @@ impl Process {
             progress: (self.pulling.progress())
                 .chain(self.transfers.iter().filter_map(Transfer::copy_progress))
                 .collect(),
+            computing: computations().filter(|&(_, steps)| steps > 0).collect(),
+            queued: [threads, queued(self.pulling.turns()), queued(self.copy_turns())].concat(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.traffic)).collect(),
             disk_busy: Duration::ZERO,
             disk_stalled: self
@@ -234,6 +263,12 @@ impl Process {
     }
 
     fn emit(&mut self, event: Event, stage: &mut Stage) {
+        if let Event::Job(job, JobEvent::ScanFailed(_, fault) | JobEvent::ClaimFailed(_, fault)) =
+            &event
+            && let Some(job) = self.jobs.get_mut(job)
+        {
+            job.lacks_scratch |= *fault == lazyjoin_protocol::Fault::ScratchFull;
+        }
         match &self.session {
             Some(session) => session.reports.send(Report::Event(event), stage),
             None if matches!(event, Event::Lost(_) | Event::Copied(..)) => self.unsent.push(event),

@@ -30,8 +30,9 @@ impl Process {
             Order::Open(brief) => {
                 self.pulling.open(brief.job, brief.extent, brief.spec.how);
                 let window = Span::new(0, brief.extent.partitions);
-                let (runs, claims, traffic) = Default::default();
-                self.jobs.entry(brief.job).or_insert(Job { brief, window, runs, claims, traffic });
+                let (runs, claims, traffic, lacks_scratch) = Default::default();
+                let job = Job { brief, window, runs, claims, traffic, lacks_scratch };
+                self.jobs.entry(job.brief.job).or_insert(job);
             }
             Order::Job(job, order) => self.obey_for_job(job, order, gear, stage),
             Order::Close(job) => self.close(job),

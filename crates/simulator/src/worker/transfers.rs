@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Cover, FileFacts, Incarnation, Location, SegmentId, Side, Sides, SplitId, WorkerId,
+    Cover, FileFacts, Incarnation, JobId, Location, SegmentId, Side, Sides, SplitId, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
@@ -20,7 +20,7 @@ use crate::network::{Demand, share};
 use crate::stage::{STEP, Stage};
 use crate::world::World;
 
-const COPIES_IN_FLIGHT: usize = 6;
+pub const COPIES_IN_FLIGHT: usize = 6;
 /// A silent peer is given up on after this, once more for each failure in a row.
 const PATIENCE_MIN: Duration = Duration::from_secs(4);
 const PATIENCE_MAX: Duration = Duration::from_secs(20);
@@ -89,7 +89,7 @@ impl Transfer {
             }
         };
         if cargo.is_new {
-            stage.facts.progressed_at = stage.now;
+            stage.facts.note_progress(self.segment.job, stage.now);
         }
         Ok(Some(cargo.bytes - self.received_bytes))
     }
@@ -180,6 +180,11 @@ impl Process {
             self.abandon_copies(|id| id == segment);
             self.transfers.push(Transfer::new(segment, from, Request::Copy(facts)));
         }
+    }
+
+    pub(super) fn copy_turns(&self) -> impl Iterator<Item = (JobId, bool)> {
+        let copies = self.transfers.iter().filter(|transfer| transfer.is_copy()).enumerate();
+        copies.map(|(place, transfer)| (transfer.segment.job, place < COPIES_IN_FLIGHT))
     }
 
     pub(super) fn drive_pulls(&mut self, gear: &mut Gear, stage: &mut Stage) {

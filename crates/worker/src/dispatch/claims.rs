@@ -13,7 +13,7 @@ use tokio::task::Id;
 use super::Dispatcher;
 use super::filters::Filter;
 use super::tasks::{Done, Task};
-use crate::compute::JoinWork;
+use crate::compute::{JoinWork, Steps};
 use crate::pulling::{Action, Outcome, PullId};
 use crate::spool::Handle;
 use crate::traffic::Receipt;
@@ -30,7 +30,7 @@ pub struct OpenClaim {
 
 pub enum Stage {
     Fetching(Vec<StoredBlock<Handle>>, Receipt),
-    Joining(Task, Receipt),
+    Joining(Task, Receipt, Steps),
     Written(Written),
 }
 
@@ -161,22 +161,23 @@ impl Dispatcher {
         let intake = Intake { blocks, owns, result_rows_max: claim.result_rows_max };
         let mut ruled_out = Sides::<Tally>::default();
         ruled_out[job.brief.big_side] = dropped;
-        let work =
-            JoinWork { segment: id, serial, shape, intake, ruled_out }.run(self.node.clone());
+        let steps = Steps::default();
+        let work = JoinWork { segment: id, serial, shape, intake, ruled_out, steps: steps.clone() };
+        let work = work.run(self.node.clone());
         let task = self.tasks.spawn(work, move |outcome| Done::Join(id, outcome));
-        let (stage, filter) = (Stage::Joining(task, receipt), Filter::Unwanted);
+        let (stage, filter) = (Stage::Joining(task, receipt, steps), Filter::Unwanted);
         job.claims.insert(id, OpenClaim { claim, serial, stage, filter, dropped });
         self.emit(Event::Job(id.job, JobEvent::Fetched(id)));
     }
 
     pub(super) fn finish_join(&mut self, task: Id, id: SegmentId, outcome: Result<Written, Fault>) {
-        let is_awaited = |open: &&mut OpenClaim| matches!(&open.stage, Stage::Joining(joining, _) if joining.id() == task);
+        let is_awaited = |open: &&mut OpenClaim| matches!(&open.stage, Stage::Joining(joining, ..) if joining.id() == task);
         let Some(open) = self.open_claim(id).filter(is_awaited) else { return };
         let written = match outcome {
             Ok(written) => written,
             Err(fault) => return self.fail(id, fault),
         };
-        if let Stage::Joining(_, receipt) =
+        if let Stage::Joining(_, receipt, _) =
             std::mem::replace(&mut open.stage, Stage::Written(written))
         {
             receipt.settle();

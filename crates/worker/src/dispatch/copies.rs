@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures::FutureExt;
-use lazyjoin_model::{FileFacts, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Event;
 use lazyjoin_wire::Meter;
@@ -68,6 +68,13 @@ impl Dispatcher {
             }
         });
         self.emit(Event::Copied(segment, outcome));
+    }
+
+    /// For [`crate::turns::queued`].
+    pub(super) fn copy_turns(&self) -> impl Iterator<Item = (JobId, bool)> {
+        let is_full = self.copy_turns.available_permits() == 0;
+        let copies = self.copies.iter().filter(move |_| is_full);
+        copies.map(|(segment, copy)| (segment.job, copy.meter.bytes_read() > 0))
     }
 
     /// A copy that has had no bytes yet is left out, so a long queue costs a heartbeat nothing.

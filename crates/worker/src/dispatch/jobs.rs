@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use lazyjoin_model::{JobId, SegmentId, Span, SplitId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Brief, Event, JobEvent, JobHoldings, JobOrder, Scan, Scanned};
+use lazyjoin_protocol::session::{
+    Brief, Computation, Event, JobEvent, JobHoldings, JobOrder, Scan, Scanned,
+};
 use lazyjoin_rows::Shape;
 use tokio::task::Id;
 
 use super::Dispatcher;
 use super::claims::{OpenClaim, Stage};
 use super::tasks::{Done, Task};
-use crate::compute::{ScanOutcome, ScanWork};
+use crate::compute::{ScanOutcome, ScanWork, Steps};
 use crate::filtering::Filtering;
 use crate::runs::{Runs, Served, SplitRuns};
 use crate::traffic::Counters;
@@ -24,7 +27,7 @@ pub struct Job {
     pub counters: Counters,
     pub filtering: Filtering,
     window: Span,
-    pub scans: BTreeMap<SplitId, Task>,
+    pub scans: BTreeMap<SplitId, (Task, Steps)>,
     scanned: BTreeMap<SplitId, (Scanned, Served)>,
     pub claims: BTreeMap<SegmentId, OpenClaim>,
 }
@@ -37,6 +40,17 @@ impl Job {
             scanned: self.scanned.values().map(|(scanned, _)| scanned.clone()).collect(),
             claims: self.claims.values().map(|open| (open.claim, open.written())).collect(),
         }
+    }
+
+    /// Every scan and join, with no steps if it waits for a thread.
+    pub fn computations(&self) -> impl Iterator<Item = (Computation, u64)> {
+        let scans = (self.scans.iter())
+            .map(|(&split, (_, steps))| (Computation::Scan(self.brief.job, split), steps));
+        let joins = self.claims.iter().filter_map(|(&id, open)| match &open.stage {
+            Stage::Joining(.., steps) => Some((Computation::Join(id), steps)),
+            _ => None,
+        });
+        scans.chain(joins).map(|(what, steps)| (what, steps.load(Ordering::Relaxed)))
     }
 
     /// Holdings do not tell a claim that is being joined from one that is being fetched.
@@ -101,15 +115,17 @@ impl Dispatcher {
             (Err(fault), _) => JobEvent::ScanFailed(split, fault.clone()),
             (_, Some((scanned, _))) => JobEvent::Scanned(scanned.clone()),
             (Ok(shape), None) => {
+                let steps = Steps::default();
                 let work = ScanWork {
                     scan,
                     shape: shape.clone(),
                     partitioning: job.brief.partitioning.clone(),
                     window: job.window,
                     counters: job.counters.clone(),
+                    steps: steps.clone(),
                 };
                 let label = move |outcome| Done::Scan(id, split, outcome);
-                job.scans.insert(split, self.tasks.spawn(work.queue(&self.node), label));
+                job.scans.insert(split, (self.tasks.spawn(work.queue(&self.node), label), steps));
                 return;
             }
         };
@@ -123,7 +139,7 @@ impl Dispatcher {
         split: SplitId,
         outcome: ScanOutcome,
     ) {
-        let is_awaited = |job: &&mut Job| job.scans.get(&split).map(Task::id) == Some(task);
+        let is_awaited = |job: &&mut Job| job.scans.get(&split).is_some_and(|it| it.0.id() == task);
         let Some(job) = self.jobs.get_mut(&id).filter(is_awaited) else { return };
         job.scans.remove(&split);
         let event = match outcome.and_then(|done| Ok((done, job.shape.clone()?))) {

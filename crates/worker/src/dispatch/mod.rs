@@ -22,6 +22,7 @@ use crate::pulling::{Limits, PullId, Pulling};
 use crate::questions;
 use crate::session::Signal;
 use crate::transfer::Peer;
+use crate::turns::queued;
 use claims::PullTask;
 use copies::{COPIES_IN_FLIGHT, CopyTask};
 use jobs::Job;
@@ -238,11 +239,15 @@ impl Dispatcher {
         if self.session.as_ref().is_some_and(|events| backlog(events) > BACKLOG_MAX) {
             return;
         }
+        let computations = || self.jobs.values().flat_map(Job::computations);
+        let threads = queued(computations().map(|(what, steps)| (what.job(), steps > 0)));
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut self.last_beat_sent, now),
             flows: self.node.links.take_flows(now),
             unreachable: self.pulling.unreachable(now),
             progress: self.pulling.progress().chain(self.copy_progress()).collect(),
+            computing: computations().filter(|&(_, steps)| steps > 0).collect(),
+            queued: [threads, queued(self.pulling.turns()), queued(self.copy_turns())].concat(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.counters.total())).collect(),
             disk_busy: self.node.disk.take_busy(now),
             disk_stalled: self.node.disk.is_stalled(now),

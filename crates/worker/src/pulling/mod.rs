@@ -257,6 +257,23 @@ impl Pulling {
         })
     }
 
+    /// For [`crate::turns::queued`]. A job waits if it has a pull to make from a peer that answers,
+    /// or has yet to ask for its first claim. A fetched claim holds room.
+    pub fn turns(&self) -> impl Iterator<Item = (JobId, bool)> {
+        let claims = if self.jobs.len() > 1 { &self.claims[..] } else { &[] };
+        let is_ready = |needs: &&Needs| needs.batches().any(|it| !self.reach.avoids(it.from));
+        let is_unasked = |(id, job): &(&JobId, &Job)| {
+            job.may_say_hungry && claims.iter().all(|needs| needs.claim.id.job != **id)
+        };
+        let waiting = claims.iter().filter(is_ready).map(|needs| needs.claim.id.job);
+        let waiting = waiting.chain(self.jobs.iter().filter(is_unasked).map(|(&id, _)| id));
+        let served = claims.iter().filter(|needs| needs.is_fetched()).map(|needs| needs.claim.id);
+        let served = served.chain(self.flights.values().map(|flight| flight.claim));
+        Vec::from_iter(waiting.map(|job| (job, false)))
+            .into_iter()
+            .chain(served.map(|claim| (claim.job, true)))
+    }
+
     fn start(&mut self, choice: choice::Choice, now: Instant) -> Action {
         let needs = &mut self.claims[choice.claim];
         let batch = needs.take(choice.from);

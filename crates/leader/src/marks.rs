@@ -1,0 +1,100 @@
+//! Progress inside one scan or one join, which may well outlast the patience.
+//!
+//! Each piece of work has a high-water mark: the most steps that any attempt at it has taken. Only
+//! steps beyond that are progress. An attempt that is doomed passes the mark now and then by chance,
+//! so it must also stay beyond it for a while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazyjoin_model::{Cover, SegmentId, SplitId, WorkerId};
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    /// Steps compare only on one worker, and a split has few holders.
+    scans: BTreeMap<(SplitId, WorkerId), Mark>,
+    joins: BTreeMap<SegmentId, (Cover, Mark)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    steps_max: u64,
+    /// The steps of the present attempt, and since when it has been setting the mark.
+    steps: u64,
+    passed_at: Option<Duration>,
+}
+
+impl Marks {
+    pub fn of_scan(&mut self, split: SplitId, worker: WorkerId) -> &mut Mark {
+        self.scans.entry((split, worker)).or_default()
+    }
+
+    /// A new claim inherits the marks of all that had any of its cells.
+    pub fn of_join(&mut self, claim: SegmentId, cover: Cover) -> &mut Mark {
+        let mut first = Mark::default();
+        if !self.joins.contains_key(&claim) {
+            let earlier = self.joins.values().filter(|(other, _)| other.overlaps(cover));
+            first.steps_max = earlier.map(|(_, mark)| mark.steps_max).max().unwrap_or(0);
+        }
+        &mut self.joins.entry(claim).or_insert((cover, first)).1
+    }
+}
+
+impl Mark {
+    /// If these steps set the mark, returns for how long this attempt has been setting it.
+    pub fn note(&mut self, steps: u64, now: Duration) -> Option<Duration> {
+        if steps < std::mem::replace(&mut self.steps, steps) {
+            self.passed_at = None;
+        }
+        (steps > self.steps_max).then(|| {
+            self.steps_max = steps;
+            now - *self.passed_at.get_or_insert(now)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::{JobId, Sides, Span};
+
+    use super::*;
+
+    /// The last of 1,000 seconds in which an attempt had been setting the mark for 20.
+    fn last_progress(mut note: impl FnMut(u64, Duration) -> Option<Duration>) -> Option<u64> {
+        let lasts = |&second: &u64| {
+            note(second, Duration::from_secs(second)) >= Some(Duration::from_secs(20))
+        };
+        (0..1000).filter(lasts).fold(None, |_, second| Some(second))
+    }
+
+    fn of_one_scan(steps_at: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut mark = Mark::default();
+        last_progress(|second, now| mark.note(steps_at(second), now))
+    }
+
+    #[test]
+    fn a_long_scan_is_progress_until_it_hangs() {
+        assert_eq!(of_one_scan(|second| second), Some(999));
+        assert_eq!(of_one_scan(|second| second.min(300)), Some(300));
+    }
+
+    #[test]
+    fn a_scan_that_starts_again_is_not_progress_even_if_each_try_gets_a_little_further() {
+        assert_eq!(of_one_scan(|second| second % 100 * 10 + second / 100), Some(99));
+    }
+
+    #[test]
+    fn a_join_is_held_to_the_mark_of_its_cells_whatever_its_claim() {
+        let last_with = |partition_of: fn(u64) -> u32| {
+            let mut marks = Marks::default();
+            last_progress(|second, now| {
+                let claim = SegmentId { job: JobId(0), serial: second / 100 };
+                let partitions = Span::single(partition_of(claim.serial));
+                let cover = Cover { partitions, splits: Sides::from_fn(|_| Span::single(0)) };
+                marks.of_join(claim, cover).note(second % 100, now)
+            })
+        };
+        assert_eq!(last_with(|_| 0), Some(99));
+        assert_eq!(last_with(|serial| serial as u32), Some(999));
+    }
+}

@@ -1,0 +1,116 @@
+//! What a join may count as lasting progress, besides the gains of its ledger.
+//!
+//! Patience belongs to one job. Another job's progress helps it only while some worker says that it
+//! is waiting for its turn there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazyjoin_model::{JobId, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Computation, Heartbeat, JobEvent};
+
+use crate::Cluster;
+use crate::join::Join;
+use crate::marks::Marks;
+use crate::watch::Headway;
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    headway: Headway,
+    marks: Marks,
+    /// When a scan or a join last set a mark, which may yet turn out to be progress.
+    marked_at: Option<Duration>,
+    /// At each, the count of steps starts afresh, through no fault of anyone.
+    milestones: u64,
+    queued_since: BTreeMap<WorkerId, Duration>,
+}
+
+/// The two joins that last made progress of their own, the later first, and when.
+#[derive(Default)]
+pub(crate) struct Advances([Option<(JobId, Duration)>; 2]);
+
+impl Advances {
+    fn note(&mut self, job: JobId, now: Duration) {
+        let other = self.0.into_iter().flatten().find(|&(other, _)| other != job);
+        self.0 = [Some((job, now)), other];
+    }
+
+    fn of_others(&self, job: JobId) -> Duration {
+        let other = self.0.into_iter().flatten().find(|&(other, _)| other != job);
+        other.map_or(Duration::ZERO, |(_, at)| at)
+    }
+}
+
+impl Join {
+    /// The job has gained for good, so all work that is under way starts from nothing.
+    pub fn note_gain(&mut self, cluster: &mut Cluster) {
+        self.advance(cluster.fleet.now(), cluster);
+        self.forget_records();
+    }
+
+    pub fn forget_records(&mut self) {
+        (self.evidence.headway, self.evidence.marks) = Default::default();
+    }
+
+    fn advance(&mut self, at: Duration, cluster: &mut Cluster) {
+        self.watch.advance_to(at);
+        cluster.advances.note(self.job, cluster.fleet.now());
+    }
+
+    pub fn review_patience(&mut self, cluster: &mut Cluster) {
+        let (now, spell) = (cluster.fleet.now(), self.watch.spell());
+        let Some(view) = cluster.view(self.job) else { return };
+        let (steps, milestones) = (self.schedule.steps_done(view), self.schedule.milestones());
+        if std::mem::replace(&mut self.evidence.milestones, milestones) < milestones {
+            self.note_gain(cluster);
+        }
+        if let Some(at) = self.evidence.headway.note(steps, now, spell) {
+            self.advance(at, cluster);
+        }
+        let is_promising = self.evidence.headway.is_record(steps)
+            || self.evidence.marked_at.is_some_and(|at| now < at + spell);
+        if self.watch.has_expired(cluster) && !is_promising {
+            let obstacles = self.schedule.obstacles(cluster.view(self.job).expect("it is running"));
+            self.watch.give_up(obstacles, cluster);
+        }
+    }
+
+    pub fn hear_progress(&mut self, worker: WorkerId, beat: &Heartbeat, cluster: &mut Cluster) {
+        let (job, now, spell) = (self.job, cluster.fleet.now(), self.watch.spell());
+        for &(what, steps) in beat.computing.iter().filter(|(what, _)| what.job() == job) {
+            let mark = match what {
+                Computation::Scan(_, split) => self.evidence.marks.of_scan(split, worker),
+                Computation::Join(claim) => match self.schedule.cover_of(claim) {
+                    Some(cover) => self.evidence.marks.of_join(claim, cover),
+                    None => continue,
+                },
+            };
+            let Some(lasted) = mark.note(steps, now) else { continue };
+            self.evidence.marked_at = Some(now);
+            if lasted >= spell {
+                self.advance(now, cluster);
+            }
+        }
+        // Work that goes in circles also waits its turn, but only for moments.
+        if !beat.queued.contains(&job) {
+            self.evidence.queued_since.remove(&worker);
+        } else if now - *self.evidence.queued_since.entry(worker).or_insert(now) >= spell {
+            self.wait_turn(cluster);
+        }
+    }
+
+    /// Scratch is shared too, and is given back when the other job ends.
+    pub fn hear_event(&mut self, event: &JobEvent, cluster: &Cluster) {
+        use JobEvent::{ClaimFailed, ScanFailed};
+        if let ScanFailed(_, Fault::ScratchFull) | ClaimFailed(_, Fault::ScratchFull) = event {
+            self.wait_turn(cluster);
+        }
+    }
+
+    fn wait_turn(&mut self, cluster: &Cluster) {
+        if self.watch.is_stalling(cluster) && self.schedule.has_all_inputs() {
+            self.watch.advance_to(cluster.advances.of_others(self.job));
+        }
+    }
+}
