@@ -71,6 +71,11 @@ impl Jobs {
         }
     }
 
+    /// Those whose summaries are whole, the latest first.
+    pub fn latest_ended(&self) -> impl Iterator<Item = &Ended> {
+        self.ended_order.iter().rev().take(DETAILED_MAX).map(|name| &self.ended[name])
+    }
+
     pub(crate) fn join_mut(&mut self, id: JobId) -> Option<&mut Join> {
         self.running.iter_mut().find(|job| job.id == id)?.join.as_mut()
     }

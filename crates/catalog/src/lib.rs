@@ -139,7 +139,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn check_target(&self, request: &JobRequest) -> Result<(), Failure> {
+    pub fn check_target(&self, request: &JobRequest) -> Result<(), Failure> {
         match self.tables.named(&request.into) {
             Some(_) if !request.replace => Err(Failure::TableExists(request.into.clone())),
             _ => Ok(()),

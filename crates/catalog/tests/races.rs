@@ -15,6 +15,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         inputs: Sides::from_fn(|_| JobId(input)),
         result: Schema::default(),
         partitioning: Partitioning::plain(0, 1),
+        estimates: Sides::default(),
         homes: None,
         splits: Sides::default(),
     });

@@ -12,7 +12,7 @@ use crate::args::{AttachArgs, JobArgs, JoinArgs, LoadArgs, Resources};
 use crate::cluster::Cluster;
 use crate::ending::{Exit, Report, Stop, state_after};
 use crate::progress::{self, Meter};
-use crate::{console, process, summary};
+use crate::{console, forecast, process, summary};
 
 /// How long someone who pressed Ctrl-C is kept waiting while their load is cancelled.
 const CANCEL_TIME: Duration = Duration::from_secs(3);
@@ -25,7 +25,13 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
         ));
     }
     let join = JoinRequest { tables: args.tables(), spec: args.spec(), policy: args.placement };
-    run_on_cluster(&request(&args.job, &args.into, Work::Join(join)), cluster)
+    let request = request(&args.job, &args.into, Work::Join(join));
+    if args.dry_run {
+        let ask =
+            async |client: &Client| forecast::report(&request, &client.forecast(&request).await?);
+        return cluster.ask(ask);
+    }
+    run_on_cluster(&request, cluster)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {

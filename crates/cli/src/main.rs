@@ -10,6 +10,7 @@ mod cluster;
 mod console;
 mod demo;
 mod ending;
+mod forecast;
 mod format;
 mod jobs;
 mod local;
@@ -80,8 +81,14 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
         }
         Command::Attach(args) => jobs::attach(args, cluster),
         Command::Load(args) => jobs::load(args, cluster),
-        Command::Join(args) if cluster.is_configured() => jobs::join(args, cluster),
-        Command::Join(args) => standalone::join(&args),
+        Command::Join(args) => {
+            lazyjoin_rows::check_syntax(&args.spec()).map_err(Stop::bad_input)?;
+            if cluster.is_configured() {
+                jobs::join(args, cluster)
+            } else {
+                standalone::join(&args)
+            }
+        }
         Command::Export(args) => cluster.ask(async |client| catalog::export(client, &args).await),
         Command::Head(args) => cluster.ask(async |client| reading::head(client, &args).await),
         Command::Cat(args) => cluster.ask(async |client| reading::cat(client, &args).await),

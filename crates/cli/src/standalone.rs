@@ -9,9 +9,7 @@ use std::path::{Path, PathBuf};
 
 use lazyjoin_client::{Client, Error, Staging};
 use lazyjoin_coordinator::Coordinator;
-use lazyjoin_model::{
-    Failure, JobRequest, JoinRequest, Location, Side, Sides, Summary, Table, Work,
-};
+use lazyjoin_model::{Failure, JobRequest, JoinRequest, Location, Side, Sides, Table, Work};
 use lazyjoin_wire::Security;
 use lazyjoin_worker::Worker;
 use tokio_util::sync::CancellationToken;
@@ -21,7 +19,7 @@ use crate::args::JoinArgs;
 use crate::ending::{Report, Stop};
 use crate::local::wait_for_workers;
 use crate::node::Allowance;
-use crate::{jobs, process, summary};
+use crate::{forecast, jobs, process, summary};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 const RESULT_TABLE: &str = "result";
@@ -44,12 +42,27 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
         let staging =
             staging.insert(Staging::beside(out, args.job.replace).map_err(explain_output)?);
         let workspace = staging.workspace();
-        let work = async |client: &Client| run_jobs(client, &request, join, &inputs).await;
+        let work = async |client: &Client| {
+            let inner = attach_inputs(client, &request, join, &inputs).await?;
+            let explain = |error| explain(error, &inputs);
+            if args.dry_run {
+                return forecast::report(
+                    &request,
+                    &client.forecast(&inner).await.map_err(explain)?,
+                )
+                .map(|report| (report, None));
+            }
+            let summary = jobs::submit_and_follow(client, &inner).await.map_err(explain)?;
+            let (table, _) = client.table(RESULT_TABLE).await?;
+            Ok((summary::report(&request, &summary), Some(table)))
+        };
         let joined = signal.run_until_cancelled(with_nodes(&workspace, &allowance, work)).await;
-        let (summary, table) = joined.ok_or_else(Stop::interrupted)??;
-        gather(&table, staging).map_err(|cause| Error::Write { path: out.into(), cause })?;
-        staging.publish().map_err(explain_output)?;
-        Ok(summary::report(&request, &summary))
+        let (report, table) = joined.ok_or_else(Stop::interrupted)??;
+        if let Some(table) = table {
+            gather(&table, staging).map_err(|cause| Error::Write { path: out.into(), cause })?;
+            staging.publish().map_err(explain_output)?;
+        }
+        Ok(report)
     })
 }
 
@@ -98,23 +111,26 @@ async fn with_nodes<T>(
     }
 }
 
-async fn run_jobs(
+/// Returns the job that joins them.
+async fn attach_inputs(
     client: &Client,
     request: &JobRequest,
     join: JoinRequest,
     inputs: &Sides<Input>,
-) -> Result<(Summary, Table), Stop> {
-    let run = async |table: String, work| {
-        let request = JobRequest { name: table.clone(), into: table, work, ..request.clone() };
-        jobs::submit_and_follow(client, &request).await.map_err(|error| explain(error, inputs))
+) -> Result<JobRequest, Stop> {
+    let job = |table: String, work| JobRequest {
+        name: table.clone(),
+        into: table,
+        work,
+        ..request.clone()
     };
     let tables = Sides::from_fn(|side| side.to_string());
     for side in Side::BOTH {
-        run(tables[side].clone(), Work::Attach { folder: inputs[side].from_root.clone() }).await?;
+        let folder = inputs[side].from_root.clone();
+        let attach = job(tables[side].clone(), Work::Attach { folder });
+        jobs::submit_and_follow(client, &attach).await.map_err(|error| explain(error, inputs))?;
     }
-    let summary = run(RESULT_TABLE.into(), Work::Join(JoinRequest { tables, ..join })).await?;
-    let (table, _) = client.table(RESULT_TABLE).await?;
-    Ok((summary, table))
+    Ok(job(RESULT_TABLE.into(), Work::Join(JoinRequest { tables, ..join })))
 }
 
 /// The worker has synced every segment, so a new name is all that each needs.
@@ -199,6 +215,9 @@ fn explain(error: Error, inputs: &Sides<Input>) -> Stop {
         Failure::NoFiles(folder) => Error::NoFiles(respell(&folder).into()).to_string(),
         Failure::BadFile { file, reason, .. } => {
             format!("cannot read `{}`: {reason}; mend or remove it", respell(&file))
+        }
+        Failure::BadRow { side, file, reason } => {
+            Failure::BadRow { side, file: respell(&file), reason }.to_string()
         }
         Failure::FileChanged { file, .. } => {
             format!("`{}` changed during the join; run it again", respell(&file))

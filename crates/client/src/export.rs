@@ -30,7 +30,8 @@ pub struct Exported {
 }
 
 impl Client {
-    /// Writes a table as `folder/*.parquet`. Fails once no file has arrived for `patience`.
+    /// Writes a table as `folder/*.parquet`, or in hive-style folders if it came from such. Fails
+    /// once no file has arrived for `patience`.
     pub async fn export(
         &self,
         name: &str,
@@ -136,6 +137,7 @@ impl Export<'_> {
         index: usize,
         file: TableFile,
     ) -> Result<Option<Unfetched>, Error> {
+        let path = self.staging.labelled_part(&file.labels, index)?;
         let mut untried = file.holders.clone();
         let mut reasons = Vec::new();
         while let Some((worker, written_off)) = round.take_best(&mut untried) {
@@ -149,7 +151,7 @@ impl Export<'_> {
                 stall_time: round.stall_time,
                 gauge: self.gauge,
             };
-            let outcome = transfer.download(&file, &self.staging.part(index)).await;
+            let outcome = transfer.download(&file, &path).await;
             round.release(worker, &outcome);
             match outcome {
                 Ok(()) => return Ok(None),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{JobRequest, Outcome, Summary};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
+use lazyjoin_protocol::forecast::Forecast;
 
 use crate::leader::{Limits, SEARCH_TIME};
 use crate::{Client, Error};
@@ -23,6 +24,15 @@ impl Client {
         match self.ask_about_job(Request::Submit(Box::new(request.clone())), limits).await {
             Err(error) if error.is_in_doubt() => Err(error.leaving_unknown(&request.name)),
             outcome => outcome,
+        }
+    }
+
+    /// Checks and plans a join, and starts nothing.
+    pub async fn forecast(&self, request: &JobRequest) -> Result<Forecast, Error> {
+        let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
+        match self.ask(Request::Forecast(Box::new(request.clone())), limits).await? {
+            Response::Forecast(forecast) => Ok(*forecast),
+            _ => Err(Error::Misanswered),
         }
     }
 

@@ -8,9 +8,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
-use lazyjoin_model::{Failure, FileFacts, Schema, Summary};
+use lazyjoin_model::{Failure, FileFacts, Labels, Schema, Summary};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
-use lazyjoin_rows::{FileError, describe, unify};
+use lazyjoin_rows::{FileError, describe, label, unify};
 
 use crate::jobs::{PROGRESS_INTERVAL, limits_of};
 use crate::upload::Upload;
@@ -22,6 +22,8 @@ const READS_AT_ONCE: usize = 8;
 pub struct Files {
     schema: Schema,
     pub(crate) files: Vec<(PathBuf, FileFacts)>,
+    /// For each of them.
+    labels: Vec<Labels>,
 }
 
 impl Files {
@@ -43,8 +45,11 @@ impl Files {
             let (description, path) = read.expect("describing a file does not panic");
             let description =
                 description.map_err(|cause| Error::BadFile { path: path.clone(), cause })?;
-            let table = table
-                .get_or_insert_with(|| Files { schema: description.schema.clone(), files: vec![] });
+            let table = table.get_or_insert_with(|| Files {
+                schema: description.schema.clone(),
+                files: vec![],
+                labels: vec![],
+            });
             if table.schema != description.schema {
                 table.schema = unify(&table.schema, &description.schema).map_err(|reason| {
                     let files = [&table.files[0].0, &path].map(|path| path.display().to_string());
@@ -53,7 +58,27 @@ impl Files {
             }
             table.files.push((path, description.facts));
         }
-        table.ok_or_else(|| Error::NoFiles(paths.first().cloned().unwrap_or_default()))
+        let table = table.ok_or_else(|| Error::NoFiles(paths.first().cloned().unwrap_or_default()));
+        table?.labelled(paths)
+    }
+
+    /// Only folders below the one that holds all of `roots` count.
+    fn labelled(self, roots: &[PathBuf]) -> Result<Files, Error> {
+        let names = |path: &PathBuf| {
+            let path = std::path::absolute(path).unwrap_or_else(|_| path.clone());
+            Vec::from_iter(path.iter().map(|name| name.to_string_lossy().into_owned()))
+        };
+        let first = names(&roots[0]);
+        let shared = |root| names(root).iter().zip(&first).take_while(|(a, b)| a == b).count();
+        let depth = roots.iter().map(shared).min().unwrap_or(0);
+        let below =
+            Vec::from_iter(self.files.iter().map(|(path, _)| names(path)[depth..].join("/")));
+        let below = Vec::from_iter(below.iter().map(String::as_str));
+        let (schema, labels) = label(self.schema, &below).map_err(|(files, reason)| {
+            let files = files.map(|file| self.files[file].0.display().to_string());
+            Failure::SchemasDisagree { files, reason: reason.to_string() }
+        })?;
+        Ok(Files { schema, labels, files: self.files })
     }
 }
 
@@ -107,7 +132,10 @@ impl Client {
         };
         let outcome = tokio::select! {
             uploaded = upload.run() => match uploaded {
-                Ok(stored) => {
+                Ok(mut stored) => {
+                    for (file, labels) in stored.iter_mut().zip(&files.labels) {
+                        file.labels = labels.clone();
+                    }
                     let schema = files.schema.clone();
                     let loaded = Request::Loaded { name: name.clone(), schema, files: stored };
                     loop {

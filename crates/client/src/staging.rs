@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use lazyjoin_model::Labels;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
@@ -49,6 +50,13 @@ impl Staging {
         self.contents().join(format!("part-{index:05}.parquet"))
     }
 
+    /// As [`Staging::part`], in the hive-style folders that `labels` name.
+    pub(crate) fn labelled_part(&self, labels: &Labels, index: usize) -> Result<PathBuf, Error> {
+        let (flat, folder) = (self.part(index), self.contents().join(labels.to_string()));
+        fs::create_dir_all(&folder).map_err(Error::writing(&self.destination))?;
+        Ok(folder.join(flat.file_name().expect("a part has a name")))
+    }
+
     /// A place on the same file system for anything that is not to be published.
     pub fn workspace(&self) -> PathBuf {
         self.root.join("work")
@@ -68,7 +76,7 @@ impl Staging {
         let from = self.contents();
         let to: PathBuf = std::path::absolute(&self.destination)?.components().collect();
         let parent = to.parent().expect("a path with a file name has a parent");
-        File::open(&from)?.sync_all()?;
+        sync_folders(&from)?;
         fs::create_dir_all(parent)?;
         let rename = |flags| renameat_with(CWD, &from, CWD, &to, flags);
         let exists = to.symlink_metadata().is_ok();
@@ -97,6 +105,16 @@ impl Drop for Staging {
             }
         }
     }
+}
+
+fn sync_folders(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            sync_folders(&entry.path())?;
+        }
+    }
+    File::open(folder)?.sync_all()
 }
 
 /// The file gets its name only once it is locked, so no sweep takes a new folder for a dead one.

@@ -107,7 +107,12 @@ impl<'a> Upload<'a> {
             sleep(RETRY_PAUSE).await;
         }
         let holders = holders.iter().map(|holder| holder.id).collect();
-        Ok(TableFile { location: Location::Store(segment), facts, holders })
+        Ok(TableFile {
+            location: Location::Store(segment),
+            facts,
+            labels: Default::default(),
+            holders,
+        })
     }
 
     fn shortage(&self) -> &'static str {

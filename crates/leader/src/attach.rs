@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::Command;
 use lazyjoin_model::{
-    Failure, FileFacts, JobId, Location, Schema, Summary, Table, TableFile, WorkerId,
+    Failure, FileFacts, JobId, Labels, Location, Schema, Summary, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::WorkerState;
@@ -130,6 +130,7 @@ impl Attach {
         let files = files.map(|(path, (facts, holders))| TableFile {
             location: Location::Input(path),
             facts,
+            labels: Labels::default(),
             holders,
         });
         table_of(self.job, &self.folder, files.collect(), &mut self.schemas)
@@ -140,10 +141,13 @@ impl Attach {
 pub(crate) fn table_of(
     job: JobId,
     folder: &str,
-    files: Vec<TableFile>,
+    mut files: Vec<TableFile>,
     schemas: &mut [(String, Schema)],
 ) -> Result<Table, Failure> {
-    let entry_bytes = |file: &TableFile| file.location.to_string().len() + ENTRY_BYTES;
+    let entry_bytes = |file: &TableFile| {
+        let path = file.location.to_string();
+        path.len() + Labels::of_path(&path).to_string().len() + ENTRY_BYTES
+    };
     if files.iter().map(entry_bytes).sum::<usize>() > LISTING_BYTES_MAX {
         return Err(Failure::TooManyFiles(files.len()));
     }
@@ -156,7 +160,20 @@ pub(crate) fn table_of(
             reason: error.to_string(),
         })
     })?;
+    let paths: Vec<_> = files.iter().map(|file| file.location.to_string()).collect();
+    let below = Vec::from_iter(paths.iter().map(|path| below(folder, path)));
+    let (schema, labels) = lazyjoin_rows::label(schema, &below).map_err(|(files, error)| {
+        let files = files.map(|file| paths[file].clone());
+        Failure::SchemasDisagree { files, reason: error.to_string() }
+    })?;
+    files.iter_mut().zip(labels).for_each(|(file, labels)| file.labels = labels);
     Ok(Table { job, schema, files })
+}
+
+/// The rest of a path that lies in `folder`, however that was spelled.
+fn below<'a>(folder: &str, path: &'a str) -> &'a str {
+    let names = folder.split('/').filter(|name| !["", "."].contains(name));
+    names.fold(path, |rest, name| rest.strip_prefix(name).unwrap_or(rest).trim_start_matches('/'))
 }
 
 fn warnings(down: &[WorkerId], cluster: &Cluster) -> Vec<String> {

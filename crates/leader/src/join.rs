@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lazyjoin_catalog::{Command, Denial};
 use lazyjoin_ledger::{Entry, Mismatch, Rejection};
-use lazyjoin_model::{Failure, How, JobId, Policy, SegmentId, Side, Work, WorkerId};
+use lazyjoin_model::{Failure, How, JobId, Policy, SegmentId, Work, WorkerId};
 use lazyjoin_placement::{Schedule, Step, View};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Progress;
@@ -55,11 +55,7 @@ impl Join {
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
             destination: running.request.destination(),
-            big_side: if tables.left.bytes() < tables.right.bytes() {
-                Side::Right
-            } else {
-                Side::Left
-            },
+            big_side: join.plan.estimates.big_side(),
         });
         let segments = cluster.view(job).expect("it is running").ledger.segments().len();
         let (home, popular) = (brief.partitioning.home(), brief.partitioning.popular.len());

@@ -10,6 +10,7 @@ mod attach;
 mod commit;
 mod custody;
 mod departures;
+mod forecast;
 mod join;
 mod load;
 mod log;
@@ -17,6 +18,7 @@ mod marks;
 mod objects;
 mod outbox;
 mod patience;
+mod planning;
 mod requests;
 mod runs;
 mod status;
@@ -339,7 +341,7 @@ impl Leader {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
             Topic::Keep => {}
             Topic::Tidy(job) => self.tidying.answer(worker, job, answer, cluster),
-            Topic::Sample(ticket) => self.sampled(ticket, answer),
+            Topic::Sample(ticket, surveyed) => self.sampled(ticket, surveyed, answer),
             Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
             Topic::Inventory(credited) => {
                 for segment in self.custody.inventory(worker, credited, answer, cluster) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_ledger::Revision;
-use lazyjoin_model::{JobId, SegmentId, WorkerId};
+use lazyjoin_model::{JobId, SegmentId, Side, WorkerId};
 use lazyjoin_protocol::session::{Order, Question};
 
 use crate::{Action, Ticket};
@@ -23,7 +23,8 @@ pub(crate) enum Topic {
     Witness(u64),
     Keep,
     /// For the request that waits under this ticket.
-    Sample(Ticket),
+    /// With the side, for a survey.
+    Sample(Ticket, Option<Side>),
     /// With the copies that the worker was credited with when it was asked.
     Inventory(Vec<SegmentId>),
     /// An inventory of one job alone.

@@ -7,6 +7,7 @@ use lazyjoin_model::Failure;
 use lazyjoin_protocol::client::{Reply, Request, Response};
 
 use crate::runs::Run;
+use crate::submit::Aim;
 use crate::{Action, Leader, Ticket};
 
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -35,7 +36,8 @@ impl Leader {
                 }
                 Ok(Response::Dropped)
             }
-            Request::Submit(request) => return self.submit(ticket, *request),
+            Request::Submit(request) => return self.submit(ticket, *request, Aim::Start),
+            Request::Forecast(request) => return self.submit(ticket, *request, Aim::Forecast),
             Request::Job { name, wait } => {
                 if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
                     load.hear_client(cluster);

@@ -183,7 +183,12 @@ impl Ledger {
             if !roster.spreads(self.redundancy, holders.iter().copied()) {
                 return Err(Rejection::TooFewCopies(id));
             }
-            Ok(TableFile { location: Location::Store(id), facts, holders })
+            Ok(TableFile {
+                location: Location::Store(id),
+                facts,
+                labels: Default::default(),
+                holders,
+            })
         };
         self.segments().map(file).collect()
     }

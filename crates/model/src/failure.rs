@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Url};
+use crate::{Address, Side, Url};
 
 #[derive(
     Clone,
@@ -30,6 +30,8 @@ pub enum Failure {
     /// The tables cannot be joined as asked. The text names the column.
     #[error("{0}")]
     BadJoin(String),
+    #[error("--{side}-where fails on a row of `{file}`: {reason}; guard it with CASE or TRY_CAST")]
+    BadRow { side: Side, file: String, reason: String },
     #[error("no worker has a Parquet file under `{0}`; give a folder inside the workers' --input")]
     NoFiles(String),
     #[error("`{0}` is outside the workers' --input; give a relative path that stays inside it")]

@@ -3,10 +3,12 @@
 //! This crate holds data and arithmetic only. The glossary is in `ARCHITECTURE.md`.
 
 mod cover;
+mod estimate;
 mod failure;
 mod ids;
 mod job;
 mod join;
+mod labels;
 mod objects;
 mod partitioning;
 mod plan;
@@ -22,10 +24,12 @@ mod timestamp;
 mod units;
 
 pub use cover::{Cover, Extent};
+pub use estimate::Estimate;
 pub use failure::Failure;
 pub use ids::{Address, ClusterId, Incarnation, JobId, Mark, SegmentId, SplitId, WorkerId};
 pub use job::{JobRequest, JoinRequest, Outcome, Redundancy, Site, Work};
 pub use join::{How, JoinSpec, KeyPair, Policy};
+pub use labels::Labels;
 pub use objects::{Intent, JOB_FOLDER_PREFIX, Leftovers, Object, Url};
 pub use partitioning::{Fingerprint, KeySample, Partitioning};
 pub use plan::{Homes, Plan, Split};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, WorkerId};
+use crate::{Estimate, Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
@@ -10,7 +10,9 @@ pub struct Plan {
     pub inputs: Sides<JobId>,
     pub result: Schema,
     pub partitioning: Partitioning,
+    /// A file whose labels fail the predicate has none.
     pub splits: Sides<Vec<Split>>,
+    pub estimates: Sides<Estimate>,
     /// Present if there are home partitions.
     pub homes: Option<Homes>,
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, Object, SegmentId, WorkerId};
+use crate::{JobId, Labels, Object, SegmentId, WorkerId};
 
 /// One version of a table. For the result of a join, this is its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Schema(pub Vec<u8>);
 pub struct TableFile {
     pub location: Location,
     pub facts: FileFacts,
+    /// Columns of the table that are not in the file.
+    pub labels: Labels,
     /// The workers that were last known to have a copy.
     pub holders: Vec<WorkerId>,
 }

@@ -48,6 +48,7 @@ impl Sum for Tally {
 pub struct SplitTotals {
     /// The rows that fell in some partition. The segments must take in exactly these.
     pub shipped: Tally,
-    /// The rows that cannot be in the result, such as those with a null key in an inner join.
+    /// The rows that cannot be in the result, such as those that fail the predicate, or have a
+    /// null key in an inner join.
     pub dropped_rows: u64,
 }

@@ -20,6 +20,7 @@ mod senders;
 mod shares;
 mod sizes;
 mod stragglers;
+mod survey;
 mod threads;
 mod upkeep;
 mod window;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_model::{
-    Fingerprint, Homes, How, KIB, KeySample, Location, MIB, Part, Partitioning, Plan, Policy,
-    Schema, Side, Sides, Span, Split, SplitId, Table, WorkerId,
+    Estimate, Fingerprint, Homes, How, KIB, KeySample, Location, MIB, Part, Partitioning, Plan,
+    Policy, Schema, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
@@ -42,12 +42,21 @@ const POPULAR_MAX: u64 = 1 << 18;
 /// A join that is about to be planned.
 pub struct Draft<'a> {
     pub tables: Sides<&'a Table>,
+    /// The positions of the files that are to be read.
+    pub files: Sides<Vec<u32>>,
+    pub(crate) estimates: Sides<Estimate>,
     pub how: How,
-    pub policy: Policy,
-    pub fleet: &'a Fleet,
+    policy: Policy,
+    fleet: &'a Fleet,
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
+    pub fn new(tables: Sides<&'a Table>, how: How, policy: Policy, fleet: &'a Fleet) -> Draft<'a> {
+        let files = tables.map(|table| (0..table.files.len() as u32).collect());
+        let estimates = tables.map(|table| Estimate::whole(&table.files));
+        Draft { tables, files, estimates, how, policy, fleet }
+    }
+
     /// The splits whose keys should be sampled first, each by a different worker.
     pub fn samples_wanted(&self) -> Vec<(WorkerId, Scan)> {
         if !self.allows_homes() || self.is_small_side_tiny() {
@@ -58,10 +67,7 @@ impl Draft<'_> {
         let sample = |(turn, &(owner, own)): (usize, &(WorkerId, Span))| {
             // Each looks at another stretch of the table, since a key may be popular in only one.
             let index = own.start + (own.len() as usize * turn / owners.len()) as u32;
-            let Split { file, part } = splits[index as usize];
-            let file = &self.tables[side].files[file as usize];
-            let (split, location) = (SplitId { side, index }, file.location.clone());
-            (owner, Scan { split, location, facts: file.facts, part, keys_only: false })
+            (owner, self.scan(side, index, &splits))
         };
         owners
             .iter()
@@ -69,6 +75,13 @@ impl Draft<'_> {
             .step_by(owners.len().div_ceil(SAMPLES_MAX).max(1))
             .map(sample)
             .collect()
+    }
+
+    pub(crate) fn scan(&self, side: Side, index: u32, splits: &[Split]) -> Scan {
+        let Split { file, part } = splits[index as usize];
+        let TableFile { location, facts, labels, .. } =
+            self.tables[side].files[file as usize].clone();
+        Scan { split: SplitId { side, index }, location, facts, labels, part, keys_only: false }
     }
 
     /// The most keys that can be popular, and so the most that a sample need name.
@@ -97,26 +110,32 @@ impl Draft<'_> {
             result,
             partitioning: Partitioning { seed, partitions, home_partitions, popular },
             splits,
+            estimates: self.estimates,
             homes,
         }
     }
 
     fn partitions_wanted(&self) -> u64 {
         let join_memory_bytes = self.capacities().map(|it| it.join_memory_bytes).min();
-        let files = self.tables.left.files.iter().chain(&self.tables.right.files);
-        let decoded_bytes: u64 = files.map(|file| file.facts.decoded_bytes).sum();
+        // A column that is small on disk may be large when decoded, so a selection is not counted.
+        let decoded_bytes = |side: Side| {
+            let bytes: u64 = self.files_read(side).map(|(file, _)| file.facts.decoded_bytes).sum();
+            (bytes as f64 * self.estimates[side].row_part()) as u64
+        };
+        let decoded_bytes = decoded_bytes(Side::Left) + decoded_bytes(Side::Right);
         let to_fit = decoded_bytes / join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
         let claims = self.bytes() / claim_bytes(self.bytes(), self.workers() as usize);
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
         (to_fit + 1).max(claims * PARTITIONS_PER_CLAIM_MIN).clamp(least, PARTITIONS_MAX)
     }
 
-    fn splits(&self, side: Side) -> Vec<Split> {
+    pub(crate) fn splits(&self, side: Side) -> Vec<Split> {
         let scanners: u64 = self.capacities().map(|it| u64::from(it.scans.max(2))).sum();
         // A side is cut by its own size, or a small one could be neither shared out nor gridded.
-        let own_bytes = (self.tables[side].bytes() * 4).min(self.bytes());
+        let stored = self.estimates.map(|estimate| estimate.stored_bytes);
+        let own_bytes = (stored[side] * 4).min(stored.left + stored.right);
         let split_bytes = (own_bytes / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN);
-        let files = self.tables[side].files.iter().zip(0..).filter(|(file, _)| file.facts.rows > 0);
+        let files = self.files_read(side).filter(|(file, _)| file.facts.rows > 0);
         files
             .flat_map(|(entry, file)| {
                 let wanted = (entry.facts.bytes + split_bytes / 2) / split_bytes;
@@ -127,7 +146,7 @@ impl Draft<'_> {
     }
 
     /// Gives each split to one of its holders, evenly, and puts each holder's splits together.
-    fn share_out(&self, side: Side, splits: &mut Vec<Split>) -> Vec<(WorkerId, Span)> {
+    pub(crate) fn share_out(&self, side: Side, splits: &mut Vec<Split>) -> Vec<(WorkerId, Span)> {
         let (table, mut loads) = (self.tables[side], ByWorker::<f64>::default());
         let mut owned: Vec<_> = splits.iter().map(|&split| (None, split)).collect();
         let live: Vec<_> = self.fleet.live().collect();
@@ -161,15 +180,15 @@ impl Draft<'_> {
 
     /// The keys whose rows are better left at home, and the part of the big table that they have.
     fn popular_keys(&self, samples: &[KeySample]) -> (Vec<Fingerprint>, f64) {
-        let (big, small) = (self.tables[self.big_side()], self.tables[self.big_side().other()]);
+        let (big, small) =
+            (self.estimates[self.big_side()], self.estimates[self.big_side().other()]);
         let mut seen: BTreeMap<Fingerprint, (u64, usize)> = BTreeMap::new();
         for &(key, count) in samples.iter().flat_map(|sample| &sample.repeated) {
             let (rows, samples) = seen.entry(key).or_default();
             (*rows, *samples) = (*rows + u64::from(count), *samples + 1);
         }
         let sampled_rows = samples.iter().map(|sample| sample.rows).sum::<u64>().max(1) as f64;
-        let repeat_bytes =
-            small.bytes() as f64 / small.rows().max(1) as f64 * self.workers() as f64;
+        let repeat_bytes = small.bytes() as f64 / small.rows.max(1) as f64 * self.workers() as f64;
         let rows_min = HOME_GAIN_MIN as f64 * repeat_bytes * sampled_rows / big.bytes() as f64;
 
         // A key that only one sample repeats is clustered there, and may be rare over all.
@@ -201,17 +220,22 @@ impl Draft<'_> {
 
     /// Whether to send all of it to every worker. Its few holders must not become the bottleneck.
     fn is_small_side_tiny(&self) -> bool {
-        let small = self.tables[self.big_side().other()];
-        let senders = (small.files.len() as u64).clamp(1, self.workers());
-        2 * HOME_GAIN_MIN * small.bytes() * self.workers() / senders <= self.share_bytes()
+        let small = self.big_side().other();
+        let senders = (self.files[small].len() as u64).clamp(1, self.workers());
+        let small_bytes = self.estimates[small].bytes();
+        2 * HOME_GAIN_MIN * small_bytes * self.workers() / senders <= self.share_bytes()
+    }
+
+    fn files_read(&self, side: Side) -> impl Iterator<Item = (&TableFile, u32)> {
+        self.files[side].iter().map(move |&file| (&self.tables[side].files[file as usize], file))
     }
 
     fn big_side(&self) -> Side {
-        if self.tables.left.bytes() < self.tables.right.bytes() { Side::Right } else { Side::Left }
+        self.estimates.big_side()
     }
 
     fn bytes(&self) -> u64 {
-        self.tables.left.bytes() + self.tables.right.bytes()
+        self.estimates.bytes()
     }
 
     fn share_bytes(&self) -> u64 {

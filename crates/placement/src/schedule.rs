@@ -80,18 +80,20 @@ impl Schedule {
     ) -> Schedule {
         let tables: Sides<&Table> = view.tables;
         let bytes = Sides::from_fn(|side| {
-            plan.splits[side].iter().map(|&split| split_bytes(tables[side], split)).collect()
+            let part = plan.estimates[side].column_part();
+            let shipped = |&split| (split_bytes(tables[side], split) as f64 * part).ceil() as u64;
+            plan.splits[side].iter().map(shipped).collect()
         });
         Schedule {
             job,
             shares: Shares::new(policy),
-            sizes: Sizes::new(plan, bytes, tables.left.rows() + tables.right.rows()),
+            sizes: Sizes::new(plan, bytes),
             senders: Senders::new(job, plan, tables),
             claims: Claims::new(view.ledger.uncovered().clone()),
             copies: Copies::default(),
             homes: Homes::new(plan),
             receivers: ByWorker::default(),
-            outlook: Outlook::new(tables.left.bytes() + tables.right.bytes()),
+            outlook: Outlook::new(plan.estimates.bytes()),
             patience: Patience::default(),
             upkeep: Upkeep::default(),
             window: Window::new(plan.extent(), how),
@@ -288,6 +290,9 @@ impl Schedule {
         match fault {
             Fault::Missing | Fault::Changed if matches!(location, Location::Object(_)) => {
                 out.push(Step::Fail(Failure::ObjectChanged(file)));
+            }
+            Fault::Predicate(reason) => {
+                out.push(Step::Fail(Failure::BadRow { side: split.side, file, reason }));
             }
             Fault::Unreadable(reason) => {
                 out.push(Step::Fail(Failure::BadFile { file, worker: address, reason }));

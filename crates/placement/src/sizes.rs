@@ -1,8 +1,9 @@
 //! How much work each part of a join is, and how to cut a claim of a given size from it.
 //!
-//! Sizes are in the input's Parquet bytes. Partitions are taken to be equal, apart from those that
-//! scans report as heavy and those whose result proved too large. Such a *hot* partition is cut
-//! along its splits: one side's if that side is large, and both, into a grid, if both are.
+//! Sizes are in the Parquet bytes of the columns that are shipped. Partitions are taken to be equal,
+//! apart from those that scans report as heavy and those whose result proved too large. Such a *hot*
+//! partition is cut along its splits: one side's if that side is large, and both, into a grid, if
+//! both are.
 
 use std::collections::BTreeMap;
 
@@ -26,14 +27,18 @@ pub(crate) struct Sizes {
     bytes_per_row: f64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Axis {
     /// The bytes of all splits before each position, up to and past the void.
     bytes_before: Vec<f64>,
     noted: Vec<bool>,
     noted_bytes: f64,
-    /// The part of `noted_bytes` that was shipped and is spread evenly over each kind of partition.
+    /// The part of `noted_bytes` that was shipped.
+    shipped_bytes: f64,
+    /// The part of that which is spread evenly over each kind of partition.
     even_bytes: [f64; 2],
+    /// The part of the rows that the plan expects to pass the predicate.
+    passing_part: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,16 +52,18 @@ struct Hot {
 }
 
 impl Sizes {
-    pub fn new(plan: &Plan, split_bytes: Sides<Vec<u64>>, rows: u64) -> Sizes {
-        let sides = split_bytes.map(|splits| {
+    pub fn new(plan: &Plan, split_bytes: Sides<Vec<u64>>) -> Sizes {
+        let sides = Sides::from_fn(|side| {
             let mut bytes_before = vec![0.0];
-            for &bytes in splits.iter().chain([&0]) {
+            for &bytes in split_bytes[side].iter().chain([&0]) {
                 bytes_before.push(bytes_before[bytes_before.len() - 1] + bytes as f64);
             }
-            let noted = vec![false; splits.len()];
-            Axis { bytes_before, noted, noted_bytes: 0.0, even_bytes: [0.0; 2] }
+            let noted = vec![false; split_bytes[side].len()];
+            let passing_part = plan.estimates[side].row_part();
+            Axis { bytes_before, noted, passing_part, ..Axis::default() }
         });
         let bytes = sides.left.total() + sides.right.total();
+        let rows = plan.estimates.left.stored_rows + plan.estimates.right.stored_rows;
         let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.home()];
         Sizes { extent: plan.extent(), kinds, sides, hot: BTreeMap::new(), bytes_per_row }
@@ -74,6 +81,7 @@ impl Sizes {
         let home = shipped * scanned.home_run_bytes as f64 / scanned.run_bytes.max(1) as f64;
         let by_kind = [shipped - home, home];
         axis.noted_bytes += bytes;
+        axis.shipped_bytes += shipped;
         axis.even_bytes = [0, 1].map(|kind| axis.even_bytes[kind] + by_kind[kind]);
         for &(partition, run_bytes) in &scanned.heavy {
             let kind = usize::from(self.kinds[1].contains(partition));
@@ -120,8 +128,9 @@ impl Sizes {
         let width = |kind: Span| {
             f64::from(cover.partitions.intersect(kind).len()) / f64::from(kind.len().max(1))
         };
-        if axis.noted_bytes == 0.0 || splits.is_empty() {
-            return axis.bytes(splits) * width(self.extent.whole().partitions);
+        let evidence_bytes = axis.evidence_bytes();
+        if evidence_bytes == 0.0 || splits.is_empty() {
+            return axis.bytes(splits) * axis.passing_part * width(self.extent.whole().partitions);
         }
         let excess = |hot: &Hot| match splits.len() == self.extent.splits[side] {
             true => hot.excess_total[side],
@@ -131,7 +140,7 @@ impl Sizes {
         // What has not been scanned is taken to be like what has.
         let even = |kind: usize| width(self.kinds[kind]) * axis.even_bytes[kind].max(0.0);
         let even = axis.bytes(splits) * (even(0) + even(1));
-        (even + excess * axis.total()) / axis.noted_bytes
+        (even + excess * axis.total()) / evidence_bytes
     }
 
     /// The most rows that a claim over `cover` may yield, where `ordinary` is an ordinary claim's
@@ -240,6 +249,16 @@ impl Sizes {
 }
 
 impl Axis {
+    /// How much of the side the scans so far stand for. Under a predicate, splits with nothing in
+    /// them are scanned soonest, so the rest is sized by the plan, and only shaped like them.
+    fn evidence_bytes(&self) -> f64 {
+        let unseen_bytes = (self.total() - self.noted_bytes) * self.passing_part;
+        if self.passing_part == 1.0 || unseen_bytes <= 0.0 {
+            return self.noted_bytes;
+        }
+        self.total() * self.shipped_bytes / (self.shipped_bytes + unseen_bytes)
+    }
+
     fn total(&self) -> f64 {
         self.bytes_before[self.bytes_before.len() - 1]
     }

@@ -10,6 +10,8 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::forecast::Forecast;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Forms the quorum. Any coordinator takes this; all other requests need the leader.
@@ -24,6 +26,8 @@ pub enum Request {
     },
     /// Answered with the job as it stands, which may be an earlier one of that name.
     Submit(Box<JobRequest>),
+    /// Checks and plans a join as a submit would, and changes nothing.
+    Forecast(Box<JobRequest>),
     /// Answered when the job ends, or after `wait`, whichever is first. For a load, this is also
     /// the sign that its client is alive.
     Job {
@@ -53,11 +57,15 @@ pub enum Request {
 
 impl Request {
     pub fn is_read_only(&self) -> bool {
-        matches!(self, Request::Retirement(_))
-            || matches!(
-                self,
-                Request::Status | Request::Tables | Request::Table(_) | Request::Job { .. }
-            )
+        matches!(
+            self,
+            Request::Status
+                | Request::Forecast(_)
+                | Request::Retirement(_)
+                | Request::Tables
+                | Request::Table(_)
+                | Request::Job { .. }
+        )
     }
 }
 
@@ -74,6 +82,7 @@ pub enum Response {
     Job(Box<JobStatus>),
     Retirement(Retirement),
     Coordinators(Vec<Address>),
+    Forecast(Box<Forecast>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -14,6 +14,9 @@ pub enum Fault {
     /// copy would fail in the same way.
     #[error("{0}")]
     Unreadable(String),
+    /// A row makes the side's predicate fail, as it would in every copy.
+    #[error("{0}")]
+    Predicate(String),
     #[error("the path leads outside --input")]
     Escapes,
     /// The worker's own `--scratch` limit was reached.

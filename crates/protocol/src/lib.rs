@@ -5,6 +5,7 @@
 pub mod client;
 pub mod data;
 mod fault;
+pub mod forecast;
 pub mod objects;
 pub mod session;
 

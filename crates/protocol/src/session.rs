@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, ClusterId, Cover, Extent, FileFacts, Incarnation, JobId, JoinSpec, KeySample,
-    Location, Mark, Part, Partitioning, Schema, SegmentId, Side, Sides, Site, Span, SplitId,
-    SplitTotals, Tally, Traffic, Url, WorkerId,
+    Address, ClusterId, Cover, Estimate, Extent, FileFacts, Incarnation, JobId, JoinSpec,
+    KeySample, Labels, Location, Mark, Part, Partitioning, Schema, SegmentId, Side, Sides, Site,
+    Span, SplitId, SplitTotals, Tally, Traffic, Url, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +142,7 @@ pub struct Scan {
     pub split: SplitId,
     pub location: Location,
     pub facts: FileFacts,
+    pub labels: Labels,
     pub part: Part,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
@@ -270,6 +271,8 @@ pub enum Question {
     Describe { folder: String },
     /// Looks for repeated keys in some rows of a split, for a join that is about to be planned.
     Sample(Box<Sample>),
+    /// Estimates how much of a split such a join would ship.
+    Survey(Box<Sample>),
     /// Lists the stored segments of one job, or of all.
     Inventory(Option<JobId>),
     /// Asks which of these segments are not here, whole and synced. One that this incarnation has
@@ -295,6 +298,7 @@ pub struct Sample {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Sampled(KeySample),
+    Surveyed(Estimate),
     Described(Described),
     /// With the `bytes` and `checksum` that each had when it was stored. A file whose length is no
     /// longer that is left out.

@@ -7,7 +7,9 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
-use lazyjoin_model::{How, JoinSpec, Part, Partitioning, Side, Sides, Span, SplitId, Tally};
+use lazyjoin_model::{
+    How, JoinSpec, Labels, Part, Partitioning, Side, Sides, Span, SplitId, Tally,
+};
 use lazyjoin_rows::*;
 
 #[derive(Parser)]
@@ -134,7 +136,14 @@ impl Bench<'_> {
                 runs.push(StoredRun { run: Arc::new(run), bytes: Arc::new(bytes) });
                 Ok(())
             };
-            let split = Split { id, path, part, sums: &file.sums, stow: &stow_in_memory() };
+            let split = Split {
+                id,
+                path,
+                part,
+                labels: Labels::NONE,
+                sums: &file.sums,
+                stow: &stow_in_memory(),
+            };
             shipped += scan(&self.shape, &self.partitioning, split, keep, self.allowance, sink)?
                 .totals
                 .shipped;

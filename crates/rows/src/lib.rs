@@ -8,9 +8,9 @@
 //! leaves rows in *runs*, which are sorted by partition and have next to no cost for each cell, and
 //! a [`Merge`] gathers a partition from many runs into compressed *blocks* when it is asked for.
 //!
-//! Values are never interpreted. They travel as Parquet stores them, one column for each *leaf* of
-//! the schema, and the result is written under the input's own annotations. So every type that
-//! Parquet holds comes through unchanged, including those that Arrow cannot express.
+//! Only a predicate interprets values. They travel as Parquet stores them, one column for each
+//! *leaf* of the schema, and the result is written under the input's own annotations. So every type
+//! that Parquet holds comes through unchanged, including those that Arrow cannot express.
 //!
 //! All calls are synchronous, and this crate knows nothing of the cluster.
 
@@ -24,9 +24,12 @@ mod guard;
 mod hash;
 mod input;
 mod join;
+mod labels;
+mod layout;
 mod merge;
 mod output;
 mod overdraft;
+mod pick;
 mod run;
 mod sample;
 mod scale;
@@ -42,12 +45,13 @@ pub use filter::KeyFilter;
 pub use guard::{expects_panic, guarded};
 pub use input::{Description, FileError, Stow, describe, describe_with, stow_in_memory};
 pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
+pub use labels::{label, label_arrays};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;
-pub use sample::sample;
+pub use sample::{sample, survey};
 pub use scan::{Keep, ScanError, Scanned, Split, scan};
 pub use schema::{DeltaSchema, SchemaError, columns, unify};
-pub use shape::{Shape, ShapeError};
+pub use shape::{Shape, ShapeError, check_syntax};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The least `memory_bytes` within which [`scan`] and [`join`] promise to stay.

@@ -8,13 +8,16 @@ use std::io;
 use std::path::Path;
 
 use foldhash::fast::RandomState;
-use lazyjoin_model::{Fingerprint, Part, Partitioning, Side, Span, SplitId, SplitTotals, Tally};
+use lazyjoin_model::{
+    Fingerprint, Labels, Part, Partitioning, Side, Span, SplitId, SplitTotals, Tally,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::column::Batch;
 use crate::hash::{key_hashes, mix, reduce, row_hashes};
-use crate::input::{FileError, Input};
+use crate::input::FileError;
 use crate::overdraft::{Account, SCANS_AND_JOINS};
+use crate::pick::Picker;
 use crate::run::{Run, RunBuilder};
 use crate::{Allowance, ChunkSums, Content, Shape, Stow};
 
@@ -29,6 +32,7 @@ pub struct Split<'a> {
     pub id: SplitId,
     pub path: &'a Path,
     pub part: Part,
+    pub labels: &'a Labels,
     pub sums: &'a ChunkSums,
     pub stow: &'a Stow,
 }
@@ -84,8 +88,7 @@ pub fn scan(
     let _account = Account::open(&SCANS_AND_JOINS, memory_bytes);
     let batch_bytes = (memory_bytes / 24).min(2 << 20);
     let columns = shape.shipped(split.id.side);
-    let input = Input::open(split.path, split.sums)?;
-    let mut reader = input.read(columns, split.part, split.stow, memory_bytes / 3, batch_bytes)?;
+    let mut reader = Picker::open(shape, split, columns, memory_bytes / 3, batch_bytes)?;
 
     let Keep { partitions: keep, content } = keep.into();
     let keep = keep.intersect(Span::new(0, partitioning.partitions));
@@ -105,6 +108,9 @@ pub fn scan(
         if allowance.is_cancelled() {
             return Err(ScanError::Cancelled);
         }
+        if rows == 0 {
+            continue;
+        }
         let keys = (content == Content::Keys)
             .then(|| Batch { columns: batch.columns[..shape.keys()].to_vec() });
         builder.push(
@@ -123,6 +129,7 @@ pub fn scan(
             store(&mut builder, router.salt())?;
         }
     }
+    router.totals.dropped_rows += reader.count.stored - reader.count.passed;
     drop(reader);
     store(&mut builder, router.salt())?;
 

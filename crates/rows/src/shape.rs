@@ -1,13 +1,16 @@
-//! A join checked against its tables: which leaves each side ships, and what the result looks like.
+//! A join checked against its tables: which rows and leaves each side ships, and what the result
+//! looks like.
 
 use std::sync::Arc;
 
 use arrow_buffer::i256;
-use lazyjoin_model::{How, JoinSpec, Schema, Side, Sides};
+use lazyjoin_model::{How, JoinSpec, Labels, Schema, Side, Sides};
+use lazyjoin_predicate::{Bounds, Predicate, PredicateError, Syntax};
 
 use crate::block::Content;
 use crate::column::Kind;
-use crate::schema::{self, Field, Leaf, SchemaError, Unjoinable};
+use crate::layout::{self, Origin};
+use crate::schema::{self, Field, Leaf, Operand, SchemaError, Unjoinable};
 
 /// A join checked against its tables' schemas. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -19,12 +22,21 @@ struct Parts {
     keys: usize,
     shipped: Sides<Vec<Shipped>>,
     kinds: Sides<Vec<Kind>>,
+    conditions: Sides<Option<Condition>>,
     result: Vec<Field>,
+    result_leaves: Vec<(Option<Side>, usize)>,
     result_schema: Schema,
 }
 
-/// A column that a side ships.
+/// A side's predicate, and the columns that it reads.
 #[derive(Debug)]
+pub(crate) struct Condition {
+    pub predicate: Predicate,
+    pub operands: Vec<Operand>,
+}
+
+/// A column that a side ships.
+#[derive(Clone, Debug)]
 pub(crate) struct Shipped {
     /// The column as its table has it.
     pub source: Field,
@@ -51,10 +63,22 @@ pub enum ShapeError {
     )]
     KeyTypes { columns: Sides<String>, types: Sides<String>, advice: &'static str },
     #[error(
-        "both tables have `{}`, which the result cannot hold twice; rename it in one, or join on it",
+        "the result cannot hold `{}` twice; tell the two apart with --suffixes, leave them out with \
+         --select, or join on them",
         .columns.join("`, `")
     )]
     Clash { columns: Vec<String> },
+    #[error("--select: the result has no column `{column}`; use one of {}", .existing.join(", "))]
+    NotInResult { column: String, existing: Vec<String> },
+    #[error("--select has `{column}` twice; name it once")]
+    SelectedTwice { column: String },
+    #[error("--{0}-where: {1}")]
+    Predicate(Side, PredicateError),
+}
+
+/// What can be found wrong with a join's predicates before its tables are known.
+pub fn check_syntax(spec: &JoinSpec) -> Result<(), ShapeError> {
+    Sides::try_from_fn(|side| parse(spec, side)).map(drop)
 }
 
 impl Shape {
@@ -65,7 +89,7 @@ impl Shape {
         }
         let how = spec.how;
         let mut shipped: Sides<Vec<Shipped>> = Sides::default();
-        let mut result = Vec::new();
+        let mut key_fields = Vec::new();
         for pair in &spec.on {
             let keys = Sides::try_from_fn(|side| {
                 find_key(&tables[side], side, &pair[side], &shipped[side])
@@ -75,26 +99,29 @@ impl Shape {
                 let (source, leaves) = (keys[side].clone(), common.leaves());
                 shipped[side].push(Shipped { source, leaves, factor: factors[side] });
             }
-            result
-                .push(common.with(&pair.left, keys.left.is_nullable() || keys.right.is_nullable()));
+            let is_nullable = keys.left.is_nullable() || keys.right.is_nullable();
+            key_fields.push(common.with(&pair.left, is_nullable));
         }
 
-        let mut clashes = Vec::new();
-        for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || how.emits_pairs()) {
-            let is_key = |field: &Field| spec.on.iter().any(|pair| pair[side] == field.name());
-            for field in tables[side].iter().filter(|field| !is_key(field)) {
-                if schema::find(&result, field.name()).is_some() {
-                    clashes.push(field.name().to_owned());
+        let (mut result, mut result_leaves) = (Vec::new(), Vec::new());
+        let mut leaf_counts = Sides::from_fn(|_| spec.on.len());
+        for output in layout::outputs(&tables, spec)? {
+            match output.origin {
+                Origin::Key(at) => {
+                    result.push(key_fields[at].clone());
+                    result_leaves.push((None, at));
                 }
-                let padded = how.keeps_unmatched(side.other());
-                result.push(field.with(field.name(), field.is_nullable() || padded));
-                let (source, leaves) = (field.clone(), field.leaves());
-                shipped[side].push(Shipped { source, leaves, factor: i256::ONE });
+                Origin::Payload(side, field) => {
+                    let padded = how.keeps_unmatched(side.other());
+                    result.push(field.with(&output.name, field.is_nullable() || padded));
+                    let (column, first) = (Shipped::whole(field), leaf_counts[side]);
+                    leaf_counts[side] += column.leaves.len();
+                    result_leaves.extend((first..leaf_counts[side]).map(|at| (Some(side), at)));
+                    shipped[side].push(column);
+                }
             }
         }
-        if !clashes.is_empty() {
-            return Err(ShapeError::Clash { columns: clashes });
-        }
+        let conditions = Sides::try_from_fn(|side| bind(spec, side, &tables[side]))?;
 
         let kinds =
             shipped.map(|all| all.iter().flat_map(|it| &it.leaves).map(Leaf::kind).collect());
@@ -104,7 +131,9 @@ impl Shape {
             keys: spec.on.len(),
             shipped,
             kinds,
+            conditions,
             result,
+            result_leaves,
             result_schema,
         })))
     }
@@ -113,11 +142,31 @@ impl Shape {
         self.0.result_schema.clone()
     }
 
+    /// Whether the side's predicate fails for every row of a file with these labels.
+    pub fn rules_out(&self, side: Side, labels: &Labels) -> bool {
+        self.condition(side).is_some_and(|it| !it.may_hold(labels, |_| Bounds::UNKNOWN))
+    }
+
+    /// The names of the columns that a side's scans decode.
+    pub fn columns_read(&self, side: Side) -> Vec<String> {
+        let mut fields = Vec::from_iter(self.shipped(side).iter().map(|it| it.source.clone()));
+        for operand in self.condition(side).iter().flat_map(|it| &it.operands) {
+            if schema::find(&fields, operand.field.name()).is_none() {
+                fields.push(operand.field.clone());
+            }
+        }
+        fields.iter().map(|field| field.name().to_owned()).collect()
+    }
+
+    pub(crate) fn condition(&self, side: Side) -> Option<&Condition> {
+        self.0.conditions[side].as_ref()
+    }
+
     pub(crate) fn how(&self) -> How {
         self.0.how
     }
 
-    /// How many of the leading columns, on either side and in the result, are keys.
+    /// How many of the leading columns of either side are keys.
     pub(crate) fn keys(&self) -> usize {
         self.0.keys
     }
@@ -136,6 +185,45 @@ impl Shape {
     pub(crate) fn result(&self) -> &[Field] {
         &self.0.result
     }
+
+    /// For each leaf of the result, its side and its position there. A key has no side.
+    pub(crate) fn result_leaves(&self) -> &[(Option<Side>, usize)] {
+        &self.0.result_leaves
+    }
+}
+
+impl Shipped {
+    pub fn whole(field: &Field) -> Shipped {
+        Shipped { source: field.clone(), leaves: field.leaves(), factor: i256::ONE }
+    }
+
+    /// All that a predicate needs. For a nested column, it tells which rows are null.
+    pub fn first_leaf(field: &Field) -> Shipped {
+        let mut column = Shipped::whole(field);
+        column.leaves.truncate(1);
+        column
+    }
+
+    /// Whether the first leaves of the two hold the same words.
+    pub fn begins_like(&self, other: &Shipped) -> bool {
+        let form = |it: &Shipped| (it.factor, it.leaves[0].physical, it.leaves[0].number);
+        self.source.name() == other.source.name() && form(self) == form(other)
+    }
+}
+
+fn parse(spec: &JoinSpec, side: Side) -> Result<Option<Syntax>, ShapeError> {
+    let syntax = spec.predicates[side].as_deref().map(Syntax::parse).transpose();
+    syntax.map_err(|error| ShapeError::Predicate(side, error))
+}
+
+fn bind(spec: &JoinSpec, side: Side, table: &[Field]) -> Result<Option<Condition>, ShapeError> {
+    let Some(syntax) = parse(spec, side)? else { return Ok(None) };
+    let all: Vec<_> = table.iter().map(Operand::of).collect();
+    let columns = Vec::from_iter(all.iter().map(|it| (it.field.name(), it.data_type.clone())));
+    let predicate =
+        Predicate::bind(&syntax, &columns).map_err(|error| ShapeError::Predicate(side, error))?;
+    let operands = predicate.operands().iter().map(|&at| all[at].clone()).collect();
+    Ok(Some(Condition { predicate, operands }))
 }
 
 fn find_key<'a>(

@@ -155,7 +155,12 @@ impl World {
                 self.hosts[host].gear.disk.store.insert(segment, File::synced(content.clone()));
             }
             let (location, holders) = (Location::Store(segment), vec![first.0, second.0]);
-            stored.push(TableFile { location, facts: content.facts, holders });
+            stored.push(TableFile {
+                location,
+                facts: content.facts,
+                labels: Default::default(),
+                holders,
+            });
         }
         Some(stored)
     }

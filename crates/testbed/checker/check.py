@@ -21,8 +21,8 @@ def expect(db, query):
     """The digest of the right answer."""
     left, right = (columns(db, table(query[side])) for side in ("left", "right"))
     # Where the sides' keys differ in type the result may use either, so keys are compared in a type that holds both.
-    common = columns(db, join({**query, "how": "full"}, ", ".join(map(name, query["on"]))))
-    widened = {key: common[key] for key in query["on"] if left[key] != right[key]}
+    common = columns(db, join({**query, "how": "full", "select": query["on"]}))
+    widened = {key: common[key] for key in query["on"] if left[key] != right[key] and key in (query.get("select") or [key])}
     return {**digest(db, join(query), widened), "widened": widened}
 
 
@@ -64,6 +64,11 @@ def reference(db, query):
     return {"rows": rows, "bytes": path.stat().st_size, "cpu_seconds": time.process_time() - began}
 
 
+def run(db, sql):
+    """The rows that the last statement yields, as text."""
+    return [list(map(str, row)) for row in db.execute(sql).fetchall()]
+
+
 def digest(db, relation, widened):
     kinds = {**columns(db, relation), **widened}
     values = ", ".join(hashable(column, kinds[column]) for column in sorted(kinds))
@@ -86,9 +91,12 @@ def count_schemas(db, folder):
     return db.execute(f"SELECT count(DISTINCT fields) FROM ({each})").fetchone()[0]
 
 
-def join(query, select="*"):
-    left, right, keys = table(query["left"]), table(query["right"]), ", ".join(map(name, query["on"]))
-    return f"(SELECT {select} FROM {left} l {query['how']} JOIN {right} r USING ({keys}))"
+def join(query):
+    left, right = (
+        f"(FROM {table(query[side])} WHERE {predicate or 'true'})" for side, predicate in zip(("left", "right"), query.get("predicates", [None, None]))
+    )
+    select, keys = (", ".join(map(name, query.get(names, []))) for names in ("select", "on"))
+    return f"(SELECT {select or '*'} FROM {left} l {query['how']} JOIN {right} r USING ({keys}))"
 
 
 def columns(db, relation):
@@ -113,7 +121,8 @@ def main():
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     db = duckdb.connect(config={"memory_limit": f"{memory_bytes // 2}B", "temp_directory": "spill"})
     db.execute("SET enable_progress_bar = false")
-    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference}[request.pop("action")]
+    db.execute("SET TimeZone = 'UTC'")
+    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference, "run": run}[request.pop("action")]
     json.dump(action(db, **request), sys.stdout)
 
 

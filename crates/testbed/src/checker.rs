@@ -27,6 +27,10 @@ pub struct Query {
     right: PathBuf,
     on: Vec<String>,
     how: String,
+    /// SQL, for the left side and the right.
+    pub predicates: [Option<String>; 2],
+    /// Empty for all columns.
+    pub select: Vec<String>,
 }
 
 /// A digest of the right answer to a query. It can be stored, and used for any number of results.
@@ -49,7 +53,23 @@ impl Query {
     /// `how` is spelled as for `lazyjoin join --how`.
     pub fn new(left: &Path, right: &Path, on: &[&str], how: &str) -> Self {
         let on = on.iter().map(|&key| key.into()).collect();
-        Self { left: absolute(left), right: absolute(right), on, how: how.into() }
+        let (predicates, select) = Default::default();
+        Self {
+            left: absolute(left),
+            right: absolute(right),
+            on,
+            how: how.into(),
+            predicates,
+            select,
+        }
+    }
+
+    /// The arguments with which `lazyjoin join` takes the same rows and columns.
+    pub fn narrowing_args(&self) -> Vec<String> {
+        let select = (!self.select.is_empty()).then(|| self.select.join(","));
+        let values = self.predicates.iter().chain([&select]);
+        let flags = ["left-where", "right-where", "select"].into_iter().zip(values);
+        flags.filter_map(|(flag, value)| Some(format!("--{flag}={}", value.as_ref()?))).collect()
     }
 
     pub fn of(data: &Dataset, how: &str) -> Self {
@@ -87,6 +107,11 @@ impl Checker {
 
     pub fn reference(&self, query: &Query) -> Result<Reference> {
         self.ask(json!({ "action": "reference", "query": query }))
+    }
+
+    /// The rows that the last statement of `sql` yields, as text.
+    pub fn run(&self, sql: &str) -> Result<Vec<Vec<String>>> {
+        self.ask(json!({ "action": "run", "sql": sql }))
     }
 
     fn ask<Reply: DeserializeOwned>(&self, request: Value) -> Result<Reply> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
-use lazyjoin_model::{KeySample, Partitioning, SegmentId, Sides, Span, Tally};
+use lazyjoin_model::{Estimate, KeySample, Partitioning, SegmentId, Sides, Span, Tally};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
@@ -24,6 +24,8 @@ use crate::traffic::Counters;
 
 /// About a tenth of a second of work.
 const SAMPLE_ROWS_MAX: usize = 1 << 20;
+/// One worker may be asked for dozens of surveys.
+const SURVEY_ROWS_MAX: usize = 1 << 15;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// How far a scan or a join is. It is zero until the work has a thread.
@@ -63,6 +65,7 @@ impl ScanWork {
             id: scan.split,
             path: &reading.path,
             part: scan.part,
+            labels: &scan.labels,
             sums: &sums,
             stow: &stow,
         };
@@ -85,11 +88,28 @@ impl ScanWork {
     }
 }
 
-/// It is urgent, since a job is waiting to start.
 pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fault>> {
+    let (seed, limits) = (wanted.seed, (SAMPLE_ROWS_MAX, wanted.keys_max as usize));
+    look(node, wanted, move |shape, split, allowance| {
+        lazyjoin_rows::sample(shape, seed, split, limits, allowance)
+    })
+}
+
+pub fn survey(node: &Arc<Node>, wanted: Sample) -> Pending<Result<Estimate, Fault>> {
+    look(node, wanted, |shape, split, allowance| {
+        lazyjoin_rows::survey(shape, split, SURVEY_ROWS_MAX, allowance)
+    })
+}
+
+/// It is urgent, since a job is waiting to start.
+fn look<T: Send + 'static>(
+    node: &Arc<Node>,
+    wanted: Sample,
+    read: impl FnOnce(&Shape, Split, Allowance) -> Result<T, FileError> + Send + 'static,
+) -> Pending<Result<T, Fault>> {
     let shared = node.clone();
     node.compute.run_in(Lane::Urgent(0), move |cancelled| {
-        let Sample { spec, schemas, seed, scan, keys_max } = wanted;
+        let Sample { spec, schemas, scan, .. } = wanted;
         let shape =
             Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
         let memory_bytes = shared.budget.scan_bytes() as usize;
@@ -100,11 +120,11 @@ pub fn sample(node: &Arc<Node>, wanted: Sample) -> Pending<Result<KeySample, Fau
             id: scan.split,
             path: &reading.path,
             part: scan.part,
+            labels: &scan.labels,
             sums: &sums,
             stow: &stow,
         };
-        let limits = (SAMPLE_ROWS_MAX, keys_max as usize);
-        lazyjoin_rows::sample(&shape, seed, split, limits, allowance).map_err(file_fault)
+        read(&shape, split, allowance).map_err(file_fault)
     })
 }
 
@@ -139,6 +159,7 @@ pub fn file_fault(error: FileError) -> Fault {
     match error {
         FileError::Io(error) => read_fault(error),
         FileError::Changed => Fault::Changed,
+        FileError::Predicate(error) => Fault::Predicate(error.to_string()),
         error => Fault::Unreadable(error.to_string()),
     }
 }

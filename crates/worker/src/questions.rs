@@ -8,7 +8,7 @@ use lazyjoin_model::{FileFacts, Schema};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, Question};
 
-use crate::compute::{file_fault, sample, stow};
+use crate::compute::{file_fault, sample, stow, survey};
 use crate::disk::read_fault;
 use crate::node::Node;
 use crate::store;
@@ -22,6 +22,7 @@ pub async fn answer(node: Arc<Node>, question: Question) -> Answer {
             Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
         },
         Question::Sample(wanted) => sample(&node, *wanted).await.map(Answer::Sampled),
+        Question::Survey(wanted) => survey(&node, *wanted).await.map(Answer::Surveyed),
         Question::Inventory(job) => {
             let inventory = chores.run(move || shared.store.inventory(job)).await;
             inventory.map(Answer::Inventory).map_err(read_fault)

@@ -1,9 +1,10 @@
 //! From Parquet to Arrow. A table's files may order and lay out their columns differently, so each
 //! batch is given the table's own schema.
 
-use arrow_array::{ArrayRef, RecordBatch};
+use arrow_array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{ArrowError, FieldRef, Schema, SchemaRef};
+use arrow_select::take::take;
 use bytes::Bytes;
 use lazyjoin_model::{FileFacts, MIB};
 use lazyjoin_rows::guarded;
@@ -46,6 +47,7 @@ pub(super) fn rows(
     facts: FileFacts,
     rows: u64,
     schema: SchemaRef,
+    labels: &[(String, ArrayRef)],
     batches: &mpsc::Sender<RecordBatch>,
 ) -> Result<(), ArrowError> {
     let decode = || {
@@ -65,7 +67,7 @@ pub(super) fn rows(
         let mut rows_left = rows as usize;
         while rows_left > 0 {
             let batch = reader.next().ok_or_else(|| malformed("it ends before its last row"))??;
-            let batch = conform(&batch.slice(0, batch.num_rows().min(rows_left)), &schema)?;
+            let batch = conform(&batch.slice(0, batch.num_rows().min(rows_left)), &schema, labels)?;
             rows_left -= batch.num_rows();
             if batches.blocking_send(batch).is_err() {
                 break;
@@ -76,10 +78,17 @@ pub(super) fn rows(
     guarded(decode).unwrap_or_else(|| Err(malformed("a page is malformed")))
 }
 
-fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+fn conform(
+    batch: &RecordBatch,
+    schema: &SchemaRef,
+    labels: &[(String, ArrayRef)],
+) -> Result<RecordBatch, ArrowError> {
     // By default, a value that does not fit would become null.
     let exactly = CastOptions { safe: false, ..CastOptions::default() };
     let column = |field: &FieldRef| -> Result<ArrayRef, ArrowError> {
+        if let Some((_, value)) = labels.iter().find(|(name, _)| name == field.name()) {
+            return take(value, &UInt32Array::from_value(0, batch.num_rows()), None);
+        }
         let values = batch.column(batch.schema_ref().index_of(field.name())?);
         cast_with_options(values, field.data_type(), &exactly)
     };

@@ -14,7 +14,8 @@ use std::time::Duration;
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use futures::{TryStreamExt, stream};
-use lazyjoin_model::{JobId, TableFile};
+use lazyjoin_model::{JobId, Schema, TableFile};
+use lazyjoin_rows::label_arrays;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -40,6 +41,7 @@ pub struct Excerpt {
 pub struct TableReader<'a> {
     holders: Holders<'a>,
     schema: SchemaRef,
+    stored_schema: Schema,
     /// Each file that is needed, and how many of its rows are.
     files: Vec<(TableFile, u64)>,
     files_at_once: usize,
@@ -69,6 +71,7 @@ impl Client {
         };
         Ok(TableReader {
             schema: Arc::new(schema),
+            stored_schema: table.schema.clone(),
             files: table.files.iter().filter_map(needed).collect(),
             files_at_once: if excerpt.rows_max.is_some() { 1 } else { FILES_AT_ONCE },
             table_rows: table.rows(),
@@ -112,15 +115,19 @@ impl TableReader<'_> {
         rows: u64,
         batches: mpsc::Sender<RecordBatch>,
     ) -> Result<(), Error> {
+        let undecodable =
+            |reason: String| Error::Undecodable { what: format!("`{}`", file.location), reason };
+        let labels = label_arrays(&self.stored_schema, &file.labels);
+        let labels = labels.ok_or_else(|| undecodable("its labels do not fit its table".into()))?;
         let (chunked, mut wanted) = ChunkedFile::new(file.facts.bytes);
         let (facts, schema) = (file.facts, self.schema());
-        let decoding = spawn_blocking(move || decode::rows(chunked, facts, rows, schema, &batches));
+        let decoding =
+            spawn_blocking(move || decode::rows(chunked, facts, rows, schema, &labels, &batches));
         let mut source = Source::new(&self.holders, file);
         while let Some((index, reply)) = wanted.recv().await {
             reply.send(source.chunk(index).await?).ok();
         }
-        decoding.await.expect("the decoder catches its panics").map_err(|error| {
-            Error::Undecodable { what: format!("`{}`", file.location), reason: error.to_string() }
-        })
+        let decoded = decoding.await.expect("the decoder catches its panics");
+        decoded.map_err(|error| undecodable(error.to_string()))
     }
 }

@@ -88,7 +88,8 @@ impl Listing {
                         self.schemas.push((object.url.to_string(), schema.clone()));
                     }
                     let location = Location::Object(Box::new(object));
-                    self.files.push(TableFile { location, facts, holders: Vec::new() });
+                    let (labels, holders) = Default::default();
+                    self.files.push(TableFile { location, facts, labels, holders });
                 }
             }
             (Ok(_), _) => return,

@@ -80,8 +80,7 @@ struct Sender {
 
 impl Senders {
     pub fn new(job: JobId, plan: &Plan, tables: Sides<&Table>) -> Senders {
-        let small =
-            if tables.left.bytes() < tables.right.bytes() { Side::Left } else { Side::Right };
+        let small = plan.estimates.big_side().other();
         let (mut splits, mut first) = (Vec::new(), Sides::default());
         for side in [small, small.other()] {
             first[side] = splits.len();
@@ -169,9 +168,9 @@ impl Senders {
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
             self.workers[worker].has_begun = true;
-            let TableFile { location, facts, .. } = state.file(view).clone();
+            let TableFile { location, facts, labels, .. } = state.file(view).clone();
             let (split, keys_only) = (state.id, self.scope.has_keys_only(state.id));
-            let scan = Scan { split, location, facts, part: state.split.part, keys_only };
+            let scan = Scan { split, location, facts, labels, part: state.split.part, keys_only };
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
         }
     }

@@ -1,4 +1,6 @@
-use lazyjoin_model::{JobId, Part, Partitioning, Schema, Split, SplitId, SplitTotals, Tally};
+use lazyjoin_model::{
+    Estimate, JobId, Part, Partitioning, Schema, Split, SplitId, SplitTotals, Tally,
+};
 
 use super::*;
 
@@ -9,18 +11,29 @@ const PARTITION_BYTES: f64 = 24.0 * SPLIT_BYTES as f64 / 100.0;
 const CLAIM_BYTES: f64 = 4.0 * PARTITION_BYTES;
 const HOT: u32 = 42;
 
-/// All is scanned, and the hot partition has these parts of each side.
-fn scanned(left: f64, right: f64) -> Sizes {
+/// Nothing is scanned yet, and this part of the rows is expected to pass.
+fn planned(passing_part: f64) -> Sizes {
     let split_bytes = EXTENT.splits.map(|&count| vec![SPLIT_BYTES; count as usize]);
     let split = Split { file: 0, part: Part { index: 0, count: 1 } };
+    let estimates = EXTENT.splits.map(|&count| {
+        let bytes = u64::from(count) * SPLIT_BYTES;
+        let rows = (bytes as f64 / 40.0 * passing_part) as u64;
+        Estimate { stored_rows: bytes / 40, stored_bytes: bytes, rows, column_bytes: bytes }
+    });
     let plan = Plan {
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
         partitioning: Partitioning::plain(0, EXTENT.partitions),
         splits: EXTENT.splits.map(|&count| vec![split; count as usize]),
+        estimates,
         homes: None,
     };
-    let mut sizes = Sizes::new(&plan, split_bytes, 24 * SPLIT_BYTES / 40);
+    Sizes::new(&plan, split_bytes)
+}
+
+/// All is scanned, and the hot partition has these parts of each side.
+fn scanned(left: f64, right: f64) -> Sizes {
+    let mut sizes = planned(1.0);
     for (side, part) in [(Side::Left, left), (Side::Right, right)] {
         for index in 0..EXTENT.splits[side] {
             sizes.note(&Scanned {
@@ -111,4 +124,23 @@ fn a_cover_is_cut_to_fit_scratch_and_one_that_cannot_be_cut_has_no_limit_on_its_
     assert_eq!(sizes.fit(whole, 2.0 * PARTITION_BYTES), whole);
     assert!(sizes.bytes(sizes.fit(whole, PARTITION_BYTES / 3.0)) <= PARTITION_BYTES / 3.0);
     assert_eq!(sizes.result_rows_max(sizes.fit(whole, 0.0), CLAIM_BYTES), u64::MAX);
+}
+
+#[test]
+fn splits_that_a_predicate_empties_do_not_make_the_others_look_empty() {
+    let mut sizes = planned(0.5);
+    for index in 0..EXTENT.splits.left {
+        let rows = u64::from(index >= 8);
+        sizes.note(&Scanned {
+            keys_only: false,
+            split: SplitId { side: Side::Left, index },
+            window: ALL,
+            totals: SplitTotals { shipped: Tally { rows, hash_sum: 0 }, dropped_rows: 1 - rows },
+            run_bytes: rows * SPLIT_BYTES,
+            home_run_bytes: 0,
+            heavy: Vec::new(),
+        });
+        let splits = sizes.side_bytes(EXTENT.whole(), Side::Left) / SPLIT_BYTES as f64;
+        assert!((4.0..=8.001).contains(&splits), "{splits} after split {index}");
+    }
 }

@@ -3,7 +3,7 @@
 use arrow_buffer::i256;
 
 use crate::bits::load;
-use crate::column::Values;
+use crate::column::{Column, Values};
 use crate::schema::{Leaf, Number};
 
 const JULIAN_DAY_OF_EPOCH: i128 = 2_440_588;
@@ -34,8 +34,22 @@ impl Conversion {
     }
 }
 
+/// A column of one row, as `shipped`. `None` if its value does not fit.
+pub fn converted(row: Column, conversion: Option<&Conversion>, shipped: &Leaf) -> Option<Column> {
+    let mut column = Column::new(shipped.kind());
+    match conversion {
+        None => return Some(row),
+        Some(_) if row.nulls[0] => column.push_null(),
+        Some(conversion) => {
+            conversion.apply(&row.values, &mut column.values)?;
+            column.nulls.push(false);
+        }
+    }
+    Some(column)
+}
+
 #[inline]
-fn read(form: Number, values: &Values, word: u64) -> Option<i256> {
+pub fn read(form: Number, values: &Values, word: u64) -> Option<i256> {
     Some(i256::from_i128(match form {
         Number::Signed32 | Number::Signed64 => (word as i64).into(),
         Number::Unsigned32 => (word as u32).into(),

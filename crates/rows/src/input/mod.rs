@@ -13,6 +13,7 @@ mod lz;
 mod page;
 mod shelf;
 mod source;
+mod statistics;
 mod values;
 mod verified;
 
@@ -22,8 +23,8 @@ use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
 
-use arrow_buffer::i256;
 use lazyjoin_model::{FileFacts, Part, Schema};
+use lazyjoin_predicate::PredicateError;
 use parquet::file::metadata::{
     ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
@@ -33,7 +34,7 @@ use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::schema::{self, Field, Leaf};
 use crate::shape::Shipped;
 use crate::sums::{Checksummer, ChunkSums};
-use convert::Conversion;
+pub(crate) use convert::{Conversion, converted, read as read_number};
 use leaf::{LeafPlan, LeafReader};
 use shelf::Shelf;
 pub use shelf::{Stow, stow_in_memory};
@@ -63,6 +64,9 @@ pub enum FileError {
     Corrupt(String),
     #[error("it has changed since it was attached, or its disk is failing")]
     Changed,
+    /// One of its rows makes the predicate fail, as it would in every copy.
+    #[error("{0}")]
+    Predicate(PredicateError),
 }
 
 type Result<T, E = FileError> = std::result::Result<T, E>;
@@ -94,13 +98,9 @@ pub fn describe_with(path: &Path, stow: &Stow) -> Result<Description> {
     let stored_bytes: f64 = stored_bytes.map(|chunk| chunk.uncompressed_size() as f64).sum();
     let parts_max = input.occupied_groups().len().max(1) as u32;
 
-    let whole = |source: &Field| Shipped {
-        source: source.clone(),
-        leaves: source.leaves(),
-        factor: i256::ONE,
-    };
-    let columns: Vec<_> = input.fields.iter().map(whole).collect();
-    let mut reader = input.read(&columns, Part { index: 0, count: 1 }, stow, 1 << 20, 256 << 10)?;
+    let columns: Vec<_> = input.fields.iter().map(Shipped::whole).collect();
+    let groups = input.occupied_groups();
+    let mut reader = input.read(&columns, groups, stow, 1 << 20, 256 << 10)?;
     let row_bytes = reader.next()?.map_or(0.0, |(batch, _)| {
         let per_row = |bytes: usize, rows: usize| SLOT_BYTES as f64 + bytes as f64 / rows as f64;
         batch.columns.iter().map(|it| per_row(it.values.string_bytes(), it.len())).sum()
@@ -120,6 +120,7 @@ pub fn describe_with(path: &Path, stow: &Stow) -> Result<Description> {
 pub(crate) struct Input {
     file: Rc<VerifiedFile>,
     footer: ParquetMetaData,
+    footer_range: Range<u64>,
     fields: Vec<Field>,
 }
 
@@ -156,27 +157,31 @@ impl Input {
         if rows != Some(footer.file_metadata().num_rows()) {
             return Err(corrupt("its row groups do not add up to its row count"));
         }
-        Ok(Input { file, footer, fields })
+        Ok(Input { file, footer, footer_range: footer_start..trailer_start, fields })
     }
 
-    /// Reads `columns` of one part, with about `page_bytes` for pages and `batch_bytes` for a batch.
+    /// The row groups of one part.
+    pub fn groups(&self, part: Part) -> Vec<usize> {
+        assert!(part.index < part.count, "{part:?}");
+        let groups = self.occupied_groups();
+        let cut = |index: u32| groups.len() * index as usize / part.count as usize;
+        groups[cut(part.index)..cut(part.index + 1)].to_vec()
+    }
+
+    /// Reads `columns` of `groups`, with about `page_bytes` for pages and `batch_bytes` for a batch.
     pub fn read(
         self,
         columns: &[Shipped],
-        part: Part,
+        groups: Vec<usize>,
         stow: &Stow,
         page_bytes: usize,
         batch_bytes: usize,
     ) -> Result<Reader> {
-        assert!(part.index < part.count, "{part:?}");
         let mut plans = Vec::new();
         for column in columns {
             plans.extend(self.plan(column)?.into_iter().map(Rc::new));
         }
         self.file.expect_readers(plans.len());
-        let groups = self.occupied_groups();
-        let cut = |index: u32| groups.len() * index as usize / part.count as usize;
-        let groups = groups[cut(part.index)..cut(part.index + 1)].to_vec();
 
         let kinds: Vec<_> = plans.iter().map(|plan| plan.shipped.kind()).collect();
         let strings = kinds.iter().filter(|&&kind| kind == Kind::Bytes).count();
@@ -264,7 +269,7 @@ impl Reader {
         if data_bytes.sum::<usize>() > ROW_BYTES_MAX {
             return Err(corrupt(format!("a row is larger than {} MiB", ROW_BYTES_MAX >> 20)));
         }
-        let rows = self.batch.rows();
+        let rows = if self.plans.is_empty() { wanted } else { self.batch.rows() };
         if rows == 0 {
             return Err(corrupt("a column has fewer rows than its row group"));
         }

@@ -5,7 +5,7 @@ use lazyjoin_model::{Side, Sides};
 use super::JoinError;
 use crate::column::Batch;
 use crate::output::SegmentWriter;
-use crate::{Allowance, Content, Shape};
+use crate::{Allowance, Shape};
 
 const STEP_ROWS_MAX: usize = 1024;
 
@@ -85,11 +85,8 @@ impl<'a, 'w> Emitter<'a, 'w> {
         if self.allowance.is_cancelled() {
             return Err(JoinError::Cancelled);
         }
-        let keys = self.shape.keys();
-        let payload =
-            |side| (keys..self.shape.kinds(side, Content::Rows).len()).map(move |at| (side, at));
         let columns =
-            (0..keys).map(|at| (self.outer, at)).chain(Side::BOTH.into_iter().flat_map(payload));
+            self.shape.result_leaves().iter().map(|&(side, at)| (side.unwrap_or(self.outer), at));
         let sources =
             columns.map(|(side, at)| Some((&self.batches[side]?.columns[at], &*self.rows[side])));
         // Such a pair would end the row group anyway, since one of its rows is new.

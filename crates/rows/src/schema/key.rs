@@ -8,10 +8,10 @@ use lazyjoin_model::Sides;
 use parquet::basic::{LogicalType, Repetition, TimeUnit as StoredUnit, Type as Storage};
 use parquet::schema::types::Type;
 
-use super::{Field, derive_hints, leaf, node};
+use super::{Field, leaf, node};
 
 const PRECISION_MAX: i32 = 76;
-const DAY_NANOS: i64 = 86_400_000_000_000;
+pub const DAY_NANOS: i64 = 86_400_000_000_000;
 
 pub enum Unjoinable {
     Float,
@@ -21,7 +21,7 @@ pub enum Unjoinable {
 
 /// Which keys can meet, and in what units their values count.
 #[derive(Clone, Copy, PartialEq)]
-enum Class {
+pub enum Class {
     Integer {
         bits: i32,
         signed: bool,
@@ -41,7 +41,7 @@ enum Class {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Timescale {
+pub enum Timescale {
     Date,
     Time,
     Duration,
@@ -115,7 +115,7 @@ fn digits(class: Class) -> Result<(i32, i32), Unjoinable> {
     }
 }
 
-fn classify(field: &Field) -> Result<Class, Unjoinable> {
+pub fn classify(field: &Field) -> Result<Class, Unjoinable> {
     let (storage, _) = node::storage(&field.node).ok_or(Unjoinable::Nested)?;
     let temporal = |scale, unit_nanos| Class::Temporal { scale, unit_nanos };
     let stamp = |instant| if instant { Timescale::Instant } else { Timescale::WallClock };
@@ -180,7 +180,5 @@ fn build((storage, length): (Storage, i32), logical: Option<LogicalType>) -> Fie
         builder = builder.with_precision(decimal.precision).with_scale(decimal.scale);
     }
     let builder = builder.with_repetition(Repetition::OPTIONAL).with_logical_type(logical);
-    let node = Arc::new(builder.build().expect("a common key type is valid"));
-    let hints = derive_hints(std::slice::from_ref(&node)).expect("a common key type is valid");
-    Field { node, hint: hints[0].clone() }
+    Field::of(Arc::new(builder.build().expect("a common key type is valid")))
 }

@@ -9,6 +9,7 @@ mod hint;
 mod key;
 mod leaf;
 mod node;
+mod operand;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 pub use delta::DeltaSchema;
 pub(crate) use key::{Unjoinable, common_key};
 pub(crate) use leaf::{Leaf, Number, Physical};
+pub(crate) use operand::Operand;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SchemaError {
@@ -80,6 +82,12 @@ pub(crate) struct Field {
 }
 
 impl Field {
+    /// A flat column that no file has.
+    pub fn of(node: TypePtr) -> Field {
+        let hints = derive_hints(std::slice::from_ref(&node)).expect("a flat column has a hint");
+        Field { node, hint: hints[0].clone() }
+    }
+
     pub fn name(&self) -> &str {
         self.node.name()
     }

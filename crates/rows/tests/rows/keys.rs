@@ -109,7 +109,7 @@ fn bad_joins_are_refused_with_advice() {
         (typed(Timestamp(Second, None)), zoned, "r", "key", "incompatible"),
         (typed(Float64), Float64, "r", "key", "floats cannot be keys"),
         (typed(Int32), Int32, "r", "l", "the right table has no column `l`; use one of key, r"),
-        (typed(Int32), Int32, "l", "key", "both tables have `l`"),
+        (typed(Int32), Int32, "l", "key", "cannot hold `l` twice"),
         (
             [typed(Int32), typed(Int64)].concat(),
             Int32,

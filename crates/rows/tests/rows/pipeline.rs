@@ -9,7 +9,7 @@ use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use lazyjoin_model::{
-    Cover, Extent, How, JoinSpec, Part, Partitioning, Side, Sides, Span, SplitId, Tally,
+    Cover, Extent, How, JoinSpec, Labels, Part, Partitioning, Side, Sides, Span, SplitId, Tally,
 };
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
@@ -106,7 +106,14 @@ impl Job {
 
     pub fn split(&self, side: Side, index: u32) -> Split<'_> {
         let (path, sums, part) = &self.splits[side][index as usize];
-        Split { id: SplitId { side, index }, path, part: *part, sums, stow: &self.stow }
+        Split {
+            id: SplitId { side, index },
+            path,
+            part: *part,
+            labels: Labels::NONE,
+            sums,
+            stow: &self.stow,
+        }
     }
 
     pub fn scan(

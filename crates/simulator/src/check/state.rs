@@ -77,7 +77,8 @@ impl State {
         let splits = Sides::from_fn(|_| vec![Split { file: 0, part: Part { index: 0, count: 1 } }]);
         let (inputs, redundancy) = (Sides::from_fn(|_| INPUT), Redundancy::TwoMachines);
         let partitioning = Partitioning::plain(0, 2);
-        let plan = Plan { inputs, result: Schema::default(), partitioning, splits, homes: None };
+        let (result, estimates) = (Schema::default(), Sides::default());
+        let plan = Plan { inputs, result, partitioning, splits, estimates, homes: None };
         let table = Table { job: INPUT, schema: Schema::default(), files: Vec::new() };
         let setup = [
             Command::Submit { job: INPUT, request: request("in"), redundancy, plan: None },

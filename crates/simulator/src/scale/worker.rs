@@ -131,6 +131,7 @@ impl Worker {
     fn answer(&self, question: Question) -> Answer {
         match question {
             Question::Errand(_) => unreachable!("no table is in S3"),
+            Question::Survey(_) => unreachable!("the join takes all rows and columns"),
             // Uniform keys, which leave nothing at home.
             Question::Sample(_) => Answer::Sampled(Default::default()),
             Question::Describe { folder } => {

@@ -20,6 +20,7 @@ impl Process {
             Question::Describe { folder } => {
                 gear.try_read(stage).and_then(|()| describe(&folder, gear))
             }
+            Question::Survey(_) => unreachable!("every join takes all rows and columns"),
             Question::Sample(wanted) => gear.try_read(stage).map(|()| {
                 // Half of all joins find a popular key, with up to all of the rows.
                 let count = (wanted.seed % 2000).saturating_sub(1000) as u32;

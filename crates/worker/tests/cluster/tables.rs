@@ -48,6 +48,7 @@ impl Job {
                 split: SplitId { side, index },
                 location: Location::Input(path),
                 facts,
+                labels: Default::default(),
                 part: Part { index: 0, count: 1 },
             }));
         }

@@ -1,0 +1,149 @@
+//! Plans a join, after two quick looks at its tables.
+//!
+//! A *survey* finds how much a predicate or a selection leaves of each side, and so which is the big
+//! one. A *sample* then finds that side's popular keys. Both only make a plan better, so neither is
+//! waited for long, and whatever is wrong with the request or a file is reported later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazyjoin_model::{
+    Estimate, Failure, JoinRequest, KeySample, Plan, Side, Sides, Table, WorkerId,
+};
+use lazyjoin_placement::Draft;
+use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
+use lazyjoin_rows::Shape;
+
+use crate::outbox::Topic;
+use crate::{Cluster, Ticket};
+
+const LOOK_TIME_MAX: Duration = Duration::from_secs(1);
+const SAMPLES_PERCENT_MIN: usize = 75;
+
+pub(crate) struct Planning {
+    ticket: Ticket,
+    seed: u64,
+    surveys: Sides<Vec<Estimate>>,
+    samples: Vec<KeySample>,
+    /// The look that is under way, how many more answers it wants, and until when.
+    look: Option<(Look, usize, Duration)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Look {
+    Survey,
+    Sample,
+}
+
+/// A plan, and what it was made from.
+pub(crate) struct Planned<'a> {
+    pub plan: Plan,
+    pub shape: Shape,
+    pub draft: Draft<'a>,
+}
+
+impl Planning {
+    pub fn new(ticket: Ticket, seed: u64) -> Planning {
+        Planning { ticket, seed, surveys: Sides::default(), samples: Vec::new(), look: None }
+    }
+
+    /// Takes the next look if it is due. Returns whether the plan can now be made.
+    pub fn advance(&mut self, join: &JoinRequest, cluster: &mut Cluster) -> bool {
+        loop {
+            let now = cluster.fleet.now();
+            let (look, wanted) = match self.look {
+                Some((_, 1.., until)) if now < until => return false,
+                Some((Look::Sample, ..)) => return true,
+                Some((Look::Survey, ..)) => (Look::Sample, self.ask_for_samples(join, cluster)),
+                None => (Look::Survey, self.ask_for_surveys(join, cluster)),
+            };
+            self.look = Some((look, wanted, now + LOOK_TIME_MAX));
+        }
+    }
+
+    /// `surveyed` is the side, if the question was a survey.
+    pub fn hear(&mut self, surveyed: Option<Side>, answer: Answer) {
+        let Some((look, wanted, _)) = &mut self.look else { return };
+        match (*look, surveyed, answer) {
+            (Look::Survey, Some(side), Answer::Surveyed(found)) => self.surveys[side].push(found),
+            (Look::Sample, None, Answer::Sampled(sample)) => self.samples.push(sample),
+            (Look::Survey, Some(_), _) | (Look::Sample, None, _) => {}
+            _ => return,
+        }
+        *wanted = wanted.saturating_sub(1);
+    }
+
+    pub fn plan<'a>(
+        &self,
+        join: &JoinRequest,
+        cluster: &'a Cluster,
+    ) -> Result<Planned<'a>, Failure> {
+        let (draft, shape) = self.draft(join, cluster)?;
+        let plan = draft.plan(shape.result_schema(), self.seed, &self.samples);
+        Ok(Planned { plan, shape, draft })
+    }
+
+    /// All are wanted, since the quickest to answer are those that found nothing to read.
+    fn ask_for_surveys(&self, join: &JoinRequest, cluster: &mut Cluster) -> usize {
+        let mut sides = Side::BOTH.to_vec();
+        sides.retain(|&side| join.spec.predicates[side].is_some() || !join.spec.select.is_empty());
+        let drafted = (!sides.is_empty()).then(|| self.draft(join, cluster));
+        let Some(Ok((draft, _))) = drafted else { return 0 };
+        let scans = sides.into_iter().flat_map(|side| draft.surveys_wanted(side));
+        let questions = self.questions(join, &draft, scans);
+        let count = questions.len();
+        for (worker, sample) in questions {
+            let topic = Topic::Sample(self.ticket, Some(sample.scan.split.side));
+            cluster.outbox.ask(worker, Question::Survey(sample.into()), topic);
+        }
+        count
+    }
+
+    fn ask_for_samples(&self, join: &JoinRequest, cluster: &mut Cluster) -> usize {
+        let Ok((draft, _)) = self.draft(join, cluster) else { return 0 };
+        let questions = self.questions(join, &draft, draft.samples_wanted());
+        let count = questions.len();
+        for (worker, sample) in questions {
+            let topic = Topic::Sample(self.ticket, None);
+            cluster.outbox.ask(worker, Question::Sample(sample.into()), topic);
+        }
+        (count * SAMPLES_PERCENT_MIN).div_ceil(100)
+    }
+
+    fn questions(
+        &self,
+        join: &JoinRequest,
+        draft: &Draft,
+        scans: impl IntoIterator<Item = (WorkerId, Scan)>,
+    ) -> Vec<(WorkerId, Sample)> {
+        let (seed, keys_max) = (self.seed, draft.popular_max() as u32);
+        let question = |(worker, scan)| {
+            let schemas = draft.tables.map(|table| table.schema.clone());
+            (worker, Sample { spec: join.spec.clone(), schemas, seed, scan, keys_max })
+        };
+        scans.into_iter().map(question).collect()
+    }
+
+    fn draft<'a>(
+        &self,
+        join: &JoinRequest,
+        cluster: &'a Cluster,
+    ) -> Result<(Draft<'a>, Shape), Failure> {
+        let tables: Sides<&Table> = Sides::try_from_fn(|side| {
+            let (name, tables) = (&join.tables[side], cluster.catalog().tables());
+            tables.named(name).map(|it| &it.table).ok_or_else(|| Failure::NoSuchTable(name.clone()))
+        })?;
+        let shape = Shape::new(&tables.map(|table| table.schema.clone()), &join.spec);
+        let shape = shape.map_err(|error| Failure::BadJoin(error.to_string()))?;
+        let mut draft = Draft::new(tables, join.spec.how, join.policy, &cluster.fleet);
+        for side in Side::BOTH {
+            let mut verdicts = BTreeMap::new();
+            draft.rule_out(side, |file| {
+                let judge = || shape.rules_out(side, &file.labels);
+                *verdicts.entry(file.labels.clone()).or_insert_with(judge)
+            });
+            draft.note_surveys(side, &self.surveys[side]);
+        }
+        Ok((draft, shape))
+    }
+}
