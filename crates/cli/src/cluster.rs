@@ -63,7 +63,7 @@ impl Cluster {
         &self,
         command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
     ) -> Result<Report, Stop> {
-        self.run(command, Stop::interrupted())
+        run(self.client()?, command, Stop::interrupted())
     }
 
     /// Runs a command whose request may land though a signal stops it.
@@ -71,19 +71,30 @@ impl Cluster {
         &self,
         command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
     ) -> Result<Report, Stop> {
-        self.run(command, Stop::new(Exit::Unknown, "interrupted; run it again to be sure"))
+        run(self.client()?, command, in_doubt())
     }
 
-    fn run(
+    /// As [`Cluster::change`], with the nodes' own keys.
+    pub fn operate(
         &self,
         command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
-        on_signal: Stop,
     ) -> Result<Report, Stop> {
-        let client = self.client()?;
-        process::run(1, async |signal| {
-            signal.run_until_cancelled(command(&client)).await.unwrap_or(Err(on_signal))
-        })
+        run(Client::new(self.coordinators()?, self.security(Role::Node)?), command, in_doubt())
     }
+}
+
+fn in_doubt() -> Stop {
+    Stop::new(Exit::Unknown, "interrupted; run it again to be sure")
+}
+
+fn run(
+    client: Client,
+    command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
+    on_signal: Stop,
+) -> Result<Report, Stop> {
+    process::run(1, async |signal| {
+        signal.run_until_cancelled(command(&client)).await.unwrap_or(Err(on_signal))
+    })
 }
 
 pub fn parse_address(text: &str) -> Result<Address, &'static str> {

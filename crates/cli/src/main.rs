@@ -100,10 +100,10 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
             cluster.change(async |client| catalog::drop(client, &table).await)
         }
         Command::Retire(args) => {
-            cluster.change(async |client| membership::retire(client, &args).await)
+            cluster.operate(async |client| membership::retire(client, &args).await)
         }
         Command::ReplaceCoordinator(args) => {
-            cluster.change(async |client| membership::replace_coordinator(client, &args).await)
+            cluster.operate(async |client| membership::replace_coordinator(client, &args).await)
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -56,6 +56,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it changes the cluster's members, which takes the nodes' own credentials.
+    pub fn is_for_operators(&self) -> bool {
+        matches!(self, Request::Retire(..) | Request::ReplaceCoordinator { .. })
+    }
+
     pub fn is_read_only(&self) -> bool {
         matches!(
             self,
@@ -99,7 +104,7 @@ pub enum Refusal {
     /// The request may or may not have had its effect. Ask again.
     #[error("the coordinator lost the lead while it handled the request")]
     Interrupted,
-    #[error("these credentials are read-only")]
+    #[error("these credentials do not allow that")]
     Forbidden,
     /// The request had no effect, and would fail again.
     #[error(transparent)]

@@ -64,7 +64,7 @@ pub enum KeysError {
     Exists { path: PathBuf },
     #[error("cannot write {}: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
-    #[error("cannot read {}: {cause}; `lazyjoin keygen` makes a key folder", path.display())]
+    #[error("cannot read {}: {cause}; `lazyjoin keygen` makes a key folder, with files for each role", path.display())]
     Read { path: PathBuf, cause: io::Error },
     #[error(
         "the {role} keys in {} are unusable ({reason}); copy all files from one `lazyjoin keygen`",

@@ -28,7 +28,7 @@ pub enum Role {
     Reader,
     /// Also submits jobs and changes tables.
     Client,
-    /// A coordinator or a worker.
+    /// A coordinator or a worker, or an operator who retires or replaces one.
     Node,
 }
 

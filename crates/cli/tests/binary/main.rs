@@ -1,7 +1,12 @@
 //! Tests of the real binary, as real processes on loopback. DuckDB judges every result.
 
 mod bad_input;
+mod bandwidth;
+mod busy;
 mod commands;
+mod compatibility;
+mod credentials;
+mod draining;
 mod harness;
 mod interruptions;
 mod local;
@@ -9,6 +14,8 @@ mod patience;
 mod random_joins;
 mod random_tables;
 mod reading;
+mod replacing;
+mod retiring;
 mod samples;
 mod standalone;
 mod transfers;

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::MutexGuard;
-use std::{fmt, io};
+use std::time::{Duration, Instant};
+use std::{fmt, io, thread};
 
 use rustix::process::Signal;
 
@@ -69,6 +70,17 @@ impl Cluster {
     /// Sends SIGTERM, and does not wait.
     pub fn terminate(&self, node: Node) {
         self.signal(node, Signal::TERM);
+    }
+
+    /// Waits for a node to end by itself, and returns its exit code. One that does not is killed.
+    pub fn wait_for_exit(&self, node: Node) -> Option<i32> {
+        let began = Instant::now();
+        while self.is_running(node) && began.elapsed() < self.spec.timeout {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let status = self.life(node).process.as_mut().and_then(Process::ended);
+        self.kill(node);
+        status?.code()
     }
 
     /// Kills a node and deletes its `--data`. Its `--input` stays.
