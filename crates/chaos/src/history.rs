@@ -124,9 +124,20 @@ pub struct Make {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Source {
-    Join { left: String, right: String, how: String, placement: String },
-    Load { dir: PathBuf },
-    Attach { subdir: String },
+    Join {
+        left: String,
+        right: String,
+        how: String,
+        placement: String,
+    },
+    Load {
+        dir: PathBuf,
+    },
+    Attach {
+        subdir: String,
+        #[serde(default)]
+        allows_absent: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -258,7 +269,10 @@ impl Request {
                         "join {left} {right} --on parcel_id --into {table} --how {how} --placement {placement}"
                     ),
                     Source::Load { .. } => format!("load {table}"),
-                    Source::Attach { subdir } => format!("attach {table} {subdir}"),
+                    Source::Attach { subdir, allows_absent } => {
+                        let flag = if *allows_absent { " --allow-absent-workers" } else { "" };
+                        format!("attach {table} {subdir}{flag}")
+                    }
                 };
                 let replace = if *replace { " --replace" } else { "" };
                 format!("{command} --job-id {job} --patience {patience_s}s{replace}")

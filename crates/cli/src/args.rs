@@ -239,6 +239,9 @@ pub struct AttachArgs {
     pub table: String,
     /// A folder under the workers' --input. Equal paths on several workers are copies of one file
     pub subdir: String,
+    /// Go ahead without the workers that are down, even if some file may lie only with them
+    #[arg(long)]
+    pub allow_absent_workers: bool,
     #[command(flatten)]
     pub job: JobArgs,
 }

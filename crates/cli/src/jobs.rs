@@ -35,7 +35,8 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
-    run_on_cluster(&request(&args.job, &args.table, Work::Attach { folder: args.subdir }), cluster)
+    let work = Work::Attach { folder: args.subdir, allows_absent: args.allow_absent_workers };
+    run_on_cluster(&request(&args.job, &args.table, work), cluster)
 }
 
 /// The job needs no client, so a signal only detaches from it.

@@ -127,7 +127,7 @@ async fn attach_inputs(
     let tables = Sides::from_fn(|side| side.to_string());
     for side in Side::BOTH {
         let folder = inputs[side].from_root.clone();
-        let attach = job(tables[side].clone(), Work::Attach { folder });
+        let attach = job(tables[side].clone(), Work::Attach { folder, allows_absent: false });
         jobs::submit_and_follow(client, &attach).await.map_err(|error| explain(error, inputs))?;
     }
     Ok(job(RESULT_TABLE.into(), Work::Join(JoinRequest { tables, ..join })))

@@ -20,7 +20,7 @@ pub fn report(request: &JobRequest, summary: &Summary) -> Report {
 pub fn job_json(request: &JobRequest, state: &str) -> Value {
     let mut json = json!({ "job": request.name, "state": state, "table": request.into });
     let work = match &request.work {
-        Work::Attach { folder } => json!({ "kind": "attach", "folder": folder }),
+        Work::Attach { folder, .. } => json!({ "kind": "attach", "folder": folder }),
         Work::Load => json!({ "kind": "load" }),
         Work::Join(join) => json!({
             "kind": "join",

@@ -1,7 +1,8 @@
 //! Makes a table of the files that lie under one folder of the workers' `--input`.
 //!
 //! A file that only an absent worker has would be left out without anyone knowing. So an attach
-//! waits for every worker that is not yet counted as down, and names those that are.
+//! waits for every worker, and goes ahead without those that are down only if the files that it has
+//! seen have more copies than there are such workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,20 +25,26 @@ const PATIENCES_MAX: f64 = 30.0;
 const LISTING_BYTES_MAX: usize = 128 << 20;
 const ENTRY_BYTES: usize = 64;
 
+/// An absent worker is taken to have at most this many times the files of the fullest present one.
+const ABSENT_SHARE_MAX: usize = 2;
+const NAMES_MAX: usize = 20;
+
 pub(crate) struct Attach {
     job: JobId,
     folder: String,
+    allows_absent: bool,
     watch: Watch,
     answered: BTreeSet<WorkerId>,
     files: BTreeMap<String, (FileFacts, Vec<WorkerId>)>,
+    sightings: Sightings,
     /// The distinct schemas, each with the first file that has it.
     schemas: Vec<(String, Schema)>,
 }
 
 impl Attach {
-    pub fn new(job: JobId, folder: String, watch: Watch) -> Attach {
-        let (answered, files, schemas) = Default::default();
-        Attach { job, folder, watch, answered, files, schemas }
+    pub fn new(job: JobId, folder: String, allows_absent: bool, watch: Watch) -> Attach {
+        let (answered, files, sightings, schemas) = Default::default();
+        Attach { job, folder, allows_absent, watch, answered, files, sightings, schemas }
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
@@ -48,7 +55,8 @@ impl Attach {
         let (down, awaited): (Vec<_>, Vec<_>) = roster
             .filter(|worker| !self.answered.contains(worker))
             .partition(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
-        if awaited.is_empty() && !self.answered.is_empty() {
+        let is_whole = self.allows_absent || self.sightings.can_do_without(down.len());
+        if awaited.is_empty() && !self.answered.is_empty() && is_whole {
             return match self.table() {
                 Ok(table) => {
                     let summary =
@@ -69,12 +77,25 @@ impl Attach {
         if awaited.iter().any(is_reading) && self.watch.patiences_spent(cluster) < PATIENCES_MAX {
             self.watch.advance(cluster);
         } else if self.watch.has_expired(cluster) {
-            let obstacle = match awaited.first().or(down.first()) {
-                Some(&worker) => format!("{} has not listed its files", cluster.address(worker)),
-                None => "the cluster has no workers".into(),
-            };
+            let obstacle = self.obstacle(&awaited, &down, cluster);
             self.watch.give_up(vec![obstacle], cluster);
         }
+    }
+
+    fn obstacle(&self, awaited: &[WorkerId], down: &[WorkerId], cluster: &Cluster) -> String {
+        if let Some(&worker) = awaited.first() {
+            return format!("{} has not listed its files", cluster.address(worker));
+        } else if down.is_empty() {
+            return "the cluster has no workers".into();
+        }
+        let names = down.iter().take(NAMES_MAX).map(|&it| cluster.address(it).to_string());
+        let more = (down.len() > NAMES_MAX).then(|| format!("{} more", down.len() - NAMES_MAX));
+        format!(
+            "files under `{}` may lie only with workers that are down ({}); start or retire them, \
+             or pass --allow-absent-workers to leave such files out",
+            self.folder,
+            Vec::from_iter(names.chain(more)).join(", ")
+        )
     }
 
     pub fn described(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
@@ -109,6 +130,7 @@ impl Attach {
         cluster: &Cluster,
     ) -> Result<(), Failure> {
         self.answered.insert(worker);
+        self.sightings.note_listing(described.files.len());
         for (file, facts, schema) in described.files {
             if let Some(schema) = described.schemas.get(schema as usize)
                 && self.schemas.iter().all(|(_, known)| known != schema)
@@ -121,6 +143,7 @@ impl Attach {
                 return Err(Failure::CopiesDiffer { file, workers });
             }
             holders.push(worker);
+            self.sightings.note_copy(holders.len());
         }
         Ok(())
     }
@@ -176,9 +199,68 @@ fn below<'a>(folder: &str, path: &'a str) -> &'a str {
     names.fold(path, |rest, name| rest.strip_prefix(name).unwrap_or(rest).trim_start_matches('/'))
 }
 
+/// How often the files have been seen.
+#[derive(Default)]
+struct Sightings {
+    /// How many files have a first copy, how many a second, and so on.
+    by_copy: Vec<usize>,
+    listing_max: usize,
+}
+
+impl Sightings {
+    fn note_listing(&mut self, files: usize) {
+        self.listing_max = self.listing_max.max(files);
+    }
+
+    fn note_copy(&mut self, ordinal: usize) {
+        self.by_copy.resize(self.by_copy.len().max(ordinal), 0);
+        self.by_copy[ordinal - 1] += 1;
+    }
+
+    /// Whether every file seems to have a copy more than there are absent workers. Some file must
+    /// show so many, and the copies that others lack must be few enough for the absent to have.
+    fn can_do_without(&self, absent: usize) -> bool {
+        let Some(seen) = self.by_copy.get(..=absent) else { return absent == 0 };
+        let unseen: usize = seen.iter().map(|files| seen[0] - files).sum();
+        unseen <= absent * self.listing_max * ABSENT_SHARE_MAX
+    }
+}
+
 fn warnings(down: &[WorkerId], cluster: &Cluster) -> Vec<String> {
     let warning = |&worker| {
         format!("{} is down, so any file that only it has is left out", cluster.address(worker))
     };
-    down.iter().take(20).map(warning).collect()
+    down.iter().take(NAMES_MAX).map(warning).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// File `f` of 120 lies on `copies(f)` neighbours among 12 workers, of which the first are down.
+    fn goes_ahead(copies: impl Fn(usize) -> usize, absent: usize) -> bool {
+        let (mut sightings, mut seen) = (Sightings::default(), [0; 120]);
+        for worker in absent..12 {
+            let held =
+                Vec::from_iter((0..120).filter(|&file| (worker + 120 - file) % 12 < copies(file)));
+            sightings.note_listing(held.len());
+            for file in held {
+                seen[file] += 1;
+                sightings.note_copy(seen[file]);
+            }
+        }
+        sightings.can_do_without(absent)
+    }
+
+    #[test]
+    fn fewer_workers_may_be_absent_than_files_have_copies() {
+        for (copies, absent) in (1..4).flat_map(|copies| (0..5).map(move |it| (copies, it))) {
+            assert_eq!(goes_ahead(|_| copies, absent), absent < copies, "{copies}, {absent}");
+        }
+    }
+
+    #[test]
+    fn some_files_with_two_copies_do_not_vouch_for_many_with_one() {
+        assert!(!goes_ahead(|file| if file < 60 { 2 } else { 1 }, 1));
+    }
 }

@@ -156,7 +156,7 @@ impl Leader {
             return Some(Run::Vetting(Vetting::new(job, table, watch)));
         }
         Some(match &request.work {
-            Work::Attach { folder } if let Ok(folder) = Url::parse(folder) => {
+            Work::Attach { folder, .. } if let Ok(folder) = Url::parse(folder) => {
                 Run::Listing(Listing::new(job, folder, watch))
             }
             Work::Join(_) if joins >= JOINS_MAX => return None,
@@ -164,7 +164,9 @@ impl Leader {
                 let policy = join.policy;
                 Run::Join(Box::new(Join::start(job, policy, watch, &mut self.cluster)))
             }
-            Work::Attach { folder } => Run::Attach(Attach::new(job, folder.clone(), watch)),
+            Work::Attach { folder, allows_absent } => {
+                Run::Attach(Attach::new(job, folder.clone(), *allows_absent, watch))
+            }
             Work::Load => Run::Load(Load::new(job, watch)),
         })
     }

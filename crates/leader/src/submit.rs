@@ -133,7 +133,7 @@ impl Leader {
 fn check_places(request: &JobRequest) -> Result<(), Failure> {
     match &request.work {
         Work::Join(_) if Url::is_meant_by(&request.into) => Url::parse(&request.into).map(drop),
-        Work::Attach { folder } if Url::is_meant_by(folder) => {
+        Work::Attach { folder, .. } if Url::is_meant_by(folder) => {
             let is_for_join = request.into.starts_with(&Url::parse(folder)?.table_for(""));
             if is_for_join { Ok(()) } else { check_name(&request.into) }
         }

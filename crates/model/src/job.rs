@@ -32,6 +32,8 @@ pub enum Work {
     /// Registers the files under this folder of the workers' `--input`, or of S3.
     Attach {
         folder: String,
+        /// Whether to go ahead even if a file may lie only with workers that are down.
+        allows_absent: bool,
     },
     /// The client uploads the files itself, and then names them.
     Load,

@@ -131,6 +131,7 @@ impl World {
             Kind::EmptyMachine | Kind::LostForGood => {
                 disk.empty(stage.now);
                 disk.inputs.clear();
+                stage.facts.has_lost_input |= kind == Kind::EmptyMachine;
                 host.gear.is_lost |= kind == Kind::LostForGood;
             }
             Kind::OldDisk => disk.restore(stage.now),

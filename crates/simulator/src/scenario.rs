@@ -168,7 +168,7 @@ impl Dealer {
             holders.truncate(copies);
             self.inputs.push((format!("{folder}{number}"), content, holders));
         }
-        Errand::Run(self.request(name, into, Work::Attach { folder }), vec![])
+        Errand::Run(self.request(name, into, Work::Attach { folder, allows_absent: false }), vec![])
     }
 
     fn files(&mut self, bytes: u64) -> Vec<Rc<Content>> {

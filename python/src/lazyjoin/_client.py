@@ -80,9 +80,17 @@ class Client:
         flags = {"on": on, "into": into, **options, "progress": None, "dry_run": True}
         return self._ask("join", [left, right], flags)
 
-    def attach(self, table: str, folder: str, **options: Unpack[JobOptions]) -> Summary:
+    def attach(
+        self,
+        table: str,
+        folder: str,
+        *,
+        allow_absent_workers: bool = False,
+        **options: Unpack[JobOptions],
+    ) -> Summary:
         """Registers the Parquet files that lie in a folder under the workers' `--input`."""
-        return self._run_job("attach", [table, folder], dict(options))
+        flags = {"allow_absent_workers": allow_absent_workers, **options}
+        return self._run_job("attach", [table, folder], flags)
 
     def load(self, table: str, *paths: Path, **options: Unpack[JobOptions]) -> Summary:
         """Uploads Parquet files, or folders of them, as two scattered copies."""

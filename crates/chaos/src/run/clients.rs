@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use super::scale::Scale;
 use super::stage::{Stage, Twist};
 use super::stock::{LARGE_HOT, Pair};
-use crate::history::{Make, Request, Source};
+use crate::history::{Damage, Entry, Make, Request, Source};
 
 const HOWS: [&str; 6] = ["inner", "left", "right", "full", "semi", "anti"];
 pub const PATIENCE_S: u64 = 60;
@@ -199,7 +199,11 @@ impl Stage<'_> {
             replace: true,
             patience_s: PATIENCE_S,
             source: if attach {
-                Source::Attach { subdir: table.into() }
+                // The operator has moved their files to other machines, which an attach cannot know.
+                let is_loss =
+                    |it: &Entry| matches!(it, Entry::Fault(it) if it.damage == Damage::Machine);
+                let machines_lost = self.history().into_iter().filter(is_loss).count();
+                Source::Attach { subdir: table.into(), allows_absent: machines_lost > 1 }
             } else {
                 Source::Load { dir: dir.into() }
             },

@@ -1,5 +1,6 @@
 //! Tests of the real binary, as real processes on loopback. DuckDB judges every result.
 
+mod absent;
 mod bad_input;
 mod bandwidth;
 mod busy;

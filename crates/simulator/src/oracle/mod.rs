@@ -59,6 +59,7 @@ pub enum Effort {
 #[derive(Default)]
 pub struct Facts {
     pub has_seen_faults: bool,
+    pub has_lost_input: bool,
     /// When a fault last struck or healed, a term began, or a job began or ended.
     disturbed_at: Duration,
     pub leader_acted_at: Duration,

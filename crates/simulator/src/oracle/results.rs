@@ -17,7 +17,7 @@ impl World {
         let verdict = match version.map(|it| &it.table).filter(|table| table.job == job.id) {
             None => Err((Promise::Final, "a committed table is not there".into())),
             Some(table) => match &job.request.work {
-                Work::Attach { folder } => self.check_attached(table, folder, summary),
+                Work::Attach { folder, .. } => self.check_attached(table, folder, summary),
                 Work::Load | Work::Join(_) => self.check_stored(table, job),
             },
         };
@@ -26,15 +26,19 @@ impl World {
         }
     }
 
-    /// No file of a known worker may be left out without a warning.
+    /// No file of a known worker may be left out. Only if a fault has wiped some machine's input can
+    /// the copies that are seen mislead, and even then there must be a warning.
     fn check_attached(&self, table: &Table, folder: &str, summary: &Summary) -> Verdict {
         let listed = BTreeSet::from_iter(table.files.iter().map(|file| file.facts.checksum.0));
         for (_, member) in self.quorum.catalog.roster().iter() {
             let is_warned_of = summary.warnings.iter().any(|it| it.contains(&member.address.0));
             for (path, file) in &self.hosts[host_at(&member.address)].gear.disk.inputs {
                 let is_listed = listed.contains(&file.content.facts.checksum.0);
-                if path.starts_with(folder) && !is_listed && !is_warned_of {
-                    return Err((Promise::Exact, format!("`{path}` is left out in silence")));
+                if path.starts_with(folder)
+                    && !is_listed
+                    && !(is_warned_of && self.stage.facts.has_lost_input)
+                {
+                    return Err((Promise::Exact, format!("`{path}` is left out")));
                 }
             }
         }

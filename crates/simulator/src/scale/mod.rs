@@ -86,7 +86,7 @@ pub fn project(scale: Scale) -> Projection {
     let mut cluster = Cluster::new(scale);
     let tables = Sides { left: String::from("left"), right: String::from("right") };
     for table in [&tables.left, &tables.right] {
-        cluster.run(table, Work::Attach { folder: table.clone() });
+        cluster.run(table, Work::Attach { folder: table.clone(), allows_absent: false });
     }
     let seconds = 2.0 * scale.input_bytes as f64 / LINK_BYTES_PER_SECOND / scale.workers as f64;
     let (limit, started_at) = (Duration::from_secs_f64(seconds), cluster.now);
