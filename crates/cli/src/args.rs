@@ -36,6 +36,7 @@ Examples:
   lazyjoin join scans parcels --on parcel_id --into enriched
   lazyjoin join scans parcels --on depot,parcel=id --how left --into enriched --replace
   lazyjoin join scans parcels --on parcel_id --into enriched --job-id nightly-0101 --json
+  lazyjoin join s3://lake/scans/ parcels --on parcel_id --into s3://lake/enriched/
   lazyjoin join scans parcels --on parcel_id --into heavy --right-where 'weight_grams > 20000' \\
       --suffixes _scan,_parcel --select parcel_id,depot_scan,weight_grams --dry-run
 
@@ -237,7 +238,8 @@ pub struct JobArgs {
 pub struct AttachArgs {
     /// The table to make
     pub table: String,
-    /// A folder under the workers' --input. Equal paths on several workers are copies of one file
+    /// A folder under the workers' --input, where equal paths on several workers are copies of one
+    /// file; or s3://BUCKET/FOLDER/
     pub subdir: String,
     /// Go ahead without the workers that are down, even if some file may lie only with them
     #[arg(long)]
@@ -259,14 +261,14 @@ pub struct LoadArgs {
 
 #[derive(clap::Args)]
 pub struct JoinArgs {
-    /// The left table. Either one may be the larger
+    /// The left table, or s3://BUCKET/FOLDER/. Either one may be the larger
     pub left: String,
     /// The right table
     pub right: String,
     /// The key columns. Write LEFT=RIGHT for one whose name differs between the tables
     #[arg(long, value_name = "KEY,...", required = true, value_delimiter = ',', value_parser = parse_key)]
     pub on: Vec<KeyPair>,
-    /// The table to make
+    /// The table to make, or s3://BUCKET/FOLDER/ for a Delta table there
     #[arg(long, value_name = "TABLE")]
     pub into: String,
     /// Which rows to keep, as in SQL

@@ -125,6 +125,14 @@ pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {
             Stop { state: "committed", kind: "too_late", ..Stop::failed(message) }.of_job(name)
         );
     }
+    if matches!(job.state, JobState::Running(_)) {
+        let message = format!(
+            "too late: job `{name}` is publishing `{}`, which cannot be taken back; \
+             `lazyjoin job {name}` shows how it ends",
+            job.request.into
+        );
+        return Err(Stop { state: "running", ..Stop::failed(message) }.of_job(name));
+    }
     Ok(describe(&job))
 }
 

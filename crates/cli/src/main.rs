@@ -8,6 +8,7 @@ mod args;
 mod catalog;
 mod cluster;
 mod console;
+mod delta;
 mod demo;
 mod ending;
 mod forecast;

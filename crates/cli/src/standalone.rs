@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use lazyjoin_client::{Client, Error, Staging};
 use lazyjoin_coordinator::Coordinator;
-use lazyjoin_model::{Failure, JobRequest, JoinRequest, Location, Side, Sides, Table, Work};
+use lazyjoin_model::{Failure, JobRequest, JoinRequest, Location, Side, Sides, Table, Url, Work};
 use lazyjoin_wire::Security;
 use lazyjoin_worker::Worker;
 use tokio_util::sync::CancellationToken;
@@ -19,7 +19,7 @@ use crate::args::JoinArgs;
 use crate::ending::{Report, Stop};
 use crate::local::wait_for_workers;
 use crate::node::Allowance;
-use crate::{forecast, jobs, process, summary};
+use crate::{delta, forecast, jobs, process, summary};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 const RESULT_TABLE: &str = "result";
@@ -35,6 +35,10 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
     let allowance = Allowance::of(args.resources, 1);
     let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
+
+    if Url::is_meant_by(&args.into) {
+        return join_into_s3(&request, join, &inputs, &allowance, args.dry_run);
+    }
 
     // It outlives the runtime, so that no thread is still writing in it when it is removed.
     let mut staging = None;
@@ -63,6 +67,43 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
             staging.publish().map_err(explain_output)?;
         }
         Ok(report)
+    })
+}
+
+fn join_into_s3(
+    request: &JobRequest,
+    join: JoinRequest,
+    inputs: &Sides<Input>,
+    allowance: &Allowance,
+    is_dry_run: bool,
+) -> Result<Report, Stop> {
+    let table = Url::parse(&request.into).map_err(Error::from)?;
+    let workspace = tempfile::Builder::new().prefix("lazyjoin-").tempdir();
+    let workspace =
+        workspace.map_err(|cause| Error::Write { path: std::env::temp_dir(), cause })?;
+    allowance.run(async |signal| {
+        let work = async |client: &Client| {
+            let jobs = async {
+                let work = attach_inputs(client, request, join, inputs).await?.work;
+                let inner = JobRequest { work, ..request.clone() };
+                let explain = |error| explain(error, inputs);
+                if is_dry_run {
+                    return forecast::report(
+                        request,
+                        &client.forecast(&inner).await.map_err(explain)?,
+                    );
+                }
+                let summary = jobs::submit_and_follow(client, &inner).await.map_err(explain)?;
+                Ok(summary::report(request, &summary))
+            };
+            let stop = match signal.run_until_cancelled(jobs).await {
+                Some(Ok(report)) => return Ok(report),
+                Some(Err(stop)) => stop,
+                None => Stop::interrupted(),
+            };
+            Ok(summary::report(request, &delta::settle(client, &request.name, &table, stop).await?))
+        };
+        with_nodes(workspace.path(), allowance, work).await
     })
 }
 
@@ -119,7 +160,7 @@ async fn attach_inputs(
     inputs: &Sides<Input>,
 ) -> Result<JobRequest, Stop> {
     let job = |table: String, work| JobRequest {
-        name: table.clone(),
+        name: format!("{table}-{:016x}", rand::random::<u64>()),
         into: table,
         work,
         ..request.clone()
@@ -157,6 +198,9 @@ struct Input {
 
 impl Input {
     fn find(path: &str) -> Result<Input, Stop> {
+        if Url::is_meant_by(path) {
+            return Ok(Input { as_given: path.into(), from_root: path.to_owned() });
+        }
         let real = fs::canonicalize(path).map_err(|error| {
             Stop::bad_input(format!(
                 "cannot read `{path}`: {error}; give a Parquet file or folder, or if it is a \

@@ -68,6 +68,9 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         "warnings": summary.warnings,
     });
     extend(&mut json, totals);
+    if let Some(version) = summary.delta_version {
+        json["delta_version"] = json!(version);
+    }
     extend(&mut json, json!(summary.traffic));
     json
 }

@@ -52,6 +52,10 @@ pub enum Error {
     /// The bytes are as recorded, so every other copy would fail in the same way.
     #[error("cannot read {what} as Arrow: {reason}; `lazyjoin export` gives the files as they are")]
     Undecodable { what: String, reason: String },
+    #[error("the write to the Delta log is unconfirmed ({0}), and the cluster keeps trying")]
+    Unconfirmed(String),
+    #[error("table `{0}` was attached from S3, and no worker has a copy; read it there")]
+    InObjects(String),
 }
 
 impl Error {
@@ -74,10 +78,12 @@ impl Error {
             | Error::NoFiles(_)
             | Error::NoSuchColumn { .. }
             | Error::Undecodable { .. }
+            | Error::InObjects(_)
             | Error::OutputExists(_) => true,
             Error::NoLeader { .. }
             | Error::OutcomeUnknown { .. }
             | Error::Misanswered
+            | Error::Unconfirmed(_)
             | Error::Write { .. }
             | Error::Withdrawn(_) => false,
         }

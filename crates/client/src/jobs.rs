@@ -20,6 +20,13 @@ const PATIENCE_MIN: Duration = Duration::from_secs(5);
 impl Client {
     /// Starts a job, or finds the one that was submitted under the same name.
     pub async fn submit(&self, request: &JobRequest) -> Result<JobStatus, Error> {
+        if self.was_listed(request).await? {
+            return self.submit_as_is(request).await;
+        }
+        self.with_inputs_listed(request, self.submit_as_is(request)).await
+    }
+
+    pub(crate) async fn submit_as_is(&self, request: &JobRequest) -> Result<JobStatus, Error> {
         let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
         match self.ask_about_job(Request::Submit(Box::new(request.clone())), limits).await {
             Err(error) if error.is_in_doubt() => Err(error.leaving_unknown(&request.name)),
@@ -30,7 +37,8 @@ impl Client {
     /// Checks and plans a join, and starts nothing.
     pub async fn forecast(&self, request: &JobRequest) -> Result<Forecast, Error> {
         let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
-        match self.ask(Request::Forecast(Box::new(request.clone())), limits).await? {
+        let forecast = self.ask(Request::Forecast(Box::new(request.clone())), limits);
+        match self.with_inputs_listed(request, forecast).await? {
             Response::Forecast(forecast) => Ok(*forecast),
             _ => Err(Error::Misanswered),
         }
@@ -46,6 +54,9 @@ impl Client {
             match job.state {
                 JobState::Ended(Outcome::Committed(summary)) => return Ok(summary),
                 JobState::Ended(Outcome::Failed(failure)) => return Err(failure.into()),
+                JobState::Running(Progress { doubt: Some(obstacle), .. }) => {
+                    return Err(Error::Unconfirmed(obstacle).leaving_unknown(&job.request.name));
+                }
                 JobState::Running(progress) => on_progress(&progress),
             }
             let name = job.request.name.clone();
@@ -60,7 +71,7 @@ impl Client {
         self.ask_about_job(request, Limits::BRIEF).await
     }
 
-    /// Returns the ended job, which is committed if the cancel came too late.
+    /// Returns the job, which is committed or still publishing if the cancel came too late.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus, Error> {
         match self.ask_about_job(Request::Cancel(name.to_owned()), Limits::BRIEF).await {
             Err(error) if error.is_in_doubt() => Err(error.leaving_unknown(name)),

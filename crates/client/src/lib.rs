@@ -11,6 +11,7 @@ mod jobs;
 mod leader;
 mod load;
 mod membership;
+mod objects;
 mod read;
 mod scatter;
 mod staging;

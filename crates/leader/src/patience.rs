@@ -71,7 +71,13 @@ impl Join {
         let is_promising = self.evidence.headway.is_record(steps)
             || self.evidence.marked_at.is_some_and(|at| now < at + spell);
         if self.watch.has_expired(cluster) && !is_promising {
-            let obstacles = self.schedule.obstacles(cluster.view(self.job).expect("it is running"));
+            let view = cluster.view(self.job).expect("it is running");
+            let mut obstacles = self.schedule.obstacles(view);
+            // A worker says nothing of S3 until its own retries have run out.
+            let reads_s3 = view.tables.left.is_in_s3() || view.tables.right.is_in_s3();
+            if reads_s3 || self.brief.destination.is_some() {
+                obstacles.push("check that S3 answers the workers".into());
+            }
             self.watch.give_up(obstacles, cluster);
         }
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Command, Denial};
-use lazyjoin_model::{Failure, JobId, JobRequest, Redundancy, Side, Url, Work};
+use lazyjoin_model::{Failure, JobId, JobRequest, JoinRequest, Redundancy, Side, Url, Work};
 use lazyjoin_protocol::client::{Reply, Response};
 use lazyjoin_protocol::session::Answer;
 use lazyjoin_rows::DeltaSchema;
@@ -57,7 +57,7 @@ impl Leader {
             let is_ready = gathering_until.is_none()
                 && match &request.work {
                     Work::Join(join) if is_new || *aim == Aim::Forecast => {
-                        planning.advance(join, &mut self.cluster)
+                        planning.advance(&with_listings(join, request), &mut self.cluster)
                     }
                     _ => true,
                 };
@@ -97,7 +97,7 @@ impl Leader {
         check_name(&request.name)?;
         check_places(request)?;
         let Work::Join(join) = &request.work else { return Ok(None) };
-        let planned = submission.planning.plan(join, &self.cluster)?;
+        let planned = submission.planning.plan(&with_listings(join, request), &self.cluster)?;
         if request.destination().is_some() {
             let result = &planned.plan.result;
             DeltaSchema::of(result).map_err(|error| Failure::BadJoin(error.to_string()))?;
@@ -128,6 +128,13 @@ impl Leader {
             Err(denial) => unreachable!("a submit is denied only for the request: {denial}"),
         }
     }
+}
+
+/// The client has attached each input that it gave as a folder in S3.
+fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
+    let table =
+        |name: &String| Url::parse(name).map_or(name.clone(), |it| it.table_for(&request.name));
+    JoinRequest { tables: join.tables.map(table), ..join.clone() }
 }
 
 fn check_places(request: &JobRequest) -> Result<(), Failure> {

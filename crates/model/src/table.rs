@@ -20,6 +20,10 @@ impl Table {
         self.files.iter().map(|file| file.facts.bytes).sum()
     }
 
+    pub fn is_in_s3(&self) -> bool {
+        self.files.first().is_some_and(|file| matches!(file.location, Location::Object(_)))
+    }
+
     pub fn rows(&self) -> u64 {
         self.files.iter().map(|file| file.facts.rows).sum()
     }

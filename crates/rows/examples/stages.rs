@@ -138,10 +138,9 @@ impl Bench<'_> {
             };
             let split = Split {
                 id,
-                path,
+                origin: lazyjoin_rows::Origin::Disk { path, sums: &file.sums },
                 part,
                 labels: Labels::NONE,
-                sums: &file.sums,
                 stow: &stow_in_memory(),
             };
             shipped += scan(&self.shape, &self.partitioning, split, keep, self.allowance, sink)?

@@ -43,7 +43,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 pub use block::{Block, Content};
 pub use filter::KeyFilter;
 pub use guard::{expects_panic, guarded};
-pub use input::{Description, FileError, Stow, describe, describe_with, stow_in_memory};
+pub use input::{
+    Description, FileError, Origin, Remote, Stow, describe, describe_remote, describe_with,
+    stow_in_memory,
+};
 pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
 pub use labels::{label, label_arrays};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};

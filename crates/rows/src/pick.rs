@@ -61,8 +61,7 @@ impl<'a> Picker<'a> {
         page_bytes: usize,
         batch_bytes: usize,
     ) -> Result<Picker<'a>> {
-        let (input, condition) =
-            (Input::open(split.path, split.sums)?, shape.condition(split.id.side));
+        let (input, condition) = (Input::open(split.origin)?, shape.condition(split.id.side));
         let rows = |groups: &[usize]| groups.iter().map(|&group| input.group_rows(group)).sum();
         let mut groups = input.groups(split.part);
         let stored = rows(&groups);

@@ -19,7 +19,7 @@ pub fn survey(
 ) -> Result<Estimate, FileError> {
     let mut columns = shape.shipped(split.id.side).to_vec();
     columns.retain(|column| split.labels.get(column.source.name()).is_none());
-    let input = Input::open(split.path, split.sums)?;
+    let input = Input::open(split.origin)?;
     let (stored_bytes, column_bytes) = input.stored_bytes(&input.groups(split.part), &columns)?;
     drop(input);
 

@@ -5,7 +5,6 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::path::Path;
 
 use foldhash::fast::RandomState;
 use lazyjoin_model::{
@@ -15,11 +14,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::column::Batch;
 use crate::hash::{key_hashes, mix, reduce, row_hashes};
-use crate::input::FileError;
+use crate::input::{FileError, Origin};
 use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::pick::Picker;
 use crate::run::{Run, RunBuilder};
-use crate::{Allowance, ChunkSums, Content, Shape, Stow};
+use crate::{Allowance, Content, Shape, Stow};
 
 const HEAVY_MAX: usize = 64;
 
@@ -30,10 +29,9 @@ const MEMORY_BYTES_MAX: usize = 512 << 20;
 #[derive(Clone, Copy)]
 pub struct Split<'a> {
     pub id: SplitId,
-    pub path: &'a Path,
+    pub origin: Origin<'a>,
     pub part: Part,
     pub labels: &'a Labels,
-    pub sums: &'a ChunkSums,
     pub stow: &'a Stow,
 }
 

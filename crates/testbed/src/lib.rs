@@ -12,6 +12,7 @@ mod naive;
 pub mod network;
 mod process;
 mod python;
+pub mod s3;
 mod spark;
 mod trials;
 mod workdir;

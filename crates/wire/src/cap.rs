@@ -49,6 +49,17 @@ impl Cap {
         Cap { inbound: lane(), outbound: lane() }
     }
 
+    /// Waits until these bytes, which move on a socket of another kind, are paid for.
+    pub async fn pay(&self, inbound_bytes: usize, outbound_bytes: usize) {
+        for (mut turns, mut owed) in self.turns().into_iter().zip([inbound_bytes, outbound_bytes]) {
+            while owed > 0 {
+                let allowed = std::future::poll_fn(|cx| turns.poll_turn(cx, owed)).await;
+                turns.spend(allowed);
+                owed -= allowed;
+            }
+        }
+    }
+
     /// For reading, and for writing.
     pub(crate) fn turns(&self) -> [Turns; 2] {
         [&self.inbound, &self.outbound].map(|it| Turns {

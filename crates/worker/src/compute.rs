@@ -1,4 +1,5 @@
-//! Scans and joins. Each has one workspace while it runs, and waits for nothing but the disk.
+//! Scans and joins. Each has one workspace while it runs, and waits for nothing but the disk,
+//! or for S3 if a scan's file is there.
 
 use std::io::{self, BufWriter};
 use std::rc::Rc;
@@ -6,16 +7,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
-use lazyjoin_model::{Estimate, KeySample, Partitioning, SegmentId, Sides, Span, Tally};
+use lazyjoin_model::{
+    Estimate, KeySample, Location, Partitioning, SegmentId, Sides, Span, Tally, Url,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Sample, Scan, Scanned, Written};
 use lazyjoin_rows::{
-    Allowance, BlockHandle, ChunkSums, Content, FileError, Intake, JoinError, Joined, Keep,
-    ScanError, Shape, Split, StoredRun, Stow,
+    Allowance, BlockHandle, ChunkSums, Content, FileError, Intake, JoinError, Joined, Keep, Origin,
+    Remote, ScanError, Shape, Split, StoredRun, Stow,
 };
 
 use crate::disk::{read_fault, write_fault};
 use crate::node::Node;
+use crate::objects::{Download, upload};
 use crate::pool::{Lane, Pending};
 use crate::reading::{READ_BYTES, Reading, cancellation};
 use crate::spool::Handle;
@@ -55,18 +59,17 @@ impl ScanWork {
         })
     }
 
-    fn run(self, node: &Arc<Node>, cancelled: &AtomicBool) -> ScanOutcome {
+    fn run(self, node: &Arc<Node>, cancelled: &Arc<AtomicBool>) -> ScanOutcome {
         let ScanWork { scan, shape, partitioning, window, counters, steps } = self;
         let memory_bytes = node.budget.scan_bytes() as usize;
         let allowance = Allowance { memory_bytes, cancelled, steps: &steps };
-        let (reading, sums) = open(node, &scan, allowance)?;
+        let opened = Opened::of(node, &scan, cancelled, &steps)?;
         let stow = stow(node, counters.clone());
         let split = Split {
             id: scan.split,
-            path: &reading.path,
+            origin: opened.origin(),
             part: scan.part,
             labels: &scan.labels,
-            sums: &sums,
             stow: &stow,
         };
         let content = if scan.keys_only { Content::Keys } else { Content::Rows };
@@ -78,7 +81,7 @@ impl ScanWork {
         let scanned = lazyjoin_rows::scan(&shape, &partitioning, split, keep, allowance, sink);
         let lazyjoin_rows::Scanned { totals, run_bytes, home_run_bytes, heavy } =
             scanned.map_err(|error| match error {
-                ScanError::File(FileError::Changed) => reading.condemn(Fault::Changed),
+                ScanError::File(FileError::Changed) => opened.condemn(),
                 ScanError::File(error) => file_fault(error),
                 ScanError::Sink(error) => write_fault(error),
                 ScanError::Cancelled => cancellation(),
@@ -112,16 +115,15 @@ fn look<T: Send + 'static>(
         let Sample { spec, schemas, scan, .. } = wanted;
         let shape =
             Shape::new(&schemas, &spec).map_err(|error| Fault::Unreadable(error.to_string()))?;
-        let memory_bytes = shared.budget.scan_bytes() as usize;
-        let allowance = Allowance { memory_bytes, cancelled, steps: &AtomicU64::new(0) };
-        let (reading, sums) = open(&shared, &scan, allowance)?;
+        let (memory_bytes, steps) = (shared.budget.scan_bytes() as usize, Steps::default());
+        let allowance = Allowance { memory_bytes, cancelled, steps: &steps };
+        let opened = Opened::of(&shared, &scan, cancelled, &steps)?;
         let stow = stow(&shared, Counters::default());
         let split = Split {
             id: scan.split,
-            path: &reading.path,
+            origin: opened.origin(),
             part: scan.part,
             labels: &scan.labels,
-            sums: &sums,
             stow: &stow,
         };
         read(&shape, split, allowance).map_err(file_fault)
@@ -133,31 +135,63 @@ pub fn stow(node: &Arc<Node>, counters: Counters) -> Stow {
     Rc::new(move |bytes| node.runs.set_aside(bytes, &counters))
 }
 
-fn open(
-    node: &Arc<Node>,
-    scan: &Scan,
-    Allowance { cancelled, steps, .. }: Allowance,
-) -> Result<(Reading, Arc<ChunkSums>), Fault> {
-    steps.store(1, Ordering::Relaxed);
-    let mut reading = Reading::open(node.clone(), scan.location.clone(), scan.facts)?;
-    let sums = match node.sums.get(scan.facts.checksum) {
-        Some(sums) => sums,
-        None => {
-            while !reading.is_at_end() && !cancelled.load(Ordering::Relaxed) {
-                reading.read(READ_BYTES)?;
-                steps.fetch_add(1, Ordering::Relaxed);
-            }
-            node.sums.insert(reading.verify(cancelled)?)
+/// The file of a scan.
+enum Opened {
+    Disk(Box<Reading>, Arc<ChunkSums>),
+    Remote(Rc<dyn Remote>),
+}
+
+impl Opened {
+    fn of(
+        node: &Arc<Node>,
+        scan: &Scan,
+        cancelled: &Arc<AtomicBool>,
+        steps: &Steps,
+    ) -> Result<Opened, Fault> {
+        steps.store(1, Ordering::Relaxed);
+        if let Location::Object(object) = &scan.location {
+            return Ok(Opened::Remote(Download::of(
+                node,
+                object,
+                scan.facts.bytes,
+                cancelled,
+                steps,
+            )));
         }
-    };
-    // A second scan finds the sums known, and must not seem to be behind the first.
-    steps.store(1 + scan.facts.bytes.div_ceil(READ_BYTES as u64), Ordering::Relaxed);
-    Ok((reading, sums))
+        let mut reading = Reading::open(node.clone(), scan.location.clone(), scan.facts)?;
+        let sums = match node.sums.get(scan.facts.checksum) {
+            Some(sums) => sums,
+            None => {
+                while !reading.is_at_end() && !cancelled.load(Ordering::Relaxed) {
+                    reading.read(READ_BYTES)?;
+                    steps.fetch_add(1, Ordering::Relaxed);
+                }
+                node.sums.insert(reading.verify(cancelled)?)
+            }
+        };
+        // A second scan finds the sums known, and must not seem to be behind the first.
+        steps.store(1 + scan.facts.bytes.div_ceil(READ_BYTES as u64), Ordering::Relaxed);
+        Ok(Opened::Disk(Box::new(reading), sums))
+    }
+
+    fn origin(&self) -> Origin<'_> {
+        match self {
+            Opened::Disk(reading, sums) => Origin::Disk { path: &reading.path, sums },
+            Opened::Remote(remote) => Origin::Remote(remote),
+        }
+    }
+
+    fn condemn(&self) -> Fault {
+        match self {
+            Opened::Disk(reading, _) => reading.condemn(Fault::Changed),
+            Opened::Remote(_) => Fault::Changed,
+        }
+    }
 }
 
 pub fn file_fault(error: FileError) -> Fault {
     match error {
-        FileError::Io(error) => read_fault(error),
+        FileError::Io(error) => error.downcast().unwrap_or_else(read_fault),
         FileError::Changed => Fault::Changed,
         FileError::Predicate(error) => Fault::Predicate(error.to_string()),
         error => Fault::Unreadable(error.to_string()),
@@ -173,14 +207,17 @@ pub struct JoinWork {
     /// Rows that a filter kept at their senders. They count as taken in.
     pub ruled_out: Sides<Tally>,
     pub steps: Steps,
+    /// The table in S3 to which the segment goes, in place of the store.
+    pub destination: Option<Url>,
 }
 
 impl JoinWork {
-    /// The workspace is free for the next join while this one's segment is synced.
-    pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
+    /// The workspace is free for the next join while this one's segment is synced or uploaded.
+    pub async fn run(mut self, node: Arc<Node>) -> Result<Written, Fault> {
         let (segment, blocks, shared) = (self.segment, self.intake.blocks.len(), node.clone());
         let block_bytes: u64 = self.intake.blocks.iter().map(|block| block.handle.bytes()).sum();
         let (ruled_out, queued) = (self.ruled_out, Instant::now());
+        let (destination, steps) = (self.destination.take(), self.steps.clone());
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
             (queued.elapsed(), self.write(&shared, cancelled))
         });
@@ -188,7 +225,10 @@ impl JoinWork {
         let (draft, Joined { facts, sums, intake }) = written?;
         let (took, syncing) = (queued.elapsed() - waited, Instant::now());
         node.disk.chores.run(move || draft.commit(segment, &facts)).await?;
-        node.sums.insert(sums);
+        match destination {
+            Some(table) => upload(&node, &table, segment, facts, &steps).await?,
+            None => drop(node.sums.insert(sums)),
+        }
         let (rows, bytes, sync) = (facts.rows, facts.bytes, syncing.elapsed());
         tracing::debug!(%segment, blocks, block_bytes, rows, bytes, ?waited, ?took, ?sync, "join");
         Ok(Written { facts, intake: Sides::from_fn(|side| intake[side] + ruled_out[side]) })

@@ -20,6 +20,7 @@ mod input;
 mod litter;
 mod mark;
 mod node;
+mod objects;
 mod outgoing;
 mod pool;
 pub mod pulling;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -13,6 +14,7 @@ use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::Input;
 use crate::mark::Witness;
+use crate::objects::Objects;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::runs::Runs;
@@ -39,6 +41,7 @@ pub struct Node {
     pub runs: Runs,
     pub blocks: Shelf,
     pub links: Links,
+    pub objects: Objects,
     pub pulse: Pulse,
     pub coordinators: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
@@ -67,6 +70,7 @@ impl Node {
         input: Option<PathBuf>,
         links: Links,
         damage: mpsc::UnboundedSender<Damage>,
+        runtime: Handle,
     ) -> Node {
         Node {
             budget,
@@ -83,6 +87,7 @@ impl Node {
             pulse: Pulse::default(),
             coordinators: Coordinators::load(disk.clone()),
             drain: CancellationToken::new(),
+            objects: Objects::new(&budget, runtime),
             disk,
             damage,
         }

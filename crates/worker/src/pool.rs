@@ -72,7 +72,7 @@ impl Pool {
     pub fn run_in<T: Send + 'static>(
         &self,
         lane: Lane,
-        work: impl FnOnce(&AtomicBool) -> T + Send + 'static,
+        work: impl FnOnce(&Arc<AtomicBool>) -> T + Send + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
         let cancelled = Arc::new(AtomicBool::new(false));

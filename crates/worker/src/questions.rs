@@ -11,7 +11,7 @@ use lazyjoin_protocol::session::{Answer, Described, Question};
 use crate::compute::{file_fault, sample, stow, survey};
 use crate::disk::read_fault;
 use crate::node::Node;
-use crate::store;
+use crate::{objects, store};
 
 pub async fn answer(node: Arc<Node>, question: Question) -> Answer {
     let (chores, shared) = (&node.disk.chores, node.clone());
@@ -29,7 +29,7 @@ pub async fn answer(node: Arc<Node>, question: Question) -> Answer {
         }
         Question::Confirm(segments) => Ok(Answer::Lacking(store::confirm(&node, segments).await)),
         Question::Witness(mark) => chores.run(move || shared.witness.sync(mark)).await.map(synced),
-        Question::Errand(_) => Err(Fault::S3Refused("this worker cannot use S3".into())),
+        Question::Errand(errand) => objects::run_errand(&node, errand).await,
         Question::Keep { job, manifest } => {
             chores.run(move || shared.store.keep_manifest(job, &manifest)).await.map(synced)
         }

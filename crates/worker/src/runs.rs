@@ -82,6 +82,11 @@ impl Runs {
         }
     }
 
+    /// For bytes that are too many to fall back on memory.
+    pub fn spill(&self, bytes: &[u8]) -> Result<Box<dyn ReadAt>, Fault> {
+        Ok(Box::new(self.shelf.spill(bytes, &Counters::default())?))
+    }
+
     /// Serves a split's runs for as long as the result is kept.
     pub fn serve(node: Arc<Node>, job: JobId, split: SplitId, runs: SplitRuns) -> Served {
         let scan = runs.scan;

@@ -46,12 +46,16 @@ impl Worker {
         let disk = Arc::new(Disk::new(config.data.clone()));
         let (reporter, damage) = mpsc::unbounded_channel();
         let (settings, keys) = (config.clone(), security.clone());
+        let runtime = tokio::runtime::Handle::current();
         let opening = disk.chores.clone().run(move || {
             let (lock, free_bytes) = take_data_folder(&disk)?;
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
             let links = Links::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
-            Ok::<_, WorkerError>((lock, Node::new(budget, disk, settings.input, links, reporter)))
+            Ok::<_, WorkerError>((
+                lock,
+                Node::new(budget, disk, settings.input, links, reporter, runtime),
+            ))
         });
         let (_data_lock, node) = opening.await?;
 

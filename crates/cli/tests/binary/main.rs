@@ -17,6 +17,8 @@ mod random_tables;
 mod reading;
 mod replacing;
 mod retiring;
+mod s3;
+mod s3_faults;
 mod samples;
 mod standalone;
 mod transfers;

@@ -59,6 +59,9 @@ impl Client {
     ) -> Result<TableReader<'a>, Error> {
         let limits = Limits { in_silence: SEARCH_TIME, in_all: patience.max(SEARCH_TIME) };
         let (table, roster) = self.table_within(name, limits).await?;
+        if table.is_in_s3() {
+            return Err(Error::InObjects(name.to_owned()));
+        }
         if excerpt.version.as_ref().is_some_and(|version| *version != table.job.to_string()) {
             return Err(Error::Withdrawn(name.to_owned()));
         }

@@ -97,7 +97,9 @@ impl Courier {
     /// Why there is no finding yet.
     pub fn obstacle(&self, url: &Url, cluster: &Cluster) -> String {
         self.trouble.clone().unwrap_or_else(|| match self.asked.first() {
-            Some(&worker) => format!("{} is waiting for `{url}`", cluster.address(worker)),
+            Some(&worker) => {
+                format!("{} has no answer from S3 about `{url}`", cluster.address(worker))
+            }
             None => "no worker is up".into(),
         })
     }

@@ -10,7 +10,9 @@ mod header;
 mod hybrid;
 mod leaf;
 mod lz;
+mod origin;
 mod page;
+mod remote;
 mod shelf;
 mod source;
 mod statistics;
@@ -36,6 +38,8 @@ use crate::shape::Shipped;
 use crate::sums::{Checksummer, ChunkSums};
 pub(crate) use convert::{Conversion, converted, read as read_number};
 use leaf::{LeafPlan, LeafReader};
+pub use origin::{Origin, describe_remote};
+pub use remote::Remote;
 use shelf::Shelf;
 pub use shelf::{Stow, stow_in_memory};
 use source::Decompressor;
@@ -90,7 +94,7 @@ pub fn describe_with(path: &Path, stow: &Stow) -> Result<Description> {
     }
     let sums = checksummer.finish();
 
-    let input = Input::open(path, &sums)?;
+    let input = Input::open(Origin::Disk { path, sums: &sums })?;
     let schema = schema::encode(&input.fields).map_err(corrupt)?;
     let groups = input.footer.row_groups();
     let rows: u64 = groups.iter().map(|group| group.num_rows() as u64).sum();
@@ -125,15 +129,15 @@ pub(crate) struct Input {
 }
 
 impl Input {
-    pub fn open(path: &Path, sums: &ChunkSums) -> Result<Input> {
-        let file = Rc::new(VerifiedFile::open(path, sums)?);
-        let trailer_start =
-            sums.bytes().checked_sub(8).ok_or_else(|| corrupt("it is too short"))?;
-        let trailer = file.read(trailer_start..sums.bytes())?;
+    pub fn open(origin: Origin<'_>) -> Result<Input> {
+        let file = Rc::new(origin.open()?);
+        let trailer_start = file.len().checked_sub(8).ok_or_else(|| corrupt("it is too short"))?;
+        let trailer = file.read(trailer_start..file.len())?;
         if trailer.ends_with(b"PARE") {
             return Err(corrupt("it is encrypted"));
         }
-        if !trailer.ends_with(b"PAR1") || file.read(0..4)? != b"PAR1" {
+        let is_near = matches!(origin, Origin::Disk { .. });
+        if !trailer.ends_with(b"PAR1") || (is_near && file.read(0..4)? != b"PAR1") {
             return Err(corrupt("it does not begin and end with the Parquet marker"));
         }
         let footer_start = trailer_start.checked_sub(crate::bits::load(&trailer[..4], 0));
@@ -295,6 +299,15 @@ impl Reader {
             return Err(corrupt("a column has more rows than its row group"));
         }
         let Some(group) = self.groups.next() else { return Ok(false) };
+        if let VerifiedFile::Remote(file) = &*self.input.file {
+            file.prepare([group].into_iter().chain(self.groups.as_slice().iter().copied()).map(
+                |group| {
+                    let chunks = self.input.footer.row_group(group).columns();
+                    let wanted = self.plans.iter().filter_map(|plan| chunks.get(plan.chunk));
+                    wanted.map(|chunk| origin::extent(chunk, file.len())).collect()
+                },
+            ))?;
+        }
         let group = self.input.footer.row_group(group);
         let chunk = |plan: &LeafPlan| {
             group.columns().get(plan.chunk).ok_or_else(|| corrupt("a row group lacks a column"))

@@ -13,35 +13,67 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use super::remote::RemoteFile;
 use super::{FileError, Result, corrupt};
 use crate::sums::{CHUNK_BYTES, ChunkSums};
 
-const PIECE_BYTES: u64 = 8 << 10;
+pub const PIECE_BYTES: u64 = 8 << 10;
 const PIECES: usize = (CHUNK_BYTES / PIECE_BYTES) as usize;
 
 /// Forgetting them all costs each column one more look at its current chunk.
 const NOTED_CHUNKS_MIN: usize = 256;
 
-pub struct VerifiedFile {
+pub enum VerifiedFile {
+    Local(LocalFile),
+    /// It has no sums. Its server vouches for it.
+    Remote(RemoteFile),
+}
+
+impl VerifiedFile {
+    /// So many places in the file will be read in turns.
+    pub fn expect_readers(&self, readers: usize) {
+        if let VerifiedFile::Local(file) = self {
+            file.noted_chunks_max.set(NOTED_CHUNKS_MIN.max(2 * readers));
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        match self {
+            VerifiedFile::Local(file) => file.len(),
+            VerifiedFile::Remote(file) => file.len(),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            VerifiedFile::Local(file) => file.memory_bytes(),
+            VerifiedFile::Remote(file) => file.memory_bytes(),
+        }
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        match self {
+            VerifiedFile::Local(file) => file.read(range),
+            VerifiedFile::Remote(file) => file.read(range),
+        }
+    }
+}
+
+pub struct LocalFile {
     file: File,
     sums: ChunkSums,
     pieces: RefCell<HashMap<u64, Vec<u32>>>,
     noted_chunks_max: Cell<usize>,
 }
 
-impl VerifiedFile {
-    pub fn open(path: &Path, sums: &ChunkSums) -> Result<VerifiedFile> {
+impl LocalFile {
+    pub fn open(path: &Path, sums: &ChunkSums) -> Result<LocalFile> {
         let file = File::open(path)?;
         if file.metadata()?.len() != sums.bytes() {
             return Err(FileError::Changed);
         }
         let (pieces, noted_chunks_max) = (RefCell::default(), Cell::new(NOTED_CHUNKS_MIN));
-        Ok(VerifiedFile { file, sums: sums.clone(), pieces, noted_chunks_max })
-    }
-
-    /// So many places in the file will be read in turns.
-    pub fn expect_readers(&self, readers: usize) {
-        self.noted_chunks_max.set(NOTED_CHUNKS_MIN.max(2 * readers));
+        Ok(LocalFile { file, sums: sums.clone(), pieces, noted_chunks_max })
     }
 
     pub fn len(&self) -> u64 {

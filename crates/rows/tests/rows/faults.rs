@@ -77,7 +77,7 @@ fn no_damage_to_a_file_causes_a_panic() {
 #[test]
 fn a_file_that_changes_after_it_was_described_is_noticed() {
     let job = job(200_000);
-    let path = job.split(Side::Left, 0).path;
+    let path = job.path(Side::Left, 0);
     let original = std::fs::read(path).unwrap();
     let flipped = |at: usize| [&original[..at], &[original[at] ^ 1], &original[at + 1..]].concat();
     for changed in [
@@ -95,7 +95,7 @@ fn a_file_that_changes_after_it_was_described_is_noticed() {
 fn a_segment_is_described_as_its_join_said() {
     let job = job(200_000);
     let (joined, file) = job.join(job.intake(job.extent().whole()).unwrap()).unwrap();
-    let path = job.split(Side::Left, 0).path;
+    let path = job.path(Side::Left, 0);
     std::fs::write(path, &file).unwrap();
     let described = describe(path).unwrap();
     let facts =

@@ -104,14 +104,20 @@ impl Job {
         Extent { partitions: self.partitioning.partitions, splits }
     }
 
+    pub fn path(&self, side: Side, index: u32) -> &std::path::Path {
+        match self.split(side, index).origin {
+            lazyjoin_rows::Origin::Disk { path, .. } => path,
+            lazyjoin_rows::Origin::Remote(_) => unreachable!("these files are on disk"),
+        }
+    }
+
     pub fn split(&self, side: Side, index: u32) -> Split<'_> {
         let (path, sums, part) = &self.splits[side][index as usize];
         Split {
             id: SplitId { side, index },
-            path,
+            origin: lazyjoin_rows::Origin::Disk { path, sums },
             part: *part,
             labels: Labels::NONE,
-            sums,
             stow: &self.stow,
         }
     }

@@ -162,7 +162,15 @@ impl Dispatcher {
         let mut ruled_out = Sides::<Tally>::default();
         ruled_out[job.brief.big_side] = dropped;
         let steps = Steps::default();
-        let work = JoinWork { segment: id, serial, shape, intake, ruled_out, steps: steps.clone() };
+        let work = JoinWork {
+            segment: id,
+            serial,
+            shape,
+            intake,
+            ruled_out,
+            steps: steps.clone(),
+            destination: job.brief.destination.clone(),
+        };
         let work = work.run(self.node.clone());
         let task = self.tasks.spawn(work, move |outcome| Done::Join(id, outcome));
         let (stage, filter) = (Stage::Joining(task, receipt, steps), Filter::Unwanted);

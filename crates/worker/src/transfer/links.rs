@@ -106,6 +106,13 @@ impl Links {
         self.cap.iter().for_each(|cap| connection.attach_cap(cap));
     }
 
+    /// Traffic with S3 counts against the same cap.
+    pub async fn pay(&self, inbound_bytes: usize, outbound_bytes: usize) {
+        if let Some(cap) = &self.cap {
+            cap.pay(inbound_bytes, outbound_bytes).await;
+        }
+    }
+
     pub fn take_flows(&self, now: Instant) -> Vec<Flow> {
         lock(&self.gauges).take_flows(now)
     }
