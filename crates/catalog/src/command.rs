@@ -1,5 +1,8 @@
 //! What is written in the quorum's log.
 
+use std::sync::Arc;
+
+use lazyjoin_chronicle::Chronicle;
 use lazyjoin_ledger::{Confirmations, Entry, Rejection};
 use lazyjoin_model::{
     Failure, Intent, JobId, JobRequest, Losses, Member, Plan, Redundancy, Seating, SegmentId,
@@ -78,6 +81,12 @@ pub enum Command {
     },
     /// Nobody need look for the job's leftovers in S3 again.
     Tidied(JobId),
+    /// The history of a join so far, for the next leader and for people.
+    Chronicle {
+        job: JobId,
+        name: String,
+        chronicle: Arc<Chronicle>,
+    },
 }
 
 impl Command {

@@ -10,6 +10,7 @@ mod intents;
 mod jobs;
 mod tables;
 
+use lazyjoin_chronicle::Annals;
 use lazyjoin_ledger::{Confirmations, Entry};
 use lazyjoin_model::{
     Failure, JobId, JobRequest, Leftovers, Outcome, Plan, Redundancy, Roster, Seating, SegmentId,
@@ -31,6 +32,7 @@ pub struct Catalog {
     tables: Tables,
     jobs: Jobs,
     leftovers: Vec<Leftovers>,
+    annals: Annals,
 }
 
 impl Catalog {
@@ -82,6 +84,7 @@ impl Catalog {
                 self.tables.unname(&table, version);
                 self.bury_unused();
             }
+            Command::Chronicle { job, name, chronicle } => self.annals.write(job, name, chronicle),
             Command::SetHolder { segment, worker, holds } => {
                 self.set_holder(segment, worker, holds)
             }
@@ -187,6 +190,10 @@ impl Catalog {
 
     pub fn tables(&self) -> &Tables {
         &self.tables
+    }
+
+    pub fn annals(&self) -> &Annals {
+        &self.annals
     }
 
     pub fn jobs(&self) -> &Jobs {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{ClusterId, Table};
 use lazyjoin_protocol::client::{Request, Response, Status, TableStatus, WorkerStatus};
+use lazyjoin_protocol::overview::Overview;
 
 use crate::leader::Limits;
 use crate::{Client, Error};
@@ -20,6 +21,14 @@ impl Client {
     pub async fn status(&self) -> Result<Status, Error> {
         match self.ask(Request::Status, Limits::BRIEF).await? {
             Response::Status(status) => Ok(status),
+            _ => Err(Error::Misanswered),
+        }
+    }
+
+    /// Running and past joins, with the story of the named one or else of the most current.
+    pub async fn overview(&self, job: Option<String>) -> Result<Overview, Error> {
+        match self.ask(Request::Overview(job), Limits::BRIEF).await? {
+            Response::Overview(overview) => Ok(*overview),
             _ => Err(Error::Misanswered),
         }
     }

@@ -72,7 +72,8 @@ impl Join {
             }
             Ok(_) => {
                 let confirmations = committer.confirmations.clone();
-                let summary = Box::new(self.record.summary(&self.schedule, view));
+                let mut summary = Box::new(self.record.summary(&self.schedule, view));
+                summary.warnings.extend(self.missed_deadline(cluster));
                 cluster.conclude(job, Command::Commit { job, confirmations, summary });
             }
             Err(Rejection::Mismatch(mismatch)) => self.redo(mismatch, cluster),

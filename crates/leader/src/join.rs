@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Command, Denial};
+use lazyjoin_chronicle::{Chronicler, Kind};
 use lazyjoin_ledger::{Entry, Mismatch, Rejection};
 use lazyjoin_model::{Failure, How, JobId, Policy, SegmentId, Work, WorkerId};
 use lazyjoin_placement::{Schedule, Step, View};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::Progress;
 use lazyjoin_protocol::session::{Brief, Heartbeat, JobEvent, JobHoldings, Order};
 use rand::Rng;
 
@@ -28,6 +28,7 @@ const ENTRIES_PER_SEGMENT_MAX: usize = 10;
 
 pub(crate) struct Join {
     pub job: JobId,
+    pub name: String,
     policy: Policy,
     pub brief: Arc<Brief>,
     pub schedule: Schedule,
@@ -35,6 +36,7 @@ pub(crate) struct Join {
     /// The last step of a join into S3, in place of the committer's.
     pub survey: Option<Survey>,
     pub record: Record,
+    pub chronicler: Chronicler,
     pub watch: Watch,
     pub evidence: Evidence,
     /// How often the ledger has gained.
@@ -59,14 +61,17 @@ impl Join {
         });
         let segments = cluster.view(job).expect("it is running").ledger.segments().len();
         let (home, popular) = (brief.partitioning.home(), brief.partitioning.popular.len());
-        tracing::info!(%job, extent = ?brief.extent, ?home, popular, %policy, segments, "a join starts");
+        let name = running.request.name.clone();
+        tracing::info!(%job, name, extent = ?brief.extent, ?home, popular, %policy, segments, "a join starts");
         let mut join = Join {
             job,
+            name,
             policy,
             schedule: new_schedule(job, brief.spec.how, policy, cluster),
             brief,
             committer: Committer::default(),
             survey: None,
+            chronicler: cluster.chronicler(job),
             record: Record::new(watch.started_at),
             watch,
             evidence: Evidence::default(),
@@ -103,6 +108,7 @@ impl Join {
 
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.drive(cluster, Schedule::review);
+        self.keep_history(cluster);
         self.try_commit(cluster);
         self.review_patience(cluster);
     }
@@ -111,6 +117,7 @@ impl Join {
         self.hear_progress(worker, heartbeat, cluster);
         let Some(view) = cluster.view(self.job) else { return };
         self.schedule.hear(worker, heartbeat, view);
+        self.count_flows(worker, heartbeat, view);
         if let Some(&(_, traffic)) = heartbeat.traffic.iter().find(|(job, _)| *job == self.job) {
             self.record.note_traffic(worker, traffic);
         }
@@ -136,11 +143,10 @@ impl Join {
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+        if cluster.catalog().credits(worker, segment) {
+            self.note(Kind::CopyLost, worker, "", cluster);
+        }
         self.drive(cluster, |schedule, view, out| schedule.lost(worker, segment, view, out));
-    }
-
-    pub fn progress(&self, cluster: &Cluster) -> Progress {
-        cluster.view(self.job).map(|view| self.schedule.progress(view)).unwrap_or_default()
     }
 
     fn drive(
@@ -155,6 +161,9 @@ impl Join {
         let mut has_gained = false;
         for step in steps {
             tracing::trace!(?step);
+            if let Step::Strike(worker, fault) = &step {
+                self.note(Kind::Struck, *worker, fault, cluster);
+            }
             match step {
                 Step::Enter(entry) => match self.enter(entry, cluster) {
                     Ok(is_gain) => has_gained |= is_gain,
@@ -191,6 +200,7 @@ impl Join {
             return cluster.fail(self.job, Failure::Mismatch(mismatch.to_string()));
         }
         tracing::error!(job = %self.job, %mismatch, "the join does not reconcile, and is redone");
+        self.chronicler.note(cluster.timestamp(), Kind::Redone, None, &mismatch.to_string());
         let redo = Entry::Redo { serial_min: REDO_SERIAL_MIN };
         cluster.log.apply_surely(Command::Enter(self.job, redo));
         cluster.outbox.broadcast(Order::Close(self.job));

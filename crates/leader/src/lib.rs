@@ -11,6 +11,7 @@ mod commit;
 mod custody;
 mod departures;
 mod forecast;
+mod history;
 mod join;
 mod load;
 mod log;
@@ -19,6 +20,7 @@ mod objects;
 mod outbox;
 mod patience;
 mod planning;
+mod overview;
 mod requests;
 mod runs;
 mod status;
@@ -129,12 +131,13 @@ struct Cluster {
     /// The job that is next to publish into each table in S3.
     turns: BTreeMap<Url, JobId>,
     advances: Advances,
+    began_at: Timestamp,
 }
 
 impl Leader {
     /// `catalog` must have every entry of earlier terms. Time counts from this call.
     pub fn new(settings: Settings, catalog: Catalog) -> Leader {
-        let random = StdRng::seed_from_u64(settings.seed);
+        let (random, began_at) = (StdRng::seed_from_u64(settings.seed), settings.began_at);
         Leader {
             settings,
             runs: BTreeMap::new(),
@@ -156,6 +159,7 @@ impl Leader {
                 random,
                 turns: BTreeMap::new(),
                 advances: Advances::default(),
+                began_at,
             },
         }
     }
@@ -217,7 +221,7 @@ impl Leader {
         for worker in self.cluster.outbox.sessions() {
             // It would otherwise be sent orders without end. If it wakes, it will call again.
             if self.cluster.fleet.state(worker) == WorkerState::Down {
-                tracing::warn!(%worker, "a worker is down");
+                tracing::warn!(%worker, address = %self.cluster.address(worker), "a worker is down");
                 self.end_session(worker);
                 self.cluster.outbox.push(Action::EndSession(worker));
             }
@@ -326,7 +330,7 @@ impl Leader {
     fn lost(&mut self, worker: WorkerId, segment: lazyjoin_model::SegmentId) {
         // A request that was held up in the network can ask for an orphan that is rightly gone.
         if self.cluster.catalog().credits(worker, segment) {
-            tracing::warn!(%worker, %segment, "a copy is missing or damaged");
+            tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
         }
         match self.runs.get_mut(&segment.job) {
             Some(Run::Join(join)) => join.lost(worker, segment, &mut self.cluster),

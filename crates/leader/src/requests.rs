@@ -25,6 +25,10 @@ impl Leader {
                 let reply = Box::new(Ok(Response::Status(self.status())));
                 return self.cluster.log.when_confirmed(Action::Reply(ticket, reply));
             }
+            Request::Overview(name) => match self.overview(name) {
+                Ok(overview) => Ok(Response::Overview(overview.into())),
+                Err(failure) => Err(failure.into()),
+            },
             Request::Tables => Ok(Response::Tables(self.table_statuses())),
             Request::Table(name) => match self.cluster.catalog().tables().named(&name) {
                 Some(version) => Ok(Response::Table(version.table.clone(), self.worker_statuses())),

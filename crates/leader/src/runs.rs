@@ -83,11 +83,13 @@ impl Leader {
 
     fn stop_ended(&mut self) {
         let jobs = self.cluster.catalog().jobs();
-        let ended: Vec<_> =
+        let mut ended: Vec<_> =
             self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()).collect();
-        for (job, run) in &ended {
-            tracing::info!(%job, "a job has ended");
-            if matches!(run, Run::Join(_)) {
+        for (job, run) in &mut ended {
+            let name = run.as_join().map(|join| join.name.as_str());
+            tracing::info!(%job, name, "a job has ended");
+            if let Run::Join(join) = run {
+                join.end_history(&mut self.cluster);
                 self.cluster.outbox.broadcast(Order::Close(*job));
             }
             if self
@@ -112,9 +114,11 @@ impl Leader {
         for (&job, run) in &mut self.runs {
             if matches!(run, Run::Vetting(vetting) if vetting.is_passed) {
                 *run = Run::Waiting { submitted: 0 };
-            } else if matches!(run, Run::Join(_))
-                && let Some(intent) = self.cluster.catalog().jobs().intent(job)
+            } else if let Run::Join(join) = run
+                && self.cluster.catalog().jobs().intent(job).is_some()
             {
+                join.end_history(&mut self.cluster);
+                let intent = self.cluster.catalog().jobs().intent(job).expect("it was just seen");
                 self.cluster.outbox.broadcast(Order::Close(job));
                 *run = Run::Publishing(Publishing::new(job, intent, &self.cluster));
             }
@@ -199,8 +203,8 @@ impl Cluster {
     /// Does nothing if the job has ended, or is bound to publish.
     pub(crate) fn fail(&mut self, job: JobId, failure: Failure) {
         let jobs = self.catalog().jobs();
-        if jobs.running(job).is_some() && jobs.intent(job).is_none() {
-            tracing::warn!(%job, %failure, "a job has failed");
+        if let Some(running) = jobs.running(job).filter(|_| jobs.intent(job).is_none()) {
+            tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
             self.log.apply_surely(Command::Fail(job, failure));
         }
     }

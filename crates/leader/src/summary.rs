@@ -47,6 +47,12 @@ impl Record {
         *latest = total;
     }
 
+    pub fn traffic(&self) -> Traffic {
+        let mut total = Traffic::default();
+        self.traffic.values().flat_map(|it| [it.0, it.1]).for_each(|part| total += part);
+        total
+    }
+
     /// The catalog fills in what concerns the table itself.
     pub fn summary(&self, schedule: &Schedule, view: View) -> Summary {
         let mut summary = Summary {

@@ -257,6 +257,15 @@ impl Fleet {
         self.links.measured(worker, direction)
     }
 
+    pub fn is_slow(&self, worker: WorkerId, direction: Direction) -> bool {
+        self.links.speed(worker, direction) < crate::shares::SLOW
+    }
+
+    /// What a healthy link carries, in bytes a second, once that is known.
+    pub fn typical_rate(&self) -> Option<u64> {
+        self.links.measured_typical()
+    }
+
     pub(crate) fn links(&self) -> &Links {
         &self.links
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, Region, SegmentId, WorkerId};
+use lazyjoin_model::{Cover, Region, SegmentId, Span, WorkerId};
 use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
 
 use crate::claims::{Open, Stage};
@@ -165,6 +165,15 @@ impl Schedule {
             ));
         }
         obstacles
+    }
+
+    /// For each partition that is too large for one claim, its part of the input.
+    pub fn hot_partitions(&self, view: View) -> Vec<f64> {
+        let whole = view.ledger.extent().whole();
+        let hot =
+            self.sizes.hotter_than(self.outlook.claim_bytes, self.sizes.shuffled().partitions);
+        let bytes = |at| self.sizes.bytes(Cover { partitions: Span::single(at), ..whole });
+        hot.into_iter().map(|at| bytes(at) / self.outlook.input_bytes.max(1.0)).collect()
     }
 
     pub fn warnings(&self) -> Vec<String> {

@@ -11,6 +11,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::forecast::Forecast;
+use crate::overview::Overview;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -37,6 +38,8 @@ pub enum Request {
     /// Answered with the ended job, which is committed or still publishing if the cancel came
     /// too late.
     Cancel(String),
+    /// What the page shows, with the story of this job or else of the most current join.
+    Overview(Option<String>),
     /// Names the files of a load, all uploaded. Answered when the job ends, or after a moment.
     /// Send it until the job has ended, since a new leader knows nothing of the files.
     Loaded {
@@ -67,6 +70,7 @@ impl Request {
             Request::Status
                 | Request::Forecast(_)
                 | Request::Retirement(_)
+                | Request::Overview(_)
                 | Request::Tables
                 | Request::Table(_)
                 | Request::Job { .. }
@@ -88,6 +92,7 @@ pub enum Response {
     Retirement(Retirement),
     Coordinators(Vec<Address>),
     Forecast(Box<Forecast>),
+    Overview(Box<Overview>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -7,6 +7,7 @@ pub mod data;
 mod fault;
 pub mod forecast;
 pub mod objects;
+pub mod overview;
 pub mod session;
 
 pub use fault::Fault;

@@ -100,6 +100,10 @@ impl Links {
         self.inbound[worker].is_drowning(self.typical())
     }
 
+    pub fn measured_typical(&self) -> Option<u64> {
+        self.typical.map(|rate| rate as u64)
+    }
+
     pub fn typical(&self) -> f64 {
         self.typical.unwrap_or(UNMEASURED_BYTES_PER_SECOND)
     }

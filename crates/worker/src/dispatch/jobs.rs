@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use lazyjoin_model::{JobId, SegmentId, Span, SplitId};
+use lazyjoin_model::{JobId, SegmentId, Span, SplitId, Traffic};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
     Brief, Computation, Event, JobEvent, JobHoldings, JobOrder, Scan, Scanned,
 };
 use lazyjoin_rows::Shape;
 use tokio::task::Id;
+use tracing::field::display;
 
 use super::Dispatcher;
 use super::claims::{OpenClaim, Stage};
@@ -63,6 +64,9 @@ impl Job {
 
 impl Dispatcher {
     pub(super) fn open(&mut self, brief: Arc<Brief>) {
+        if !self.jobs.contains_key(&brief.job) {
+            tracing::info!(job = %brief.job, worker = self.me.map(display), "a join is opened");
+        }
         self.pulling.open(brief.job, brief.extent, brief.spec.how);
         self.jobs.entry(brief.job).or_insert_with(|| Job {
             shape: Shape::new(&brief.schemas, &brief.spec)
@@ -78,7 +82,12 @@ impl Dispatcher {
     }
 
     pub(super) fn close(&mut self, job: JobId) {
-        self.jobs.remove(&job);
+        if let Some(closed) = self.jobs.remove(&job) {
+            let Traffic { shuffled_bytes, resent_bytes, spilled_bytes, copied_bytes } =
+                closed.counters.total();
+            let worker = self.me.map(display);
+            tracing::info!(%job, worker, shuffled_bytes, resent_bytes, spilled_bytes, copied_bytes, "a join is closed");
+        }
         self.pulling.close(job);
         self.pulls.retain(|_, pull| pull.claim.job != job);
         self.copies.retain(|segment, _| segment.job != job);

@@ -80,7 +80,7 @@ impl Sessions {
     /// Runs one session. If it ends because another has been offered, returns that offer.
     async fn follow(&self, welcome: Welcome) -> Option<Welcome> {
         let Welcome { mut connection, leader, me, term, .. } = welcome;
-        tracing::info!(%leader, term, "following a leader as {me}");
+        tracing::info!(%leader, term, worker = %me, "following a leader");
         let meter = Meter::default();
         connection.attach_meter(meter.clone());
         connection.set_frame_limit(ORDERS_BYTES_MAX);

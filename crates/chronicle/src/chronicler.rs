@@ -1,0 +1,295 @@
+//! Writes the chronicle of a running join.
+//!
+//! A flow costs two additions. A look costs a pass over the workers, and comes the less often the
+//! more of them there are.
+
+use std::time::Duration;
+
+use lazyjoin_model::{Incarnation, JobId, KIB, Timestamp, Traffic, WorkerId};
+
+use crate::latch::Latch;
+use crate::{Cell, Chronicle, Column, Condition, Kind, Link, forecast};
+
+const LOOK_GAP_MIN: Duration = Duration::from_millis(500);
+const LOOK_GAP_PER_WORKER: Duration = Duration::from_millis(2);
+/// How many looks in a row it takes to believe each thing, or its opposite.
+const LOOKS_FOR_ABSENT: u32 = 2;
+const LOOKS_FOR_SLOW: u32 = 3;
+const LOOKS_FOR_LATE: u32 = 4;
+const LOOKS_FOR_STALLED: u32 = 16;
+/// Workers take a moment to find a new leader, and it takes longer to measure their links again.
+const LOOKS_TO_SETTLE: u32 = 6;
+/// A change of leader loses at most this part of the history so far, within these limits.
+const SAVES_PER_AGE: u32 = 16;
+const SAVE_GAP_MIN: Duration = Duration::from_secs(1);
+const SAVE_GAP_PER_WORKER: Duration = Duration::from_millis(40);
+const SAVE_GAP_MAX: Duration = Duration::from_secs(180);
+
+pub struct Chronicler {
+    job: JobId,
+    deadline: Option<Timestamp>,
+    chronicle: Chronicle,
+    /// By worker id.
+    traces: Vec<Trace>,
+    looked_at: Timestamp,
+    saved_at: Option<Timestamp>,
+    unsettled_looks: u32,
+    looks_without_gain: u32,
+    moves: u64,
+    hot_partitions: usize,
+    late: Latch,
+}
+
+/// The join and its cluster at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Look {
+    /// From 0 to 1.
+    pub fraction: f64,
+    /// By the bytes that are left and the links' rates.
+    pub time_left: Option<Duration>,
+    /// Since this leader's schedule began.
+    pub moves: u64,
+    pub traffic: Traffic,
+    pub typical_bytes_per_second: Option<u64>,
+    /// For each partition that is too large for one claim, its part of the input.
+    pub hot_partitions: Vec<f64>,
+    /// By worker id. Absent for one that is not heard from.
+    pub workers: Vec<Option<Sighting>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub incarnation: Incarnation,
+    pub inbound: Gauge,
+    pub outbound: Gauge,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauge {
+    pub bytes_per_second: Option<u64>,
+    pub is_slow: bool,
+}
+
+/// What is remembered of a worker between looks. Each pair is inbound, then outbound.
+#[derive(Clone, Default)]
+struct Trace {
+    fresh_bytes: [u64; 2],
+    slow: [Latch; 2],
+    absent: Latch,
+    incarnation: Option<Incarnation>,
+}
+
+impl Chronicler {
+    /// Carries on from what an earlier leader `saved`, if it did.
+    pub fn new(
+        job: JobId,
+        deadline: Option<Timestamp>,
+        saved: Option<Chronicle>,
+        now: Timestamp,
+    ) -> Chronicler {
+        let is_resumed = saved.is_some();
+        let chronicle = saved.unwrap_or(Chronicle { started_at: now, ..Chronicle::default() });
+        let traces = chronicle.workers.iter().map(|worker| Trace {
+            slow: [&worker.inbound, &worker.outbound]
+                .map(|link| Latch::new(link.condition == Condition::Slow)),
+            absent: Latch::new(worker.inbound.condition == Condition::Absent),
+            ..Trace::default()
+        });
+        let mut chronicler = Chronicler {
+            job,
+            deadline,
+            traces: traces.collect(),
+            late: Latch::new(deadline.is_some() && chronicle.expected_at() > deadline),
+            chronicle,
+            looked_at: now,
+            saved_at: None,
+            unsettled_looks: if is_resumed { LOOKS_TO_SETTLE } else { 0 },
+            looks_without_gain: 0,
+            moves: 0,
+            hot_partitions: 0,
+        };
+        if is_resumed {
+            chronicler.note(now, Kind::NewLeader, None, "");
+        }
+        chronicler
+    }
+
+    pub fn chronicle(&self) -> &Chronicle {
+        &self.chronicle
+    }
+
+    /// Whether the join is expected to miss its deadline.
+    pub fn is_late(&self) -> bool {
+        self.late.is_on
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.looks_without_gain >= LOOKS_FOR_STALLED
+    }
+
+    /// Both workers must be of a roster that has `workers`, or the flow is ignored.
+    pub fn count_flow(&mut self, from: WorkerId, to: WorkerId, bytes: u64, workers: usize) {
+        if self.traces.len() < workers {
+            self.traces.resize_with(workers, Trace::default);
+        }
+        if let Ok([from, to]) = self.traces.get_disjoint_mut([from.0 as usize, to.0 as usize]) {
+            to.fresh_bytes[0] += bytes;
+            from.fresh_bytes[1] += bytes;
+        }
+    }
+
+    pub fn note(&mut self, now: Timestamp, kind: Kind, worker: Option<WorkerId>, detail: &str) {
+        let (job, named) = (self.job, worker.map(tracing::field::display));
+        let said = Some(detail).filter(|detail| !detail.is_empty());
+        tracing::info!(%job, incident = ?kind, worker = named, detail = said, "{}", kind.headline());
+        let (at_millis, together_millis) = (self.millis(now), self.chronicle.column_millis);
+        self.chronicle.incidents.add(at_millis, together_millis, kind, worker, detail);
+    }
+
+    pub fn is_look_due(&self, now: Timestamp) -> bool {
+        now >= self.looked_at + look_gap(self.traces.len())
+    }
+
+    pub fn look(&mut self, now: Timestamp, look: &Look) {
+        let workers = look.workers.len().max(self.traces.len());
+        self.traces.resize_with(workers, Trace::default);
+        self.chronicle.workers.resize_with(workers, Default::default);
+        if self.chronicle.columns.is_empty() {
+            self.chronicle.column_millis = 2 * look_gap(workers).as_millis() as u64;
+        }
+        let mut column = Column {
+            seen_millis: (now.since(self.looked_at).as_millis() as u64).max(1),
+            at_millis: self.millis(now),
+            done_per_million: (look.fraction.clamp(0.0, 1.0) * 1e6) as u32,
+            moves: look.moves.saturating_sub(std::mem::replace(&mut self.moves, look.moves)),
+            ..Column::default()
+        };
+        self.looked_at = now;
+        self.chronicle.extend_to(column.at_millis);
+        self.unsettled_looks = self.unsettled_looks.saturating_sub(1);
+        for (worker, sighting) in (0..).map(WorkerId).zip(&look.workers) {
+            if self.unsettled_looks == 0 {
+                self.judge(now, worker, *sighting);
+            }
+            self.record(worker, *sighting, &mut column);
+        }
+        self.note_hot_keys(now, &look.hot_partitions);
+        self.foresee(now, look.time_left, &mut column);
+
+        let chronicle = &mut self.chronicle;
+        chronicle.traffic = look.traffic;
+        chronicle.typical_bytes_per_second =
+            look.typical_bytes_per_second.or(chronicle.typical_bytes_per_second);
+        let last = chronicle.columns.last_mut().expect("it has been extended");
+        *last = last.then(column);
+    }
+
+    fn judge(&mut self, now: Timestamp, worker: WorkerId, sighting: Option<Sighting>) {
+        let (at, mut kinds) = (worker.0 as usize, Vec::new());
+        let trace = &mut self.traces[at];
+        let has_a_part = self.chronicle.workers[at].inbound.condition != Condition::Unseen;
+        let change = trace.absent.see(has_a_part && sighting.is_none(), LOOKS_FOR_ABSENT);
+        kinds.extend(change.map(|is_on| if is_on { Kind::WorkerLost } else { Kind::WorkerBack }));
+        if let Some(Sighting { incarnation, inbound, outbound }) = sighting {
+            let is_new = trace.incarnation.replace(incarnation).is_some_and(|it| it != incarnation);
+            kinds.extend((is_new && !trace.absent.is_on).then_some(Kind::WorkerRestarted));
+            let ways = [(inbound, Kind::SlowInbound), (outbound, Kind::SlowOutbound)];
+            for (slow, (gauge, kind)) in trace.slow.iter_mut().zip(ways) {
+                let change = slow.see(gauge.is_slow, LOOKS_FOR_SLOW);
+                kinds.extend(change.map(|is_on| if is_on { kind } else { Kind::LinkRecovered }));
+            }
+        }
+        kinds.into_iter().for_each(|kind| self.note(now, kind, Some(worker), ""));
+    }
+
+    fn record(&mut self, worker: WorkerId, sighting: Option<Sighting>, column: &mut Column) {
+        let (chronicle, trace) = (&mut self.chronicle, &mut self.traces[worker.0 as usize]);
+        let worker = &mut chronicle.workers[worker.0 as usize];
+        let fresh_bytes = std::mem::take(&mut trace.fresh_bytes);
+        if sighting.is_none() && worker.inbound.condition == Condition::Unseen {
+            return;
+        }
+        column.bytes += fresh_bytes[0];
+        if trace.absent.is_on {
+            chronicle.lost_workers += u32::from(worker.absent_millis == 0);
+            worker.absent_millis += column.seen_millis;
+            column.absent_workers += 1;
+        }
+        let gauges = sighting.map(|it| [it.inbound, it.outbound]).unwrap_or_default();
+        for (way, link) in [&mut worker.inbound, &mut worker.outbound].into_iter().enumerate() {
+            link.condition = match (trace.absent.is_on, trace.slow[way].is_on) {
+                (true, _) => Condition::Absent,
+                (false, true) => Condition::Slow,
+                (false, false) => Condition::Fine,
+            };
+            if link.condition == Condition::Slow {
+                chronicle.slow_links += u32::from(link.slow_millis == 0);
+                link.slow_millis += column.seen_millis;
+                column.slow_links += 1;
+            }
+            link.bytes_per_second = gauges[way].bytes_per_second.or(link.bytes_per_second);
+            link.carry(fresh_bytes[way]);
+        }
+    }
+
+    /// They are found as the scan goes on, so only the first and each doubling are told of.
+    fn note_hot_keys(&mut self, now: Timestamp, parts: &[f64]) {
+        if !parts.is_empty() && parts.len() >= 2 * self.hot_partitions {
+            self.hot_partitions = parts.len();
+            let percent = 100.0 * parts.iter().sum::<f64>();
+            let count = parts.len();
+            let which = if count == 1 { "partition holds" } else { "partitions hold" };
+            let detail = format!("{count} {which} {percent:.1}% of the input");
+            self.note(now, Kind::HotKeys, None, &detail);
+        }
+    }
+
+    fn foresee(&mut self, now: Timestamp, by_links: Option<Duration>, column: &mut Column) {
+        let before = self.chronicle.last_column().map_or(0, |last| last.done_per_million);
+        let has_gained = column.done_per_million > before;
+        self.looks_without_gain = if has_gained { 0 } else { self.looks_without_gain + 1 };
+        let by_links = by_links.filter(|_| !self.is_stalled());
+        let left = forecast::time_left(&self.chronicle.columns, column, by_links);
+        column.expected_millis = left.map(|left| self.millis(now + left));
+
+        let Some(deadline) = self.deadline else { return };
+        let seems_late = now > deadline || left.map_or(self.is_late(), |it| now + it > deadline);
+        if let Some(is_late) = self.late.see(seems_late, LOOKS_FOR_LATE) {
+            self.note(now, if is_late { Kind::Late } else { Kind::OnTime }, None, "");
+        }
+    }
+
+    /// What to log for the next leader, when that is due.
+    pub fn save(&mut self, now: Timestamp) -> Option<Chronicle> {
+        let gap_min = SAVE_GAP_MIN + SAVE_GAP_PER_WORKER * self.traces.len() as u32;
+        let gap = (now.since(self.chronicle.started_at) / SAVES_PER_AGE).min(SAVE_GAP_MAX);
+        self.saved_at.is_none_or(|at| now >= at + gap.max(gap_min)).then(|| {
+            self.saved_at = Some(now);
+            self.chronicle.compact()
+        })
+    }
+
+    pub fn finish(&self, now: Timestamp) -> Chronicle {
+        Chronicle { ended_at: Some(now), ..self.chronicle.compact() }
+    }
+
+    /// It never falls, though this leader's clock be behind the last one's.
+    fn millis(&self, now: Timestamp) -> u64 {
+        let so_far = self.chronicle.last_column().map_or(0, |last| last.at_millis);
+        so_far.max(now.since(self.chronicle.started_at).as_millis() as u64)
+    }
+}
+
+impl Link {
+    fn carry(&mut self, bytes: u64) {
+        let kib = (self.bytes + bytes) / KIB - self.bytes / KIB;
+        self.bytes += bytes;
+        let cell = self.strip.last_mut().expect("every link has a cell in the last column");
+        *cell = cell.then(Cell { kib, condition: self.condition });
+    }
+}
+
+/// Two heartbeats at least, so that each look hears from every worker.
+fn look_gap(workers: usize) -> Duration {
+    LOOK_GAP_MIN.max(LOOK_GAP_PER_WORKER * workers as u32)
+}

@@ -1,0 +1,39 @@
+//! How long a join still needs.
+//!
+//! Placement knows the bytes that are left and what the links can carry, so its figure is what the
+//! join needs if nothing else holds it back. The pace of late shows whether something does.
+
+use std::time::Duration;
+
+use crate::Column;
+
+/// The pace is taken over this last part of the join so far.
+const RECENT_PART: f64 = 0.25;
+const RECENT_MILLIS_MIN: u64 = 2000;
+/// Until this much is done, the links are still filling, and the pace says too little.
+const TELLING_PER_MILLION: u32 = 100_000;
+
+/// `earlier` are the columns so far. Absent until some link has been measured.
+pub(crate) fn time_left(
+    earlier: &[Column],
+    now: &Column,
+    by_links: Option<Duration>,
+) -> Option<Duration> {
+    Some(by_links?.max(by_pace(earlier, now).unwrap_or_default()))
+}
+
+fn by_pace(earlier: &[Column], now: &Column) -> Option<Duration> {
+    let span = RECENT_MILLIS_MIN.max((now.at_millis as f64 * RECENT_PART) as u64);
+    let seen = || earlier.iter().filter(|column| column.seen_millis > 0);
+    let from = seen().rfind(|column| column.at_millis + span <= now.at_millis)?.at_millis;
+    // Work that is lost sets the join back once, and says nothing of its pace.
+    let recent = Vec::from_iter(seen().filter(|column| column.at_millis >= from).chain([now]));
+    let steps = recent.windows(2).filter_map(|two| {
+        let gain = two[1].done_per_million.checked_sub(two[0].done_per_million)?;
+        Some((u64::from(gain), two[1].at_millis.saturating_sub(two[0].at_millis)))
+    });
+    let (gain, millis) = steps.fold((0, 0), |sum, step| (sum.0 + step.0, sum.1 + step.1));
+    let left = u64::from(1_000_000 - now.done_per_million);
+    let is_telling = recent[0].done_per_million >= TELLING_PER_MILLION;
+    is_telling.then(|| (left * millis).checked_div(gain).map(Duration::from_millis))?
+}
