@@ -64,7 +64,9 @@ pub struct Link {
     pub bytes: u64,
     /// What it can carry, as last measured.
     pub bytes_per_second: Option<u64>,
+    /// For how long it was slow, and its mean rate in that time.
     pub slow_millis: u64,
+    pub slow_bytes_per_second: u64,
     /// A cell for each column, or none at all.
     pub strip: Vec<Cell>,
 }

@@ -224,7 +224,7 @@ impl Chronicler {
             };
             if link.condition == Condition::Slow {
                 chronicle.slow_links += u32::from(link.slow_millis == 0);
-                link.slow_millis += column.seen_millis;
+                link.crawl(gauges[way], column.seen_millis);
                 column.slow_links += 1;
             }
             link.bytes_per_second = gauges[way].bytes_per_second.or(link.bytes_per_second);
@@ -281,6 +281,15 @@ impl Chronicler {
 }
 
 impl Link {
+    fn crawl(&mut self, gauge: Gauge, millis: u64) {
+        self.slow_millis += millis;
+        if let Some(rate) = gauge.bytes_per_second.filter(|_| gauge.is_slow) {
+            let (mean, weight) =
+                (self.slow_bytes_per_second as f64, millis as f64 / self.slow_millis as f64);
+            self.slow_bytes_per_second = (mean + (rate as f64 - mean) * weight) as u64;
+        }
+    }
+
     fn carry(&mut self, bytes: u64) {
         let kib = (self.bytes + bytes) / KIB - self.bytes / KIB;
         self.bytes += bytes;

@@ -6,9 +6,10 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides};
+use lazyjoin_model::{Address, How, JoinSpec, KeyPair, Policy, Sides, Timestamp};
 
 use crate::cluster::{Cluster, parse_address};
+use crate::deadline::parse_deadline;
 use crate::membership::{ReplaceArgs, RetireArgs};
 use crate::process::LogFormat;
 use crate::reading::{CatArgs, HeadArgs};
@@ -84,7 +85,11 @@ impl Args {
 #[derive(Subcommand)]
 pub enum Command {
     /// Run the nightly job in small, on a local cluster with a slow link
-    Demo,
+    Demo {
+        /// Save the page of the last night as one HTML file
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
     /// Start a whole cluster on this machine, until Ctrl-C
     Local(LocalArgs),
     /// Make a cluster's TLS credentials
@@ -126,7 +131,13 @@ pub enum Command {
     /// List the tables
     Tables,
     /// Show whether a job is running, committed, failed or cancelled
-    Job { id: String },
+    #[command(after_help = "Example:\n  lazyjoin job nightly-0101 --report night.html")]
+    Job {
+        id: String,
+        /// Also save a join's timeline, links and verdict as one HTML file
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
     /// Stop a job, unless it has committed
     Cancel { id: String },
     /// Remove a table. Attached files stay where they are
@@ -292,6 +303,9 @@ pub struct JoinArgs {
     /// How work is shared out. Only `lazy` follows the links' rates for the whole job
     #[arg(long, default_value = "lazy", value_parser = PossibleValuesParser::new(Policy::ALL.map(Policy::name)).try_map(|name| name.parse::<Policy>()))]
     pub placement: Policy,
+    /// Warn if the join will not commit by then: 2h, 06:00 or 2027-01-01T06:00:00Z. It never cancels
+    #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
+    pub deadline: Option<Timestamp>,
     #[command(flatten)]
     pub job: JobArgs,
     #[command(flatten, next_help_heading = "With no cluster")]

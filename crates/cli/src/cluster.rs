@@ -4,7 +4,8 @@ use std::ffi::OsString;
 
 use lazyjoin_client::Client;
 use lazyjoin_model::Address;
-use lazyjoin_wire::{Role, Security};
+use lazyjoin_web::Access;
+use lazyjoin_wire::{Role, Security, Token};
 
 use crate::ending::{Exit, Report, Stop};
 use crate::process;
@@ -52,6 +53,17 @@ impl Cluster {
                  `lazyjoin keygen`, or pass --insecure to run without TLS",
             )),
         }
+    }
+
+    /// A coordinator whose keys lack the token is of use all the same, so that only earns a warning.
+    pub fn page_access(&self) -> Access {
+        let Some(keys) = self.keys.as_ref().filter(|_| !self.insecure) else {
+            return Access::Anyone;
+        };
+        Token::load(keys).map(Access::Holders).unwrap_or_else(|error| {
+            tracing::warn!(%error, "the page is closed");
+            Access::Nobody
+        })
     }
 
     pub fn client(&self) -> Result<Client, Stop> {

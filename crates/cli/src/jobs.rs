@@ -1,5 +1,6 @@
 //! The commands that start jobs on a cluster, and those that ask after them.
 
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Files};
@@ -31,7 +32,7 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
             async |client: &Client| forecast::report(&request, &client.forecast(&request).await?);
         return cluster.ask(ask);
     }
-    run_on_cluster(&request, cluster)
+    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, cluster)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
@@ -112,8 +113,21 @@ fn detached(name: &str) -> Stop {
     Stop::new(Exit::Unknown, message)
 }
 
-pub async fn show(client: &Client, name: &str) -> Result<Report, Stop> {
-    Ok(describe(&client.job(name).await?))
+pub async fn show(client: &Client, name: &str, file: Option<&Path>) -> Result<Report, Stop> {
+    let mut report = describe(&client.job(name).await?);
+    if let Some(file) = file {
+        let overview = client.overview(Some(name.into())).await?;
+        if overview.story.is_none() {
+            return Err(Stop::bad_input(format!(
+                "job `{name}` is not a join, so it has no report"
+            )));
+        }
+        let failed = |error| Stop::failed(format!("cannot write `{}`: {error}", file.display()));
+        std::fs::write(file, lazyjoin_web::report(&overview)).map_err(failed)?;
+        report.text = format!("{}\nsaved a report as {}", report.text.trim_end(), file.display());
+        report.json["report"] = json!(file.to_string_lossy());
+    }
+    Ok(report)
 }
 
 pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {

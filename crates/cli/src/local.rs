@@ -12,7 +12,7 @@ use futures::future::{join_all, select_all};
 use lazyjoin_client::Client;
 use lazyjoin_model::Address;
 use lazyjoin_protocol::client::WorkerState;
-use lazyjoin_wire::{Role, Security};
+use lazyjoin_wire::{Role, Security, Token};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -94,23 +94,27 @@ struct Layout {
     keys: Option<PathBuf>,
     coordinators: Vec<Address>,
     workers: Vec<Address>,
+    /// Where each coordinator serves the page.
+    pages: Vec<Address>,
 }
 
 impl Layout {
     fn prepare(home: PathBuf, workers: usize, insecure: bool) -> Result<Layout, Stop> {
-        let mut coordinators = addresses(&home, COORDINATORS + workers)
+        let mut coordinators = addresses(&home, 2 * COORDINATORS + workers)
             .map_err(|error| Stop::failed(format!("cannot use {}: {error}", home.display())))?;
-        let workers = coordinators.split_off(COORDINATORS);
+        let workers = coordinators.split_off(2 * COORDINATORS);
+        let pages = coordinators.split_off(COORDINATORS);
         let keys = (!insecure).then(|| home.join("keys"));
         if let Some(keys) = keys.as_ref().filter(|keys| !keys.exists()) {
             lazyjoin_wire::keygen(keys)?;
         }
-        Ok(Layout { home, keys, coordinators, workers })
+        Ok(Layout { home, keys, coordinators, workers, pages })
     }
 
     fn start(&self, args: &LocalArgs, nodes: &mut Vec<Node>) -> io::Result<()> {
         for (index, address) in self.coordinators.iter().enumerate() {
-            nodes.push(self.spawn("coordinator", index, address, &[])?);
+            let http = format!("--http={}", self.pages[index]).into();
+            nodes.push(self.spawn("coordinator", index, address, &[http])?);
         }
         let allowance = Allowance::of(args.resources, self.workers.len());
         let mut flags: Vec<OsString> = vec![
@@ -165,6 +169,9 @@ impl Layout {
             [node.name.clone(), node.address.to_string(), pid.to_string()]
         });
         console::remark(console::table(["node", "address", "pid"], 2, rows));
+        let token = self.keys.as_ref().and_then(|keys| Token::load(keys).ok());
+        let token = token.map_or(String::new(), |token| format!("#token={}", token.reveal()));
+        console::remark(format_args!("Watch its joins at http://{}/{token}", self.pages[0]));
         console::remark(format_args!(
             "The cluster is up until Ctrl-C, with its data and logs in {}.\n\
              To use it from another shell{}:",

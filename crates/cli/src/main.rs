@@ -8,6 +8,7 @@ mod args;
 mod catalog;
 mod cluster;
 mod console;
+mod deadline;
 mod delta;
 mod demo;
 mod ending;
@@ -67,7 +68,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
     match command {
-        Command::Demo => demo::run(),
+        Command::Demo { report } => demo::run(report.as_deref()),
         Command::Local(args) => local::run(&args, cluster),
         Command::Keygen { dir } => {
             lazyjoin_wire::keygen(&dir)?;
@@ -95,7 +96,9 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
         Command::Cat(args) => cluster.ask(async |client| reading::cat(client, &args).await),
         Command::Status => cluster.ask(catalog::status),
         Command::Tables => cluster.ask(catalog::tables),
-        Command::Job { id } => cluster.ask(async |client| jobs::show(client, &id).await),
+        Command::Job { id, report } => {
+            cluster.ask(async |client| jobs::show(client, &id, report.as_deref()).await)
+        }
         Command::Cancel { id } => cluster.change(async |client| jobs::cancel(client, &id).await),
         Command::Drop { table } => {
             cluster.change(async |client| catalog::drop(client, &table).await)

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use lazyjoin_client::Client;
 use lazyjoin_coordinator::{Coordinator, StartError};
 use lazyjoin_model::{Address, GIB};
-use lazyjoin_web::{CoordinatorSite, Server, Site, WorkerSite};
+use lazyjoin_web::{Access, CoordinatorSite, Server, Site, WorkerSite};
 use lazyjoin_wire::Role;
 use lazyjoin_worker::{MEMORY_BYTES_MIN, Worker, WorkerError};
 use tokio::time::{sleep, timeout};
@@ -31,12 +32,16 @@ pub fn coordinator(args: CoordinatorArgs, cluster: &Cluster) -> Result<Report, S
     start_logging(&args.node)?;
     format::COORDINATOR.check(&args.node.data)?;
     let NodeArgs { listen, advertise, data, http, .. } = args.node;
+    let access = if http.is_some() { cluster.page_access() } else { Access::Nobody };
+    let mut coordinators = peers.clone();
     let config =
         lazyjoin_coordinator::Config { listen: listen.0, advertise, peers, data, one_copy: false };
     process::run(2, async |signal| {
         let life = async {
-            let coordinator = Coordinator::start(config, security).await?;
-            let site = CoordinatorSite(coordinator.probe());
+            let coordinator = Coordinator::start(config, security.clone()).await?;
+            coordinators.push(coordinator.address());
+            let client = Client::new(coordinators, security);
+            let site = CoordinatorSite::new(coordinator.probe(), client, access);
             beside_http(http, site, coordinator.run(signal.clone())).await
         };
         until_stopped(life, &signal, Duration::ZERO).await

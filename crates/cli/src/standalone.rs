@@ -35,6 +35,7 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
     let allowance = Allowance::of(args.resources, 1);
     let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
+    let request = JobRequest { deadline: args.deadline, ..request };
 
     if Url::is_meant_by(&args.into) {
         return join_into_s3(&request, join, &inputs, &allowance, args.dry_run);

@@ -73,8 +73,8 @@ impl Leader {
             (Some(Outcome::Failed(Failure::Cancelled)), _) => (JoinState::Cancelled, None),
             (Some(Outcome::Failed(_)), _) => (JoinState::Failed, None),
             (None, Some(join)) if join.chronicler.is_stalled() => (JoinState::Stalled, None),
-            (None, Some(_)) => (JoinState::Running, None),
-            (None, None) => (JoinState::Waiting, None),
+            (None, None) if chronicle.is_none() => (JoinState::Waiting, None),
+            (None, _) => (JoinState::Running, None),
         };
         let last = chronicle.and_then(Chronicle::last_column).copied().unwrap_or_default();
         // A leader can be lost between logging a join's end and logging its chronicle.

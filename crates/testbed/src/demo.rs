@@ -6,22 +6,28 @@ use std::path::Path;
 use crate::data::{Dataset, Keys, Nightly};
 use crate::error::Doing;
 use crate::network::{Direction, Links, Network, Rate};
-use crate::{Cluster, ClusterSpec, NaiveJoin, Result, Workdir};
+use crate::{Cluster, ClusterSpec, NaiveJoin, Node, Relay, Result, Workdir};
 
 const WORKERS: usize = 8;
 const RATE: Rate = Rate::mbit(16.0);
 const SLOW_RATE: Rate = Rate::mbit(1.6);
+const DEADLINE: &str = "10s";
 const DATA: Nightly = Nightly { bytes: 32_000_000, files: 64, keys: Keys::Zipf, seed: 1 };
 
 /// Runs the demonstration with the `lazyjoin` executable at `binary`, and tells it to `out`.
-pub fn demo(binary: &Path, out: &mut dyn Write) -> Result<()> {
+/// Each night's page is saved as `report`, so the last one stays.
+pub fn demo(binary: &Path, report: Option<&Path>, out: &mut dyn Write) -> Result<()> {
     let dir = Workdir::new_in(&std::env::temp_dir())?;
     let data = DATA.generate(dir.path())?;
-    let mut demo = Demo { binary, expected: NaiveJoin::of(&data)?, data, out };
+    let (relay, token) = (Relay::bind()?, format!("{:032x}", rand::random::<u128>()));
+    let page = format!("http://{}/#token={token}", relay.address());
+    let mut demo =
+        Demo { binary, report, relay, token, expected: NaiveJoin::of(&data)?, data, out };
     let (scans, parcels, megabytes) =
         (demo.data.left.rows(), demo.data.right.rows(), demo.data.bytes() / 1_000_000);
     demo.say(&format!("Joining {scans} scans to {parcels} parcels ({megabytes} MB of Parquet)\n"))?;
     demo.say(&format!("on 3 coordinators and {WORKERS} workers, each a process of its own.\n"))?;
+    demo.say(&format!("Watch each night as it runs, at {page}\n"))?;
 
     let links = Links::new(RATE, 1500);
     if let Err(reason) = Network::new(1, links) {
@@ -49,6 +55,10 @@ pub fn demo(binary: &Path, out: &mut dyn Write) -> Result<()> {
 
 struct Demo<'a> {
     binary: &'a Path,
+    report: Option<&'a Path>,
+    /// Every night has a cluster of its own, behind this one address and token.
+    relay: Relay,
+    token: String,
     data: Dataset,
     expected: NaiveJoin,
     out: &'a mut dyn Write,
@@ -58,19 +68,26 @@ impl Demo<'_> {
     /// Joins on a fresh cluster, checks the result, and returns the seconds that the join took.
     fn join(&mut self, placement: &str, links: Option<Links>, one_link_slow: bool) -> Result<f64> {
         self.say(&format!("  --placement {placement} ... "))?;
-        let cluster = Cluster::start(ClusterSpec {
+        let cluster = Cluster::prepare(ClusterSpec {
             links,
+            http: true,
             threads: 1,
             ..ClusterSpec::new(self.binary, WORKERS)
         })?;
+        std::fs::write(cluster.keys_dir().join("page.token"), &self.token)
+            .doing("write a token")?;
+        let cluster = cluster.launch()?;
         cluster.attach(&self.data, 2, DATA.seed)?;
         if let (Some(network), true) = (cluster.network(), one_link_slow) {
             network.shape(&[0], Direction::In, Some(SLOW_RATE))?;
         }
-        let outcome = cluster
-            .spawn_join(&self.data, "result", &["--placement", placement])?
-            .wait()?
-            .succeeded()?;
+        let flags = ["--placement", placement, "--job-id", placement, "--deadline", DEADLINE];
+        let join = cluster.spawn_join(&self.data, "result", &flags)?;
+        let outcome =
+            self.relay.during(&cluster, Node::Coordinator(0), || join.wait())?.succeeded()?;
+        if let Some(report) = self.report {
+            cluster.run(&["job", placement, "--report", &report.to_string_lossy()])?.succeeded()?;
+        }
         let seconds = outcome.elapsed.as_secs_f64();
         self.say(&format!("{seconds:5.1} s"))?;
         if let Some(network) = cluster.network() {

@@ -30,7 +30,7 @@ pub struct CoordinatorSite {
     access: Access,
     /// By the name of the job.
     overview: Recent<Option<String>, Result<Bytes, (StatusCode, String)>>,
-    figures: Recent<(), Option<Arc<(Status, Box<Overview>)>>>,
+    figures: Recent<(), Option<Arc<(Status, Overview)>>>,
 }
 
 /// Who may see the page.
@@ -99,7 +99,7 @@ impl CoordinatorSite {
             let both = async { tokio::join!(self.probe.ask(status), self.probe.ask(overview)) };
             match timeout(ANSWER_TIME, both).await {
                 Ok((Ok(Answer::Status(status)), Ok(Answer::Overview(overview)))) => {
-                    Some(Arc::new((status, overview)))
+                    Some(Arc::new((status, *overview)))
                 }
                 _ => None,
             }

@@ -4,10 +4,14 @@
 //! arrives at the port.
 
 mod coordinator;
+mod figures;
 mod metrics;
+mod page;
+mod recent;
 mod server;
 mod worker;
 
-pub use coordinator::CoordinatorSite;
+pub use coordinator::{Access, CoordinatorSite};
+pub use page::report;
 pub use server::{BindError, Server, Site};
 pub use worker::WorkerSite;

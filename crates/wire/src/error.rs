@@ -71,4 +71,6 @@ pub enum KeysError {
         folder.display()
     )]
     Unusable { folder: PathBuf, role: Role, reason: String },
+    #[error("{} must hold at least {chars_min} letters and digits, and nothing else", path.display())]
+    WeakToken { path: PathBuf, chars_min: usize },
 }

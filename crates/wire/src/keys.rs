@@ -1,4 +1,4 @@
-//! The key folder: `ca.crt`, and a `.crt` and a `.key` for each role.
+//! The key folder: `ca.crt`, a `.crt` and a `.key` for each role, and `page.token`.
 //!
 //! A certificate names a role, never a host, so one folder serves a cluster at any addresses. The
 //! authority's own key is thrown away: nobody can make further credentials for the cluster.
@@ -17,7 +17,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 
-use crate::KeysError;
+use crate::{KeysError, Token};
 
 const AUTHORITY_FILE: &str = "ca.crt";
 
@@ -79,6 +79,7 @@ pub fn keygen(folder: impl AsRef<Path>) -> Result<(), KeysError> {
         files.push((role.certificate_file(folder), credentials.certificate, 0o644));
         files.push((role.key_file(folder), credentials.key, 0o600));
     }
+    files.push((Token::file(folder), format!("{}\n", Token::generate().reveal()), 0o600));
     if let Some((path, ..)) = files.iter().find(|(path, ..)| path.symlink_metadata().is_ok()) {
         return Err(KeysError::Exists { path: path.clone() });
     }

@@ -17,6 +17,7 @@ mod receiver;
 mod security;
 mod sender;
 mod socket;
+mod token;
 
 pub use cap::Cap;
 pub use connection::Connection;
@@ -31,3 +32,4 @@ pub use preamble::{PROTOCOL_VERSION, Purpose};
 pub use receiver::{FRAME_BYTES_MAX_DEFAULT, Receiver};
 pub use security::Security;
 pub use sender::Sender;
+pub use token::Token;

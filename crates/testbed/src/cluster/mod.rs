@@ -18,6 +18,7 @@
 mod client;
 mod input;
 mod nodes;
+mod relay;
 mod site;
 mod spec;
 
@@ -32,6 +33,7 @@ use std::time::{Duration, Instant};
 
 pub use client::{Client, Outcome};
 pub use nodes::Node;
+pub use relay::Relay;
 use serde_json::Value;
 use site::Site;
 pub use spec::ClusterSpec;
@@ -54,14 +56,18 @@ pub struct Cluster {
 impl Cluster {
     /// Makes keys, starts every node, forms the quorum, and returns once all workers are up.
     pub fn start(spec: ClusterSpec) -> Result<Self> {
-        let cluster = Self::prepare(spec)?;
-        let workers = (0..cluster.spec.workers).map(Node::Worker);
-        cluster.coordinators().chain(workers).try_for_each(|node| cluster.start_node(node))?;
-        let mut init = cluster.spawn(&["init"])?;
-        cluster.wait_until("the quorum to form", || Ok(init.has_ended().then_some(())))?;
+        Self::prepare(spec)?.launch()
+    }
+
+    /// The rest of [`Cluster::start`], after [`Cluster::prepare`].
+    pub fn launch(self) -> Result<Self> {
+        let workers = (0..self.spec.workers).map(Node::Worker);
+        self.coordinators().chain(workers).try_for_each(|node| self.start_node(node))?;
+        let mut init = self.spawn(&["init"])?;
+        self.wait_until("the quorum to form", || Ok(init.has_ended().then_some(())))?;
         init.wait()?.succeeded()?;
-        cluster.wait_until_up()?;
-        Ok(cluster)
+        self.wait_until_up()?;
+        Ok(self)
     }
 
     /// Makes the network, the directories and the keys, and starts nothing.

@@ -1,0 +1,38 @@
+// What each kind of incident is called, and where it goes on the timeline.
+
+const INCIDENTS = {
+  link_recovered: ["links", "good", (who) => `Link recovered: ${who}`],
+  slow_inbound: ["links", "slow", (who) => `Slow inbound: ${who}`],
+  slow_outbound: ["links", "slow", (who) => `Slow outbound: ${who}`],
+  popular_keys: ["keys", "hot", (_, what) => `Popular keys, joined where their rows lie: ${what}`],
+  hot_keys: ["keys", "hot", (_, what) => `Hot keys, cut across workers: ${what}`],
+  struck: ["failures", "quiet", (who, why) => `No new work for a while for ${who}: ${why}`],
+  worker_lost: ["failures", "bad", (who) => `Worker lost: ${who}`],
+  worker_back: ["failures", "good", (who) => `Worker back: ${who}`],
+  worker_restarted: ["failures", "bad", (who) => `Worker restarted: ${who}`],
+  copy_lost: ["failures", "bad", (who) => `Copy missing or damaged on ${who}`],
+  new_leader: ["failures", "bad", () => "A new leader took over"],
+  redone: ["failures", "bad", (_, why) => `The join began again: ${why}`],
+  late: [null, "bad", () => "Expected to miss the deadline"],
+  on_time: [null, "good", () => "Expected to meet the deadline again"],
+};
+const INCIDENTS_SHOWN = 12;
+
+function readIncidents({ chronicle, start, address }) {
+  return chronicle.incidents.kept.map(({ at_millis, kind, workers, others, detail }) => {
+    const [lane, tone, describe] = INCIDENTS[kind];
+    return { at: start + at_millis, lane, tone, text: describe(someOf(workers.map(address), others), detail) };
+  });
+}
+
+function drawIncidents(story, incidents) {
+  const gravest = incidents.toSorted((a, b) => (a.tone === "bad") - (b.tone === "bad")).slice(-INCIDENTS_SHOWN);
+  const shown = view.allIncidents ? incidents : incidents.filter((it) => gravest.includes(it));
+  const item = ({ at, tone, text }) => html("li", {}, html("time", {}, clock(at, true)), key(tone), html("span", {}, text));
+  const { dropped } = story.chronicle.incidents;
+  put("incidents",
+    shown.map(item),
+    shown.length < incidents.length
+      ? html("li", {}, more("allIncidents", count(incidents.length, "event")))
+      : dropped > 0 && html("li", {}, html("small", {}, `${count(dropped, "slighter event")} not kept`)));
+}

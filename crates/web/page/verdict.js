@@ -1,0 +1,108 @@
+// The top of the page: will the join finish in time, and if not, why?
+
+function drawVerdict(story, overview) {
+  const { gist } = story, [headline, tone] = standing(gist, overview.now);
+  document.title = `${headline}${story.isRunning ? ` ${done(gist)}` : ""} · ${gist.name}`;
+  const reason = ([tone, text]) => html("li", {}, key(tone), html("span", {}, text));
+  const fact = ([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
+  const what = `${gist.tables.left} ${gist.how} join ${gist.tables.right} into ${gist.into}`;
+  const why = reasons(story, overview);
+  put("verdict",
+    html("div", {},
+      html("p", {}, html("b", {}, gist.name)),
+      html("small", {}, `${what} · ${gist.placement} placement`),
+      html(`h1.toned.${tone}`, {}, headline),
+      html("p", { id: "outlook" }, outlook(story, overview.now))),
+    html("div", {},
+      why.length > 0 && html("h3", {}, story.isRunning ? "What sets the pace" : "What set the pace"),
+      html("ul", { id: "why" }, why.map(reason))),
+    html("dl", {}, facts(story, overview.now).map(fact)));
+}
+
+const done = (gist) => `${Math.floor(100 * gist.fraction)}%`;
+
+function outlook({ gist, time, isRunning }, now) {
+  const { state, deadline, expected_at, ended_at } = gist;
+  const against = (at) => deadline == null ? "" :
+    `, ${span(Math.abs(deadline - at))} ${at > deadline ? "after" : "before"} its deadline of ${time(deadline)}`;
+  const due = deadline == null ? "" : ` Its deadline ${now > deadline ? "was" : "is"} ${time(deadline)}.`;
+  if (!isRunning && ended_at == null) return "Its history is no longer kept.";
+  if (state === "committed") return `Committed on ${day(ended_at)} at ${time(ended_at)}${against(ended_at)}.`;
+  if (!isRunning) return `Ended on ${day(ended_at)} at ${time(ended_at)}. Nothing was published.`;
+  if (state === "waiting") return `It starts when an earlier join ends.${due}`;
+  if (state === "stalled") return `It is getting no further.${due}`;
+  if (expected_at == null) return `No link has been measured yet.${due}`;
+  return `Expected at ${time(expected_at)}${against(expected_at)}.`;
+}
+
+// Pairs of a tone and a sentence, the gravest first.
+function reasons(story, { joins }) {
+  const { gist, isRunning, chronicle: { traffic } } = story;
+  const rivals = joins.filter((join) => join.state === "running" && join.name !== gist.name);
+  const wasted = traffic.resent_bytes / (traffic.shuffled_bytes + traffic.copied_bytes);
+  const hot = story.chronicle.incidents.kept.findLast((incident) => incident.kind === "hot_keys");
+  const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+  return [
+    ...story.obstacles.map((obstacle) => ["bad", sentence(obstacle)]),
+    lostWorkers(story),
+    ...WAYS.map((way) => slowLinks(story, way)),
+    ...story.warnings.filter((it) => !it.endsWith("its deadline")).slice(0, 4).map((it) => ["slow", sentence(it)]),
+    isRunning && rivals.length > 0 && ["slow", `The links also carry ${someOf(rivals.map((it) => it.name))}.`],
+    wasted > 0.05 && ["slow", `${percent(wasted)} of the traffic was thrown away and sent again.`],
+    hot && ["hot", `Hot keys: ${hot.detail}. That work is cut across workers.`],
+    linkUse(story),
+  ].filter(Boolean);
+}
+
+function lostWorkers({ workers, isRunning }) {
+  const lost = workers.filter((it) => (isRunning ? it.inbound.condition === "absent" : it.absent_millis > 0));
+  const verb = lost.length === 1 ? (isRunning ? "is" : "was") : (isRunning ? "are" : "were");
+  const names = someOf(lost.map((worker) => worker.address));
+  return lost.length > 0 && ["bad", `${count(lost.length, "worker")} of ${number(workers.length)} ${verb} lost: ${names}.`];
+}
+
+function slowLinks({ workers, typical, isRunning, gist, start, end }, way) {
+  const matters = (link) => (isRunning ? link.condition === "slow" : link.slow_millis > (end - start) / 10);
+  const slow = workers.filter((worker) => matters(worker[way]));
+  if (slow.length === 0) return null;
+  slow.sort((a, b) => a[way].slow_bytes_per_second - b[way].slow_bytes_per_second);
+  const verb = slow.length === 1 ? (isRunning ? "is" : "was") : (isRunning ? "are" : "were");
+  const bytes = (workers) => sum(workers.map((worker) => worker[way].bytes));
+  const slowest = `${slow[0].address} at ${rate(slow[0][way].slow_bytes_per_second)}`;
+  const who = slow.length === 1 ? slowest : `down to ${slowest}`;
+  const share = `Share of the bytes: ${percent(bytes(slow) / (bytes(workers) || 1), 1)}, ` +
+    `where an even split gives ${percent(slow.length / workers.length, 1)}.`;
+  const cure = gist.placement === "lazy" ? "" : " Only lazy placement moves work off a slow link.";
+  return ["slow", `${count(slow.length, "link")} ${verb} slow ${way}, ${who} against the usual ${rate(typical)}. ${share}${cure}`];
+}
+
+// Full links mean that only more of them would help. Idle ones mean that the cause is elsewhere.
+function linkUse(story) {
+  const { workers, typical, isRunning } = story;
+  const part = throughput(story) / (typical * workers.length);
+  if (!(part > 0)) return null;
+  const [are, carry] = isRunning ? ["are", "carry"] : ["were", "carried"];
+  const load = `they ${carry} ${percent(Math.min(part, 1))} of what ${count(workers.length, "healthy link")} could`;
+  if (part > 0.7) return ["fine", `The links ${are} full: ${load}. It takes more links or fewer bytes to go faster.`];
+  return ["quiet", `The links ${are} not full: ${load}.`];
+}
+
+// Of late while the join runs, and over all of it afterwards.
+function throughput({ seen, isRunning }) {
+  const columns = isRunning ? seen.slice(-4) : seen;
+  return (SECOND * sum(columns.map((it) => it.bytes))) / sum(columns.map((it) => it.seen_millis)) || 0;
+}
+
+function facts(story, now) {
+  const { gist, isRunning, chronicle: { traffic } } = story;
+  const left = gist.expected_at == null ? "–" : span(gist.expected_at - now);
+  return [
+    gist.state === "committed" ? ["Rows", number(gist.rows)] : [`Done${story.phase ? `, ${story.phase}` : ""}`, done(gist)],
+    [isRunning ? "Elapsed" : "Took", span(story.end - story.start)],
+    isRunning ? ["Time left", left] : ["Result", gist.state === "committed" ? size(gist.bytes) : "–"],
+    ["Throughput", rate(throughput(story))],
+    ["Received", size((traffic.shuffled_bytes ?? 0) + (traffic.copied_bytes ?? 0))],
+    ["Sent again", size(traffic.resent_bytes ?? 0)],
+    ["Moves", number(story.moves)],
+  ].map((fact) => (fact[0] === "Rows" && gist.rows >= 1e9 ? ["Rows", `${(gist.rows / 1e9).toFixed(1)} billion`] : fact));
+}

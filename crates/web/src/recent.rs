@@ -1,0 +1,30 @@
+//! An answer that is shared for a moment, so that many who ask cost the leader no more than one.
+
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+const FRESH_FOR: Duration = Duration::from_millis(900);
+
+/// The answer to the last question. One question is asked at a time.
+pub(crate) struct Recent<Q, A>(Mutex<Option<(Q, Instant, A)>>);
+
+impl<Q: PartialEq, A: Clone> Recent<Q, A> {
+    pub fn new() -> Self {
+        Recent(Mutex::new(None))
+    }
+
+    pub async fn get(&self, question: Q, ask: impl Future<Output = A>) -> A {
+        let mut last = self.0.lock().await;
+        match &*last {
+            Some((asked, at, answer)) if *asked == question && at.elapsed() < FRESH_FOR => {
+                answer.clone()
+            }
+            _ => {
+                let answer = ask.await;
+                last.insert((question, Instant::now(), answer)).2.clone()
+            }
+        }
+    }
+}
