@@ -96,6 +96,11 @@ impl Chronicle {
         self.columns.iter().rfind(|column| column.seen_millis > 0)
     }
 
+    /// How much was done at the last look, from 0 to 1.
+    pub fn fraction(&self) -> f64 {
+        self.last_column().map_or(0.0, |last| f64::from(last.done_per_million) / 1e6)
+    }
+
     pub fn expected_at(&self) -> Option<Timestamp> {
         Some(self.started_at + Duration::from_millis(self.last_column()?.expected_millis?))
     }

@@ -14,7 +14,11 @@ const LOOK_GAP_MIN: Duration = Duration::from_millis(500);
 const LOOK_GAP_PER_WORKER: Duration = Duration::from_millis(2);
 /// How many looks in a row it takes to believe each thing, or its opposite.
 const LOOKS_FOR_ABSENT: u32 = 2;
-const LOOKS_FOR_SLOW: u32 = 3;
+const LOOKS_FOR_CRAWLING: u32 = 3;
+const LOOKS_FOR_RECOVERED: u32 = 4;
+/// The rate of a healthy link often dips for a few looks, though seldom to a crawl.
+const LOOKS_FOR_SLOW: u32 = 12;
+const CRAWLING_BELOW: f64 = 0.25;
 const LOOKS_FOR_LATE: u32 = 4;
 const LOOKS_FOR_STALLED: u32 = 16;
 /// Workers take a moment to find a new leader, and it takes longer to measure their links again.
@@ -32,6 +36,7 @@ pub struct Chronicler {
     /// By worker id.
     traces: Vec<Trace>,
     looked_at: Timestamp,
+    has_looked: bool,
     saved_at: Option<Timestamp>,
     unsettled_looks: u32,
     looks_without_gain: u32,
@@ -102,6 +107,7 @@ impl Chronicler {
             late: Latch::new(deadline.is_some() && chronicle.expected_at() > deadline),
             chronicle,
             looked_at: now,
+            has_looked: false,
             saved_at: None,
             unsettled_looks: if is_resumed { LOOKS_TO_SETTLE } else { 0 },
             looks_without_gain: 0,
@@ -121,6 +127,11 @@ impl Chronicler {
     /// Whether the join is expected to miss its deadline.
     pub fn is_late(&self) -> bool {
         self.late.is_on
+    }
+
+    /// Whether this leader has taken a look yet.
+    pub fn has_looked(&self) -> bool {
+        self.has_looked
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -164,7 +175,7 @@ impl Chronicler {
             moves: look.moves.saturating_sub(std::mem::replace(&mut self.moves, look.moves)),
             ..Column::default()
         };
-        self.looked_at = now;
+        (self.looked_at, self.has_looked) = (now, true);
         self.chronicle.extend_to(column.at_millis);
         self.unsettled_looks = self.unsettled_looks.saturating_sub(1);
         for (worker, sighting) in (0..).map(WorkerId).zip(&look.workers) {
@@ -195,7 +206,8 @@ impl Chronicler {
             kinds.extend((is_new && !trace.absent.is_on).then_some(Kind::WorkerRestarted));
             let ways = [(inbound, Kind::SlowInbound), (outbound, Kind::SlowOutbound)];
             for (slow, (gauge, kind)) in trace.slow.iter_mut().zip(ways) {
-                let change = slow.see(gauge.is_slow, LOOKS_FOR_SLOW);
+                let looks = gauge.looks_to_believe(self.chronicle.typical_bytes_per_second);
+                let change = slow.see(gauge.is_slow, looks);
                 kinds.extend(change.map(|is_on| if is_on { kind } else { Kind::LinkRecovered }));
             }
         }
@@ -277,6 +289,17 @@ impl Chronicler {
     fn millis(&self, now: Timestamp) -> u64 {
         let so_far = self.chronicle.last_column().map_or(0, |last| last.at_millis);
         so_far.max(now.since(self.chronicle.started_at).as_millis() as u64)
+    }
+}
+
+impl Gauge {
+    fn looks_to_believe(self, typical: Option<u64>) -> u32 {
+        let is_crawling = |(rate, typical)| (rate as f64) < CRAWLING_BELOW * typical as f64;
+        match (self.is_slow, self.bytes_per_second.zip(typical).is_some_and(is_crawling)) {
+            (true, true) => LOOKS_FOR_CRAWLING,
+            (true, false) => LOOKS_FOR_SLOW,
+            (false, _) => LOOKS_FOR_RECOVERED,
+        }
     }
 }
 

@@ -58,10 +58,9 @@ impl Join {
         }
     }
 
-    /// For a join that has just ended.
+    /// For a join that has just ended, or has only to publish its result in S3.
     pub(crate) fn end_history(&mut self, cluster: &mut Cluster) {
-        let (now, last) = (cluster.timestamp(), self.chronicler.chronicle().last_column());
-        let fraction = last.map_or(0.0, |last| f64::from(last.done_per_million) / 1e6);
+        let (now, fraction) = (cluster.timestamp(), self.chronicler.chronicle().fraction());
         let look = self.look_at_cluster(&cluster.fleet, cluster.catalog().roster());
         self.chronicler.look(now, &Look { fraction, ..look });
         self.log_chronicle(self.chronicler.finish(now), cluster);
@@ -106,6 +105,10 @@ impl Join {
     pub(crate) fn progress(&self, cluster: &Cluster) -> Progress {
         let Some(view) = cluster.view(self.job) else { return Progress::default() };
         let (mut progress, now) = (self.schedule.progress(view), cluster.timestamp());
+        // A new schedule knows nothing of what is left until it has been reviewed.
+        if !self.chronicler.has_looked() {
+            progress.fraction = self.chronicler.chronicle().fraction() as f32;
+        }
         let left = self.chronicler.chronicle().expected_at().map(|at| at.since(now));
         progress.time_left = progress.time_left.max(left);
         progress.warnings.extend(self.missed_deadline(cluster).or_else(|| {

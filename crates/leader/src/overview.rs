@@ -88,7 +88,11 @@ impl Leader {
             how: request.spec.how.name().into(),
             placement: request.policy.name().into(),
             state,
-            fraction: if summary.is_some() { 1.0 } else { last.done_per_million as f32 / 1e6 },
+            fraction: if summary.is_some() {
+                1.0
+            } else {
+                chronicle.map_or(0.0, |it| it.fraction() as f32)
+            },
             deadline: job.request.deadline,
             started_at: chronicle.map(|it| it.started_at),
             expected_at: chronicle.and_then(Chronicle::expected_at).filter(|_| outcome.is_none()),

@@ -86,7 +86,7 @@ impl Schedule {
             }
             let speed = links.speed(worker, Direction::Outbound);
             let seconds = self.fixed_backlog(worker).outbound_bytes / (speed * links.typical());
-            seconds_left = seconds_left.max(seconds);
+            seconds_left = seconds_left.max(seconds).max(self.seconds_for_quota(worker, view));
             if speed < CRAWLING && seconds > 1.5 * self.outlook.seconds_left + 1.0 {
                 warnings.extend(self.sole_source_warning(worker, view));
             }
@@ -101,6 +101,19 @@ impl Schedule {
             doubt: None,
             warnings,
         }
+    }
+
+    /// A fixed share does not move, so the join lasts as long as a crawling link needs for it.
+    fn seconds_for_quota(&self, worker: WorkerId, view: View) -> f64 {
+        let (links, outlook) = (view.fleet.links(), &self.outlook);
+        let speed = links.speed(worker, Direction::Inbound);
+        if !self.shares.are_fixed() || speed >= CRAWLING {
+            return 0.0;
+        }
+        let part = self.shares.speed_both_ways(view.fleet, worker) / outlook.speed_total.max(1.0);
+        let quota = (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part;
+        let unbound = (quota - self.receivers[worker].bound_bytes).max(0.0);
+        (unbound + self.backlog(worker).inbound_bytes) / (speed * links.typical())
     }
 
     fn sole_source_warning(&self, worker: WorkerId, view: View) -> Option<String> {

@@ -26,7 +26,8 @@ function readIncidents({ chronicle, start, address }) {
 }
 
 function drawIncidents(story, incidents) {
-  const gravest = incidents.toSorted((a, b) => (a.tone === "bad") - (b.tone === "bad")).slice(-INCIDENTS_SHOWN);
+  const gravity = ({ tone }) => ["good", "quiet", "slow", "hot", "bad"].indexOf(tone);
+  const gravest = incidents.toSorted((a, b) => gravity(a) - gravity(b)).slice(-INCIDENTS_SHOWN);
   const shown = view.allIncidents ? incidents : incidents.filter((it) => gravest.includes(it));
   const item = ({ at, tone, text }) => html("li", {}, html("time", {}, clock(at, true)), key(tone), html("span", {}, text));
   const { dropped } = story.chronicle.incidents;

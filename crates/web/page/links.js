@@ -42,13 +42,6 @@ function sorter(spec, order, title) {
   return html(spec, { "aria-sort": isCurrent ? direction : null }, html("button", { onclick }, title));
 }
 
-// Once the join has ended, a link is shown as it mostly was.
-function shownAs(worker, way, { isRunning, start, end }) {
-  const link = worker[way], isMostlySlow = link.slow_millis > (end - start) / 2;
-  const condition = isRunning || link.condition === "absent" ? link.condition : isMostlySlow ? "slow" : "fine";
-  return { condition, bytesPerSecond: condition === "slow" ? link.slow_bytes_per_second : link.bytes_per_second };
-}
-
 function linkCells(worker, way, story) {
   const link = worker[way.name], { condition, bytesPerSecond } = shownAs(worker, way.name, story);
   const tip = () => describeLink(worker, way, story);
@@ -64,7 +57,7 @@ function linkCells(worker, way, story) {
 function strip(link, { columns, typical }) {
   const cell = ({ kib, condition }, index) => {
     const { from, seen_millis } = columns[index], carried = (1024 * kib * SECOND) / seen_millis;
-    const opacity = condition === "fine" ? 0.1 + 0.75 * Math.min(carried / typical || 0, 1) : 0.9;
+    const opacity = condition === "fine" ? 0.1 + 0.75 * Math.min(carried / typical || 0, 1) : { slow: 0.85, absent: 0.55 }[condition];
     const tip = () => `${clock(from, true)} · ${condition === "absent" ? "lost" : `carried ${rate(carried)}`}`;
     return condition !== "unseen" && svg(`rect.mark.${condition}`, { x: index, width: 1, height: 1, opacity, tip });
   };

@@ -42,3 +42,10 @@ function standing({ state, deadline, expected_at, ended_at }, now) {
   if (deadline == null || expected_at == null) return ["Running", "fine"];
   return isAfterDeadline(expected_at) ? ["Running late", "bad"] : ["On time", "good"];
 }
+
+// Once the join has ended, a link is shown as it mostly was.
+function shownAs(worker, way, { isRunning, start, end }) {
+  const link = worker[way], isMostlySlow = link.slow_millis > (end - start) / 2;
+  const condition = isRunning || link.condition === "absent" ? link.condition : isMostlySlow ? "slow" : "fine";
+  return { condition, bytesPerSecond: condition === "slow" ? link.slow_bytes_per_second : link.bytes_per_second };
+}

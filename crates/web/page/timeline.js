@@ -1,6 +1,6 @@
 // Progress against the deadline, and under it, on the same clock, all that bore on it.
 
-const GUTTER = 96, TOP = 24, PROGRESS_HEIGHT = 140, LANE_HEIGHT = 34, AXIS_HEIGHT = 22;
+const GUTTER = 112, TOP = 24, PROGRESS_HEIGHT = 140, LANE_HEIGHT = 40, AXIS_HEIGHT = 22;
 const TICK_STEPS = [1, 2, 5, 10, 15, 30].flatMap((n) => [n * SECOND, n * MINUTE])
   .concat([1, 2, 3, 6, 12, 24].map((n) => n * HOUR)).sort((a, b) => a - b);
 
@@ -75,7 +75,7 @@ function flags({ gist, time, start }, { x, width, bottom }) {
 }
 
 function lane({ name, tone, value, dots = [], format = number }, floor, { seen }, { x, width }) {
-  const peak = Math.max(0, ...seen.map(value)), room = LANE_HEIGHT - 9;
+  const peak = Math.max(0, ...seen.map(value)), room = LANE_HEIGHT - 14;
   const column = (it) => {
     const height = Math.max((room * value(it)) / peak, 1.5);
     const across = Math.max(x(it.to) - x(it.from) - 1, 1);
@@ -86,8 +86,8 @@ function lane({ name, tone, value, dots = [], format = number }, floor, { seen }
   return [
     svg("g", { "pointer-events": "none" },
       svg("line.rule", { x1: 0, x2: width, y1: floor, y2: floor }),
-      svg("text.label", { x: 0, y: floor - (peak > 0 ? 17 : 12) }, name),
-      peak > 0 && svg("text", { x: 0, y: floor - 5 }, `≤ ${format(peak)}`),
+      svg("text.label", { x: 0, y: floor - (peak > 0 ? 20 : 15) }, name),
+      peak > 0 && svg("text", { x: 0, y: floor - 7 }, `max ${format(peak)}`),
       seen.filter((it) => value(it) > 0).map(column)),
     dots.map(dot),
   ];

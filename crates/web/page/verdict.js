@@ -19,6 +19,7 @@ function drawVerdict(story, overview) {
     html("dl", {}, facts(story, overview.now).map(fact)));
 }
 
+const be = (subjects, isNow) => (isNow ? ["is", "are"] : ["was", "were"])[Number(subjects !== 1)];
 const done = (gist) => `${Math.floor(100 * gist.fraction)}%`;
 
 function outlook({ gist, time, isRunning }, now) {
@@ -27,8 +28,8 @@ function outlook({ gist, time, isRunning }, now) {
     `, ${span(Math.abs(deadline - at))} ${at > deadline ? "after" : "before"} its deadline of ${time(deadline)}`;
   const due = deadline == null ? "" : ` Its deadline ${now > deadline ? "was" : "is"} ${time(deadline)}.`;
   if (!isRunning && ended_at == null) return "Its history is no longer kept.";
-  if (state === "committed") return `Committed on ${day(ended_at)} at ${time(ended_at)}${against(ended_at)}.`;
-  if (!isRunning) return `Ended on ${day(ended_at)} at ${time(ended_at)}. Nothing was published.`;
+  if (state === "committed") return `On ${day(ended_at)} at ${time(ended_at)}${against(ended_at)}.`;
+  if (!isRunning) return `On ${day(ended_at)} at ${time(ended_at)}. Nothing was published.`;
   if (state === "waiting") return `It starts when an earlier join ends.${due}`;
   if (state === "stalled") return `It is getting no further.${due}`;
   if (expected_at == null) return `No link has been measured yet.${due}`;
@@ -36,7 +37,7 @@ function outlook({ gist, time, isRunning }, now) {
 }
 
 // Pairs of a tone and a sentence, the gravest first.
-function reasons(story, { joins }) {
+function reasons(story, { joins, now }) {
   const { gist, isRunning, chronicle: { traffic } } = story;
   const rivals = joins.filter((join) => join.state === "running" && join.name !== gist.name);
   const wasted = traffic.resent_bytes / (traffic.shuffled_bytes + traffic.copied_bytes);
@@ -50,41 +51,40 @@ function reasons(story, { joins }) {
     isRunning && rivals.length > 0 && ["slow", `The links also carry ${someOf(rivals.map((it) => it.name))}.`],
     wasted > 0.05 && ["slow", `${percent(wasted)} of the traffic was thrown away and sent again.`],
     hot && ["hot", `Hot keys: ${hot.detail}. That work is cut across workers.`],
-    linkUse(story),
+    linkUse(story, gist.deadline != null && Math.max(gist.expected_at, gist.ended_at ?? now) > gist.deadline),
   ].filter(Boolean);
 }
 
 function lostWorkers({ workers, isRunning }) {
   const lost = workers.filter((it) => (isRunning ? it.inbound.condition === "absent" : it.absent_millis > 0));
-  const verb = lost.length === 1 ? (isRunning ? "is" : "was") : (isRunning ? "are" : "were");
   const names = someOf(lost.map((worker) => worker.address));
-  return lost.length > 0 && ["bad", `${count(lost.length, "worker")} of ${number(workers.length)} ${verb} lost: ${names}.`];
+  return lost.length > 0 && ["bad", `${count(lost.length, "worker")} of ${number(workers.length)} ${be(lost.length, isRunning)} lost: ${names}.`];
 }
 
 function slowLinks({ workers, typical, isRunning, gist, start, end }, way) {
-  const matters = (link) => (isRunning ? link.condition === "slow" : link.slow_millis > (end - start) / 10);
+  const matters = (link) => (isRunning ? link.condition === "slow" : link.slow_millis > (end - start) / 5);
   const slow = workers.filter((worker) => matters(worker[way]));
   if (slow.length === 0) return null;
   slow.sort((a, b) => a[way].slow_bytes_per_second - b[way].slow_bytes_per_second);
-  const verb = slow.length === 1 ? (isRunning ? "is" : "was") : (isRunning ? "are" : "were");
+  const speed = `${rate(slow[0][way].slow_bytes_per_second)} of the usual ${rate(typical)}`;
+  const who = slow.length === 1
+    ? `${slow[0].address} ${be(1, isRunning)} slow ${way}, at ${speed}. It has`
+    : `${number(slow.length)} links ${be(2, isRunning)} slow ${way}, the worst ${slow[0].address} at ${speed}. They have`;
   const bytes = (workers) => sum(workers.map((worker) => worker[way].bytes));
-  const slowest = `${slow[0].address} at ${rate(slow[0][way].slow_bytes_per_second)}`;
-  const who = slow.length === 1 ? slowest : `down to ${slowest}`;
-  const share = `Share of the bytes: ${percent(bytes(slow) / (bytes(workers) || 1), 1)}, ` +
-    `where an even split gives ${percent(slow.length / workers.length, 1)}.`;
+  const share = percent(bytes(slow) / (bytes(workers) || 1), 1), even = percent(slow.length / workers.length, 1);
   const cure = gist.placement === "lazy" ? "" : " Only lazy placement moves work off a slow link.";
-  return ["slow", `${count(slow.length, "link")} ${verb} slow ${way}, ${who} against the usual ${rate(typical)}. ${share}${cure}`];
+  return ["slow", `${who} carried ${share} of the bytes; an even share is ${even}.${cure}`];
 }
 
 // Full links mean that only more of them would help. Idle ones mean that the cause is elsewhere.
-function linkUse(story) {
-  const { workers, typical, isRunning } = story;
-  const part = throughput(story) / (typical * workers.length);
-  if (!(part > 0)) return null;
-  const [are, carry] = isRunning ? ["are", "carry"] : ["were", "carried"];
-  const load = `they ${carry} ${percent(Math.min(part, 1))} of what ${count(workers.length, "healthy link")} could`;
-  if (part > 0.7) return ["fine", `The links ${are} full: ${load}. It takes more links or fewer bytes to go faster.`];
-  return ["quiet", `The links ${are} not full: ${load}.`];
+function linkUse(story, isLate) {
+  const { workers, typical, isRunning, seen } = story;
+  const healthy = (way) => workers.filter((worker) => shownAs(worker, way, story).condition === "fine").length;
+  const part = throughput(story) / (typical * Math.min(...WAYS.map(healthy)));
+  if (!Number.isFinite(part) || typical == null || seen.length < 3) return null;
+  const load = `The healthy links ${be(2, isRunning)} ${percent(Math.min(part, 1))} full.`;
+  if (part > 0.7) return ["fine", load + (isLate ? " To go faster takes more links, or fewer bytes." : "")];
+  return ["quiet", load + (isLate ? " They are not the limit: look to slow links, disks or processors." : "")];
 }
 
 // Of late while the join runs, and over all of it afterwards.
@@ -96,13 +96,14 @@ function throughput({ seen, isRunning }) {
 function facts(story, now) {
   const { gist, isRunning, chronicle: { traffic } } = story;
   const left = gist.expected_at == null ? "–" : span(gist.expected_at - now);
+  const rows = gist.rows < 1e9 ? number(gist.rows) : `${(gist.rows / 1e9).toFixed(1)} billion`;
   return [
-    gist.state === "committed" ? ["Rows", number(gist.rows)] : [`Done${story.phase ? `, ${story.phase}` : ""}`, done(gist)],
+    gist.state === "committed" ? ["Rows", rows] : [story.phase ? `Done · ${story.phase}` : "Done", done(gist)],
     [isRunning ? "Elapsed" : "Took", span(story.end - story.start)],
     isRunning ? ["Time left", left] : ["Result", gist.state === "committed" ? size(gist.bytes) : "–"],
     ["Throughput", rate(throughput(story))],
     ["Received", size((traffic.shuffled_bytes ?? 0) + (traffic.copied_bytes ?? 0))],
     ["Sent again", size(traffic.resent_bytes ?? 0)],
     ["Moves", number(story.moves)],
-  ].map((fact) => (fact[0] === "Rows" && gist.rows >= 1e9 ? ["Rows", `${(gist.rows / 1e9).toFixed(1)} billion`] : fact));
+  ];
 }
