@@ -35,6 +35,10 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Connections](connections.md)
 - [What a client may claim](client.md)
 
+## Using it
+
+- [Reading a table from Python](readers.md)
+
 ## Evidence
 
 - [The baseline](baseline.md)

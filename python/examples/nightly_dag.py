@@ -10,8 +10,9 @@ Airflow's workers need this package, `LAZYJOIN_COORDINATORS` and `LAZYJOIN_KEYS`
 | bad input, or a cancel            | happens only if someone clears the task              |
 """
 
+import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, redirect_stderr
 from datetime import UTC, datetime, timedelta
 
 from airflow.sdk import dag, get_current_context, task
@@ -31,7 +32,9 @@ def retryable(client: lazyjoin.Client) -> Iterator[str]:
     """Yields the job id for this try, and tells Airflow when another try is pointless."""
     instance = get_current_context()["ti"]
     try:
-        yield client.job_id_for(f"{instance.dag_id}.{instance.task_id}.{instance.run_id}")
+        # Progress goes to stderr, all of which Airflow would log as errors.
+        with redirect_stderr(sys.stdout):
+            yield client.job_id_for(f"{instance.dag_id}.{instance.task_id}.{instance.run_id}")
     except lazyjoin.LazyjoinError as error:
         if isinstance(error, lazyjoin.BadInputError) or error.kind == "cancelled":
             raise AirflowFailException(str(error)) from error

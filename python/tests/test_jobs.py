@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import PARCELS, SCANS, Cluster, children, frozen
 
-from lazyjoin import BadInputError, Client, FailedError, OutcomeUnknownError, Progress
+from lazyjoin import BadInputError, Client, FailedError, JoinOptions, OutcomeUnknownError, Progress
 
 
 def test_a_join_from_start_to_end(cluster: Cluster, client: Client, tmp_path: Path) -> None:
@@ -34,6 +34,21 @@ def test_a_join_from_start_to_end(cluster: Cluster, client: Client, tmp_path: Pa
     assert pq.read_table(tmp_path / "out").num_rows == SCANS
     client.drop("out")
     assert {table.name for table in client.tables()} == {"scans", "parcels"}
+
+
+def test_every_option_reaches_the_join(client: Client) -> None:
+    options: JoinOptions = {
+        "left_where": "scan < 10",
+        "right_where": "scan >= 2000 AND id <> 0",
+        "suffixes": ("", "_later"),
+        "select": ["scan_later", "scan"],
+        "placement": "even",
+    }
+    plan = client.dry_run("scans", "scans", on="id", into="out", **options)
+    assert [column["name"] for column in plan["columns"]] == ["scan_later", "scan"]
+    client.join("scans", "scans", on={"id": "id"}, into="out", **options)
+    rows = client.read("out").to_arrow().sort_by("scan").to_pydict()
+    assert rows == {"scan_later": list(range(2001, 2010)), "scan": list(range(1, 10))}
 
 
 def test_bad_input_has_its_kind(client: Client) -> None:

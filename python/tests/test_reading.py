@@ -83,6 +83,14 @@ def test_files_that_differ_in_layout_have_one_schema(cluster: Cluster) -> None:
     assert list(excerpt.to_pydict().items()) == [("name", ["a", "b", "a"]), ("row", [0, 1, 2])]
 
 
+def test_hive_style_folders_are_columns(cluster: Cluster) -> None:
+    write(cluster.input / "t/depot=north/0.parquet", pa.table({"row": [0, 1]}))
+    write(cluster.input / "t/depot=south/0.parquet", pa.table({"row": [2]}))
+    cluster.client.attach("t", "t")
+    depots = cluster.client.read("t", columns=["depot"], limit=3).to_arrow()
+    assert depots.to_pydict() == {"depot": ["north", "north", "south"]}
+
+
 def test_an_empty_result_has_its_schema(client: Client) -> None:
     client.join("parcels", "scans", on="id", how="anti", into="out")
     assert pa.table(client.read("out")).to_pydict() == {"id": [], "size": []}
