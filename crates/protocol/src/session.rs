@@ -38,7 +38,7 @@ pub struct Hello {
 /// What a worker has to work with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
-    /// The memory of one join, which a decoded partition should fit in.
+    /// What one join has for holding rows, which a decoded partition should fit in.
     pub join_memory_bytes: u64,
     /// Memory and scratch for runs, and for the blocks of open claims.
     pub run_bytes_max: u64,

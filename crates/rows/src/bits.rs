@@ -62,12 +62,17 @@ pub fn unpack(bytes: &[u8], width: u32, count: usize) -> impl Iterator<Item = u6
 }
 
 /// Appends `count` values of `width` bits. Any that `values` lacks are zero.
+#[inline]
 pub fn pack(values: impl Iterator<Item = u64>, width: u32, count: usize, out: &mut Vec<u8>) {
-    write_bits(count * width as usize, out, |writer| values.for_each(|v| writer.put(v, width)));
+    write_bits(count * width as usize, out, |writer| {
+        for value in values {
+            writer.put(value, width);
+        }
+    });
 }
 
 /// Appends `bits` bits, rounded up to a byte, for `write` to fill.
-#[inline]
+#[inline(always)]
 pub fn write_bits(bits: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut BitWriter<'_>)) {
     let start = out.len();
     let end = start + bits.div_ceil(8);
@@ -85,7 +90,7 @@ pub struct BitWriter<'a> {
 
 impl BitWriter<'_> {
     /// `value` must fit in `width` bits.
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
         if width > STEP_BITS {
             self.step(value & mask(32), 32);
@@ -95,7 +100,7 @@ impl BitWriter<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn step(&mut self, value: u64, width: u32) {
         self.pending |= value << self.pending_bits;
         self.pending_bits += width;

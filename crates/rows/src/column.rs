@@ -1,10 +1,14 @@
 //! Rows in memory: columns of 64-bit words, which are either numbers or the places of byte strings.
 
+use crate::short;
+
 /// The most that one row may take. With the bounds on batches, this keeps places within 32 bits.
 pub const ROW_BYTES_MAX: usize = 512 << 20;
 
 /// What a value takes in a [`Column`], besides its bytes.
 pub const SLOT_BYTES: usize = 9;
+
+const GROWTH_MIN: usize = 512;
 
 /// How the words of a column are to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,32 +50,70 @@ pub fn place(start: usize, length: usize) -> u64 {
 }
 
 #[inline]
+pub fn start_of(place: u64) -> usize {
+    (place >> 32) as usize
+}
+
+#[inline]
 pub fn length_of(place: u64) -> usize {
     place as u32 as usize
 }
 
-/// Makes room for `more`, growing by a quarter where a `Vec` would double.
+/// Makes room for `more`. All but a short `Vec` grow by a quarter, where they would double.
 #[inline]
 pub fn reserve<T>(vec: &mut Vec<T>, more: usize) {
     if vec.capacity() - vec.len() < more {
-        vec.reserve_exact(more.max(vec.len() / 4));
+        vec.reserve_exact(more.max(vec.len() / 4).max(vec.len().min(GROWTH_MIN)));
     }
 }
 
-/// Remembers what some function gave for recent words. Rows that came from one dictionary entry share
-/// a place, so this spares most of the hashing and copying of such strings.
-pub struct Memo([(u64, u64); Memo::SLOTS]);
+/// How many words differ from the one before.
+pub fn changes(words: &[u64]) -> usize {
+    words.iter().zip(words.iter().skip(1)).filter(|(word, next)| word != next).count()
+}
+
+/// Maps `words` with `map`, which is shown only one of each stretch of equal words if that spares it
+/// many. A row that joins to several others makes such a stretch in each of its columns.
+pub fn map_stretches<T: Copy>(words: &[u64], map: impl FnOnce(&[u64]) -> Vec<T>) -> Vec<T> {
+    let stretches = changes(words) + 1;
+    if 2 * stretches > words.len() {
+        return map(words);
+    }
+    let (mut heads, mut stretch, mut previous) = (vec![0; stretches], 0, words[0]);
+    let note = |&word: &u64| {
+        stretch += u32::from(std::mem::replace(&mut previous, word) != word);
+        heads[stretch as usize] = word;
+        stretch
+    };
+    let numbers: Vec<u32> = words.iter().map(note).collect();
+    let mapped = map(&heads);
+    numbers.iter().map(|&stretch| mapped[stretch as usize]).collect()
+}
+
+/// Remembers what some function gave for recent places. Rows that came from one value share its
+/// place, so this spares most of the hashing and copying of long strings.
+pub struct Memo(Vec<(u64, u64)>);
 
 impl Memo {
     const SLOTS: usize = 256;
 
     pub fn new() -> Memo {
-        // No place is all ones.
-        Memo([(u64::MAX, 0); Memo::SLOTS])
+        Memo(Vec::new())
     }
 
-    #[inline]
+    /// A short string is dealt with sooner than remembered.
+    #[inline(always)]
     pub fn get(&mut self, place: u64, compute: impl FnOnce() -> u64) -> u64 {
+        if length_of(place) <= 2 * short::WINDOW_BYTES {
+            return compute();
+        }
+        self.recall(place, compute)
+    }
+
+    #[inline(never)]
+    fn recall(&mut self, place: u64, compute: impl FnOnce() -> u64) -> u64 {
+        // No long string has the place zero.
+        self.0.resize(Memo::SLOTS, (0, 0));
         let slot = &mut self.0[(place.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize];
         if slot.0 != place {
             *slot = (place, compute());
@@ -91,7 +133,7 @@ impl Values {
 
     #[inline]
     pub fn bytes(&self, place: u64) -> &[u8] {
-        &self.data[(place >> 32) as usize..][..length_of(place)]
+        &self.data[start_of(place)..][..length_of(place)]
     }
 
     #[inline]
@@ -101,11 +143,18 @@ impl Values {
         self.data.extend_from_slice(bytes);
     }
 
+    /// Appends the string at `at` in `data`.
+    #[inline(always)]
+    pub fn push_string(&mut self, data: &[u8], at: u64) {
+        self.words.push(place(self.data.len(), length_of(at)));
+        short::append(data, at, &mut self.data);
+    }
+
     /// Appends the value that `word` stands for in `source`.
     #[inline]
     pub fn push_from(&mut self, source: &Values, word: u64) {
         match self.kind {
-            Kind::Bytes => self.push_bytes(source.bytes(word)),
+            Kind::Bytes => self.push_string(&source.data, word),
             _ => self.words.push(word),
         }
     }
@@ -113,7 +162,7 @@ impl Values {
     #[inline]
     pub fn equal(&self, word: u64, other: &Values, other_word: u64) -> bool {
         match self.kind {
-            Kind::Bytes => self.bytes(word) == other.bytes(other_word),
+            Kind::Bytes => short::equal(&self.data, word, &other.data, other_word),
             _ => word == other_word,
         }
     }
@@ -161,10 +210,25 @@ impl Column {
         self.nulls.push(source.nulls[row]);
     }
 
+    pub fn has_nulls(&self) -> bool {
+        self.nulls.iter().fold(false, |any, &null| any | null)
+    }
+
     /// The words of the rows that are not null.
     pub fn present(&self) -> impl Iterator<Item = u64> {
         let rows = self.values.words.iter().zip(&self.nulls);
         rows.filter_map(|(&word, &null)| (!null).then_some(word))
+    }
+
+    /// As [`Column::present`], among the first `rows` rows, and without a branch for each.
+    pub fn present_among(&self, rows: usize) -> Vec<u64> {
+        let (mut present, mut end) = (vec![0; rows], 0);
+        for (&word, &null) in self.values.words[..rows].iter().zip(&self.nulls) {
+            present[end] = word;
+            end += usize::from(!null);
+        }
+        present.truncate(end);
+        present
     }
 
     /// Moves words to their rows, when those from row `start` on were appended without the nulls.
@@ -202,6 +266,14 @@ impl Batch {
 
     pub fn rows(&self) -> usize {
         self.columns.iter().map(Column::len).min().unwrap_or(0)
+    }
+
+    /// Makes room for `rows` more rows, but not for their strings.
+    pub fn reserve(&mut self, rows: usize) {
+        for column in &mut self.columns {
+            column.values.words.reserve_exact(rows);
+            column.nulls.reserve_exact(rows);
+        }
     }
 
     pub fn advance(&mut self, rows: usize, keep_bytes: usize) {

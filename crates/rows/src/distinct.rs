@@ -1,9 +1,11 @@
 //! Numbers distinct values in the order of their first appearance.
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::column::{Kind, Memo, Values};
+use crate::column::{Kind, Memo, Values, map_stretches, reserve};
 use crate::hash::mix;
+use crate::short::{self, PADDING};
+
+/// A smaller table is kept much emptier, since collisions cost more than its memory.
+const SPARSE_SLOTS_MAX: usize = 4096;
 
 /// A hash table of numbers, whose owner keeps the values that they stand for.
 #[derive(Debug)]
@@ -11,31 +13,40 @@ pub struct Numbering {
     /// The upper half of a hash above a number plus one, or zero. At most half are taken.
     slots: Vec<u64>,
     len: u32,
+    len_max: u32,
+    sparse_slots_max: usize,
 }
 
 impl Numbering {
     pub fn with_capacity(capacity: usize) -> Numbering {
-        Numbering { slots: vec![0; (2 * capacity).next_power_of_two().max(8)], len: 0 }
+        let slots = (2 * capacity).max((4 * capacity).min(SPARSE_SLOTS_MAX));
+        let slots = slots.next_power_of_two().max(8);
+        Numbering {
+            slots: vec![0; slots],
+            len: 0,
+            len_max: capacity as u32,
+            sparse_slots_max: SPARSE_SLOTS_MAX,
+        }
     }
 
     pub fn len(&self) -> usize {
         self.len as usize
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: u64, equal: impl Fn(usize) -> bool) -> Option<u32> {
         self.probe(hash, equal).ok()
     }
 
     /// A value's number, and whether it is new.
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, hash: u64, equal: impl Fn(usize) -> bool) -> (u32, bool) {
         match self.probe(hash, equal) {
             Ok(number) => (number, false),
             Err(vacant) => {
                 self.len += 1;
                 self.slots[vacant] = hash >> 32 << 32 | u64::from(self.len);
-                if 2 * self.len() > self.slots.len() {
+                if self.len > self.len_max {
                     self.grow();
                 }
                 (self.len - 1, true)
@@ -44,7 +55,7 @@ impl Numbering {
     }
 
     /// The number of `word` among `distinct`, to which it is added if it is new.
-    #[inline]
+    #[inline(always)]
     pub fn number_word(&mut self, word: u64, distinct: &mut Vec<u64>) -> u32 {
         let (number, new) = self.number(mix(word), |number| distinct[number] == word);
         if new {
@@ -57,7 +68,7 @@ impl Numbering {
         8 * self.slots.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn probe(&self, hash: u64, equal: impl Fn(usize) -> bool) -> Result<u32, usize> {
         let mut at = (hash >> 32) as usize;
         loop {
@@ -74,8 +85,10 @@ impl Numbering {
 
     #[cold]
     fn grow(&mut self) {
-        let factor = if self.slots.len() < 2048 { 4 } else { 2 };
-        let larger = vec![0; factor * self.slots.len()];
+        let slots = (2 * self.len()).max((16 * self.len()).min(self.sparse_slots_max));
+        let slots = slots.next_power_of_two();
+        self.len_max = (slots / if slots < self.sparse_slots_max { 8 } else { 2 }) as u32;
+        let larger = vec![0; slots];
         for slot in std::mem::replace(&mut self.slots, larger) {
             if slot != 0
                 && let Err(vacant) = self.probe(slot, |_| false)
@@ -86,7 +99,7 @@ impl Numbering {
     }
 }
 
-/// The distinct values seen so far, by number.
+/// The distinct values seen so far, by number. Strings lie end to end, before some padding.
 #[derive(Debug)]
 pub struct Distinct {
     pub values: Values,
@@ -98,35 +111,57 @@ impl Distinct {
         Distinct { values: Values::new(kind), numbering: Numbering::with_capacity(capacity) }
     }
 
+    /// Spends no more than about `bytes` on speed.
+    pub fn sparing(mut self, bytes: usize) -> Distinct {
+        self.numbering.sparse_slots_max = (bytes / 16).next_power_of_two().min(SPARSE_SLOTS_MAX);
+        self
+    }
+
     pub fn len(&self) -> usize {
         self.values.len()
     }
 
-    #[inline]
-    pub fn find(&self, string: &[u8]) -> Option<u32> {
-        self.numbering
-            .find(xxh3_64(string), |it| self.values.bytes(self.values.words[it]) == string)
+    /// The number of the string at `place` in `source`.
+    #[inline(always)]
+    pub fn find(&self, source: &Values, place: u64) -> Option<u32> {
+        let Values { words, data, .. } = &self.values;
+        let equal = |number| short::equal(data, words[number], &source.data, place);
+        self.numbering.find(short::hash(&source.data, place), equal)
     }
 
     /// The number of each of `words`, which are values in `source`.
     pub fn number_all(&mut self, source: &Values, words: &[u64]) -> Vec<u32> {
         let Distinct { values: ours, numbering } = self;
-        if source.kind != Kind::Bytes {
-            return words
-                .iter()
-                .map(|&word| numbering.number_word(word, &mut ours.words))
-                .collect();
-        }
-        let mut number = |string: &[u8]| {
-            let (number, new) =
-                numbering.number(xxh3_64(string), |it| ours.bytes(ours.words[it]) == string);
-            if new {
-                ours.push_bytes(string);
+        map_stretches(words, |words| {
+            let mut numbers = vec![0; words.len()];
+            if source.kind != Kind::Bytes {
+                for (number, &word) in numbers.iter_mut().zip(words) {
+                    *number = numbering.number_word(word, &mut ours.words);
+                }
+                return numbers;
             }
-            u64::from(number)
-        };
-        let mut memo = Memo::new();
-        words.iter().map(|&word| memo.get(word, || number(source.bytes(word))) as u32).collect()
+            let mut memo = Memo::new();
+            for (number, &place) in numbers.iter_mut().zip(words) {
+                *number = memo.get(
+                    place,
+                    #[inline(always)]
+                    || {
+                        let equal =
+                            |it| short::equal(&ours.data, ours.words[it], &source.data, place);
+                        let (number, new) =
+                            numbering.number(short::hash(&source.data, place), equal);
+                        if new {
+                            ours.data.truncate(ours.data.len().saturating_sub(PADDING.len()));
+                            ours.push_string(&source.data, place);
+                            reserve(&mut ours.data, PADDING.len());
+                            ours.data.extend_from_slice(&PADDING);
+                        }
+                        number.into()
+                    },
+                ) as u32;
+            }
+            numbers
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -29,8 +29,4 @@ impl Groups {
         let start = group.checked_sub(1).map_or(0, |previous| self.ends[previous as usize]);
         &self.rows[start as usize..self.ends[group as usize] as usize]
     }
-
-    pub fn into_rows(self) -> Vec<u32> {
-        self.rows
-    }
 }

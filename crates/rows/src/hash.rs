@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::column::{Column, Kind, Memo};
+use crate::short;
 
 /// Scrambles a word, one to one.
 #[inline]
@@ -28,24 +29,27 @@ pub fn key_hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
 
 /// What each row adds to a tally. A change to any one number always changes it.
 pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
-    const START: u64 = 0x243f_6a88_85a3_08d3;
     const NULL: u64 = 0x1319_8a2e_0370_7344;
-    let mut hashes = vec![START; rows.len()];
+    let step =
+        |hash: u64, word: u64| (hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29);
+    let mut hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
     for Column { values, nulls } in columns {
-        let rows = hashes.iter_mut().zip(&values.words[rows.clone()]).zip(&nulls[rows.clone()]);
-        let add = |hash: &mut u64, word: u64, null: bool| {
-            *hash = mix(*hash ^ word).wrapping_add(if null { NULL } else { START });
-        };
-        match values.kind {
-            Kind::Bytes => {
-                let mut memo = Memo::new();
-                for ((hash, &word), &null) in rows {
-                    add(hash, memo.get(word, || xxh3_64(values.bytes(word))), null);
-                }
+        let pairs = hashes.iter_mut().zip(&values.words[rows.clone()]);
+        if values.kind == Kind::Bytes {
+            let mut memo = Memo::new();
+            for (hash, &word) in pairs {
+                *hash = step(*hash, memo.get(word, || short::hash(&values.data, word)));
             }
-            _ => rows.for_each(|((h, &w), &null)| add(h, w, null)),
+        } else {
+            pairs.for_each(|(hash, &word)| *hash = step(*hash, word));
+        }
+        let nulls = &nulls[rows.clone()];
+        if nulls.iter().fold(false, |any, &null| any | null) {
+            let pairs = hashes.iter_mut().zip(nulls);
+            pairs.for_each(|(hash, &null)| *hash ^= NULL & u64::from(null).wrapping_neg());
         }
     }
+    hashes.iter_mut().for_each(|hash| *hash = mix(*hash));
     hashes
 }
 

@@ -36,6 +36,7 @@ mod scale;
 mod scan;
 mod schema;
 mod shape;
+mod short;
 mod sums;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -47,7 +48,7 @@ pub use input::{
     Description, FileError, Origin, Remote, Stow, describe, describe_remote, describe_with,
     stow_in_memory,
 };
-pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join};
+pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join, partition_bytes_max};
 pub use labels::{label, label_arrays};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;

@@ -15,6 +15,11 @@ use crate::{KeyFilter, Shape};
 
 const READ_BYTES: u64 = 128 << 10;
 
+thread_local! {
+    /// Setting one up takes longer than encoding a small pull.
+    static ENCODER: std::cell::Cell<Option<block::Encoder>> = const { std::cell::Cell::new(None) };
+}
+
 /// Wherever a run's bytes are kept. Offsets count from the run's first byte.
 pub trait ReadAt: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
@@ -221,8 +226,8 @@ impl Merge {
     fn encode(&self, Gathered { mut rows, mut cells }: Gathered) -> (Vec<Block>, Tally) {
         cells.sort_by_key(|cell| cell.partition);
         let kinds = self.shape.kinds(self.side, self.content);
-        let (mut batch, mut encoder, mut blocks) =
-            (Batch::new(kinds), block::Encoder::default(), Vec::new());
+        let (mut batch, mut blocks) = (Batch::new(kinds), Vec::new());
+        let mut encoder = ENCODER.take().unwrap_or_default();
         let mut dropped = Tally::default();
         let mut emit = |label, batch: &Batch, rows| match self.sift(batch, rows, &mut dropped) {
             None => blocks.push(encoder.encode(label, batch, rows)),
@@ -234,6 +239,10 @@ impl Merge {
             let label =
                 Label { side: self.side, content: self.content, partition: cells[0].partition };
             let mut batch_bytes = 0;
+            let run = &self.runs[cells[0].run as usize].run;
+            let bytes: u64 = cells.iter().map(|cell| cell.rows.len() as u64).sum();
+            let rows_expected = (bytes * run.rows() / run.bytes()) as usize * 9 / 8 + 4;
+            batch.reserve(rows_expected.min(BLOCK_BYTES_MAX / (SLOT_BYTES * kinds.len()) / 2));
             for cell in cells {
                 let codec = &self.runs[cell.run as usize].run.codec;
                 let mut at = cell.rows.start as usize;
@@ -255,6 +264,7 @@ impl Merge {
             emit(label, &batch, batch.rows());
             batch.advance(batch.rows(), BLOCK_BYTES_MAX / 2);
         }
+        ENCODER.set(Some(encoder));
         (blocks, dropped)
     }
 

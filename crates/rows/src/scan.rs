@@ -119,12 +119,17 @@ pub fn scan(
             },
         );
         let others_bytes = reader.memory_bytes() + 8 * partition_bytes.len() + 2 * batch_bytes;
-        // The next batch may grow the builder by a quarter, and load a page.
-        let peak_bytes =
-            builder.memory_bytes() * 5 / 4 + builder.finishing_bytes().max(reader.passing_bytes());
-        let over = others_bytes + peak_bytes > memory_bytes;
-        if over && builder.finishing_bytes() > memory_bytes / 16 {
+        // The next batch may load a page.
+        let is_over = |builder: &RunBuilder| {
+            let passing_bytes = builder.finishing_bytes().max(reader.passing_bytes());
+            others_bytes + builder.memory_bytes(batch_bytes) + passing_bytes > memory_bytes
+        };
+        if is_over(&builder) && builder.finishing_bytes() > memory_bytes / 16 {
+            let was_roomy = builder.memory_bytes(0) > 2 * builder.finishing_bytes();
             store(&mut builder, router.salt())?;
+            if was_roomy || is_over(&builder) {
+                builder.shrink();
+            }
         }
     }
     router.totals.dropped_rows += reader.count.stored - reader.count.passed;

@@ -10,6 +10,7 @@ use lazyjoin_predicate::{Bounds, Predicate, PredicateError, Syntax};
 use crate::block::Content;
 use crate::column::Kind;
 use crate::layout::{self, Origin};
+use crate::output::Habits;
 use crate::schema::{self, Field, Leaf, Operand, SchemaError, Unjoinable};
 
 /// A join checked against its tables' schemas. Cheap to clone.
@@ -26,6 +27,7 @@ struct Parts {
     result: Vec<Field>,
     result_leaves: Vec<(Option<Side>, usize)>,
     result_schema: Schema,
+    habits: Habits,
 }
 
 /// A side's predicate, and the columns that it reads.
@@ -135,6 +137,7 @@ impl Shape {
             result,
             result_leaves,
             result_schema,
+            habits: Habits::default(),
         })))
     }
 
@@ -180,6 +183,10 @@ impl Shape {
             Content::Rows => &self.0.kinds[side],
             Content::Keys => &self.0.kinds[side][..self.0.keys],
         }
+    }
+
+    pub(crate) fn habits(&self) -> &Habits {
+        &self.0.habits
     }
 
     pub(crate) fn result(&self) -> &[Field] {

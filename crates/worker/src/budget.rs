@@ -12,7 +12,7 @@
 
 use lazyjoin_model::{KIB, MIB};
 use lazyjoin_protocol::session::Capacity;
-use lazyjoin_rows::Merge;
+use lazyjoin_rows::{Merge, partition_bytes_max};
 
 pub const MEMORY_BYTES_MIN: u64 = 16 * MIB;
 
@@ -88,7 +88,7 @@ impl Budget {
 
     pub fn capacity(&self) -> Capacity {
         Capacity {
-            join_memory_bytes: self.workspace_bytes,
+            join_memory_bytes: partition_bytes_max(self.workspace_bytes as usize) as u64,
             run_bytes_max: self.runs.memory_bytes.saturating_add(self.runs.scratch_bytes),
             block_bytes_max: self.blocks.memory_bytes.saturating_add(self.blocks.scratch_bytes),
             scans: self.workspaces as u32,

@@ -48,6 +48,13 @@ fn low_bits(symbol: usize, leading: u32) -> u32 {
     (symbol as u32 >> leading).saturating_sub(1)
 }
 
+/// To within a hundredth.
+fn log2(number: u32) -> f32 {
+    let bits = (number as f32).to_bits();
+    let fraction = (bits & 0x7f_ffff) as f32 / (1 << 23) as f32;
+    (bits >> 23) as f32 - 127.0 + fraction * (1.0 + 0.346 * (1.0 - fraction))
+}
+
 fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
     let leading = match (widest, numbers.len()) {
         (..=6, 256..) => 5,
@@ -68,10 +75,23 @@ fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
     let first = counts.iter().take_while(|&&count| count == 0).count();
     let counts = &counts[first..end - counts.iter().rev().take_while(|&&count| count == 0).count()];
 
+    // Many sequences are so nearly even that not even a perfect code would pay.
+    let count_bits = |count: u32| count as f32 * log2(count.max(1));
+    let symbol_bits = |(at, &count): (usize, &u32)| {
+        (count * low_bits(first + at, leading)) as f32 - count_bits(count)
+    };
+    let bits_min =
+        count_bits(numbers.len() as u32) + counts.iter().enumerate().map(symbol_bits).sum::<f32>();
+    let pays = |bits: usize| {
+        bits + 4 * counts.len() + 32 + numbers.len() / 8 < numbers.len() * widest as usize
+    };
+    if !pays(bits_min as usize) {
+        return false;
+    }
     let lengths = code_lengths(counts);
     let bits_of = |at: usize| counts[at] * (u32::from(lengths[at]) + low_bits(first + at, leading));
     let bits = (0..counts.len()).map(|at| bits_of(at) as usize).sum::<usize>();
-    if bits + 4 * counts.len() + 32 >= numbers.len() * widest as usize {
+    if !pays(bits) {
         return false;
     }
 
@@ -119,47 +139,73 @@ fn read_huffman(input: &mut Cursor<'_>, count: usize, leading: u32) -> Option<Ve
         unpack(input.take(symbols.div_ceil(2))?, 4, symbols).map(|it| it as u8).collect();
     let codes = assign_codes(&lengths)?;
 
-    /// What the next bits mean. The default, for bits that are no code, yields zeros for ever.
-    #[derive(Clone, Copy, Default)]
-    struct Entry {
-        all_bits: u8,
-        code_bits: u8,
-        low_bits: u8,
-        high: u8,
-    }
-    let mut table = vec![Entry::default(); 1 << lengths.iter().max()?];
+    let mut table = vec![Meaning::default(); 1 << lengths.iter().max()?];
     for (at, code) in codes {
         let (code_bits, low) = (lengths[at], low_bits(first + at, leading));
         let high = (first + at - (low << leading) as usize) as u8;
-        let entry = Entry { all_bits: code_bits + low as u8, code_bits, low_bits: low as u8, high };
+        let entry =
+            Meaning { all_bits: code_bits + low as u8, code_bits, low_bits: low as u8, high };
         table[code.into()..].iter_mut().step_by(1 << code_bits).for_each(|slot| *slot = entry);
     }
 
     let length = input.count(usize::MAX)?;
     let (bytes, mut at) = (input.0, 0);
     input.take(length)?;
-    let next = |_| {
-        let window = load(bytes, at / 8) >> (at % 8);
-        let entry = table[window as usize & (table.len() - 1)];
-        let low = if u32::from(entry.all_bits) <= STEP_BITS {
-            window >> entry.code_bits & !(!0 << entry.low_bits)
-        } else {
-            bits_at(bytes, at + usize::from(entry.code_bits), entry.low_bits.into())
-        };
-        at += usize::from(entry.all_bits);
-        u64::from(entry.high) << entry.low_bits | low
+    let mut numbers = vec![0; count];
+    let widest =
+        (0..symbols).map(|at| u32::from(lengths[at]) + low_bits(first + at, leading)).max()?;
+    let done = match STEP_BITS / widest.max(1) {
+        0 => 0,
+        1 => read_groups::<1>(&table, bytes, &mut at, &mut numbers),
+        2 | 3 => read_groups::<2>(&table, bytes, &mut at, &mut numbers),
+        _ => read_groups::<4>(&table, bytes, &mut at, &mut numbers),
     };
-    let numbers = (0..count).map(next).collect();
+    for number in &mut numbers[done..] {
+        let entry = table[bits_at(bytes, at, CODE_BITS_MAX) as usize & (table.len() - 1)];
+        let low = bits_at(bytes, at + usize::from(entry.code_bits), entry.low_bits.into());
+        *number = u64::from(entry.high) << entry.low_bits | low;
+        at += usize::from(entry.all_bits);
+    }
     (at.div_ceil(8) == length).then_some(numbers)
+}
+
+/// What the next bits mean. The default, for bits that are no code, yields zeros for ever.
+#[derive(Clone, Copy, Default)]
+struct Meaning {
+    all_bits: u8,
+    code_bits: u8,
+    low_bits: u8,
+    high: u8,
+}
+
+/// Reads whole groups of `N` numbers, which one load must cover. Says how many numbers that makes.
+fn read_groups<const N: usize>(
+    table: &[Meaning],
+    bytes: &[u8],
+    at: &mut usize,
+    numbers: &mut [u64],
+) -> usize {
+    assert!(!table.is_empty());
+    let (groups, mut bit) = (numbers.as_chunks_mut::<N>().0, *at);
+    for group in groups.iter_mut() {
+        let mut window = load(bytes, bit / 8) >> (bit % 8);
+        for number in group {
+            let Meaning { all_bits, code_bits, low_bits, high } =
+                table[window as usize & (table.len() - 1)];
+            *number = u64::from(high) << low_bits | window >> code_bits & !(!0 << low_bits);
+            window >>= all_bits;
+            bit += usize::from(all_bits);
+        }
+    }
+    *at = bit;
+    N * groups.len()
 }
 
 /// Huffman's code lengths, with zero for symbols that do not occur.
 fn code_lengths(counts: &[u32]) -> Vec<u8> {
-    let mut leaves: Vec<u32> = (0..)
-        .zip(counts)
-        .filter(|&(_, &count)| count > 0)
-        .map(|(at, count)| count << 8 | at)
-        .collect();
+    let mut leaves = Vec::with_capacity(counts.len());
+    let occurring = (0..).zip(counts).filter(|&(_, &count)| count > 0);
+    leaves.extend(occurring.map(|(at, count): (u32, _)| count << 8 | at));
     leaves.sort_unstable();
     let mut lengths = vec![0; counts.len()];
     let nodes = 2 * leaves.len() - 1;

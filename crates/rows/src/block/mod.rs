@@ -90,7 +90,7 @@ impl Encoder {
                         &nulls.iter().map(|&null| null.into()).collect::<Vec<_>>(),
                         &mut out,
                     );
-                    present = column.present().take(rows - null_count).collect();
+                    present = column.present_among(rows);
                     &present
                 }
             };

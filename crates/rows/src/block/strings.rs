@@ -5,14 +5,14 @@
 //!             a pattern for each of those, the other strings end to end under zstd
 //! ```
 
-use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::numbers::{self, references, resolve};
 use super::pattern::{self, LENGTH_MAX, Pattern};
-use crate::bits::{Cursor, put_varint};
-use crate::column::{Values, length_of, place, reserve};
+use crate::bits::{Cursor, mask, put_varint};
+use crate::column::{Values, length_of, place, reserve, start_of};
 use crate::distinct::Numbering;
+use crate::short;
 
 const ZSTD_LEVEL: i32 = 1;
 
@@ -39,11 +39,13 @@ pub fn compressor() -> Compressor<'static> {
 /// Writes the strings of `values` at `places`, of which there is at least one.
 pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
     let mut numbering = Numbering::with_capacity(places.len().min(TRIAL));
-    let (mut distinct, mut numbers) = (Vec::new(), Vec::with_capacity(places.len()));
-    for string in places.iter().map(|&place| values.bytes(place)) {
-        let (number, new) = numbering.number(xxh3_64(string), |number| distinct[number] == string);
+    let mut distinct = Vec::with_capacity(places.len().min(TRIAL));
+    let (mut numbers, data) = (Vec::with_capacity(places.len()), values.data.as_slice());
+    for &place in places {
+        let equal = |number| short::equal(data, distinct[number], data, place);
+        let (number, new) = numbering.number(short::hash(data, place), equal);
         if new {
-            distinct.push(string);
+            distinct.push(place);
         }
         numbers.push(number);
         if numbers.len() == TRIAL && distinct.len() >= TRIAL - TRIAL / 256 {
@@ -55,10 +57,8 @@ pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &m
     out.push(repeats.into());
     if repeats {
         numbers::write(&references(&numbers), out);
-    } else {
-        distinct = places.iter().map(|&place| values.bytes(place)).collect();
     }
-    write_each(&distinct, zstd, out);
+    write_each(values, if repeats { &distinct } else { places }, zstd, out);
 }
 
 /// Appends the strings to `data` and returns their places. They may take up to `room_bytes`.
@@ -89,33 +89,44 @@ impl Patterned {
     }
 
     fn lengths(self) -> impl Iterator<Item = usize> {
-        (1..=LENGTH_MAX).filter(move |&length| self.has(length))
+        let mut left = self.0 & mask(LENGTH_MAX as u32 + 1) & !1;
+        std::iter::from_fn(move || {
+            let lowest = left.trailing_zeros() as usize;
+            left &= left.checked_sub(1)?;
+            Some(lowest)
+        })
     }
 }
 
-fn write_each(strings: &[&[u8]], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
-    numbers::write(&strings.iter().map(|string| string.len() as u64).collect::<Vec<_>>(), out);
+fn write_each(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
+    let lengths: Vec<u64> = places.iter().map(|&place| length_of(place) as u64).collect();
+    numbers::write(&lengths, out);
 
-    let seen = strings.iter().fold(0, |seen, string| seen | 1 << string.len().min(63));
-    let seen = Patterned(if u64::count_ones(seen) <= PATTERN_LENGTHS_MAX { seen } else { 0 });
+    let seen = lengths.iter().fold(0, |seen, &length| seen | 1 << length.min(63));
+    let may_have_patterns =
+        places.len() >= PATTERN_COUNT_MIN && u64::count_ones(seen) <= PATTERN_LENGTHS_MAX;
     let find = |length| {
-        let alike: Vec<_> =
-            strings.iter().copied().filter(|string| string.len() == length).collect();
+        let mut alike = Vec::with_capacity(places.len());
+        let places = places.iter().filter(|&&place| length_of(place) == length);
+        alike.extend(places.map(|&place| values.bytes(place)));
         let pattern = (alike.len() >= PATTERN_COUNT_MIN).then(|| Pattern::of(&alike))??;
         Some((length, pattern, alike))
     };
-    let patterns: Vec<_> = seen.lengths().filter_map(find).collect();
+    let patterns: Vec<_> =
+        Patterned(if may_have_patterns { seen } else { 0 }).lengths().filter_map(find).collect();
     out.push(patterns.len() as u8);
     out.extend(patterns.iter().map(|&(length, ..)| length as u8));
     patterns.iter().for_each(|(_, pattern, alike)| pattern.write(alike, out));
 
     let patterned = Patterned(patterns.iter().map(|(length, ..)| 1 << length).sum());
-    let rest: Vec<_> =
-        strings.iter().copied().filter(|string| !patterned.has(string.len())).collect();
-    match *rest {
-        [only] => write_text(only, zstd, out),
-        _ => write_text(&rest.concat(), zstd, out),
+    let rest = places.iter().copied().filter(|&place| !patterned.has(length_of(place)));
+    let text_bytes: usize = rest.clone().map(length_of).sum();
+    if let Some(only) = rest.clone().next().filter(|&first| length_of(first) == text_bytes) {
+        return write_text(values.bytes(only), zstd, out);
     }
+    let mut text = Vec::with_capacity(text_bytes + short::WINDOW_BYTES);
+    rest.for_each(|place| short::append(&values.data, place, &mut text));
+    write_text(&text, zstd, out);
 }
 
 /// The size of the frame, or zero if the text follows as it is.
@@ -172,8 +183,9 @@ fn read_each(
     data.resize(text.start + total, 0);
 
     for length in patterned.lengths() {
+        let mut starts = Vec::with_capacity(count);
         let alike = places.iter().filter(|&&place| length_of(place) == length);
-        let starts: Vec<_> = alike.map(|place| (place >> 32) as usize).collect();
+        starts.extend(alike.map(|&place| start_of(place)));
         pattern::read(input, length, &starts, data)?;
     }
     let text = &mut data[text];

@@ -9,6 +9,7 @@ use super::values::read_plain;
 use super::{Result, corrupt};
 use crate::column::{Values, length_of, place};
 use crate::schema::Physical;
+use crate::short::PADDING;
 
 const SHORT_BYTES_MAX: usize = 32;
 const BLOB_BYTES_MIN: usize = 32 << 10;
@@ -80,7 +81,7 @@ impl Dictionary {
             return Err(corrupt("an index lies outside its dictionary"));
         }
         if let Keeping::Held { values, are_short, .. } = &self.keeping
-            && (values.data.is_empty() || (*are_short && values.data.len() <= 4 * indexes.len()))
+            && (values.data.is_empty() || (*are_short && values.data.len() <= 16 * indexes.len()))
         {
             let shift = if values.data.is_empty() { 0 } else { place(out.data.len(), 0) };
             out.data.extend_from_slice(&values.data);
@@ -179,10 +180,16 @@ fn hold(
         _ => Source::streaming(stored.clone(), Loan::default()),
     };
     values.words.reserve_exact(len.min(source.remaining()));
-    if physical == Physical::Bytes {
-        values.data.reserve_exact(source.remaining().saturating_sub(4 * len));
+    if let Physical::Bytes | Physical::Fixed(_) = physical {
+        let prefix_bytes = if physical == Physical::Bytes { 4 * len } else { 0 };
+        values
+            .data
+            .reserve_exact(source.remaining().saturating_sub(prefix_bytes) + 2 * PADDING.len());
     }
     read_plain(physical, &mut source, len, usize::MAX, &mut values)?;
+    if !values.data.is_empty() {
+        values.data.extend_from_slice(&PADDING);
+    }
     let are_short = values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
     Ok(Keeping::Held { values, are_short, _loan })
 }

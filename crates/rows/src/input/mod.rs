@@ -45,7 +45,9 @@ pub use shelf::{Stow, stow_in_memory};
 use source::Decompressor;
 use verified::VerifiedFile;
 
-const BATCH_ROWS_MAX: usize = 2048;
+pub(crate) const BATCH_ROWS_MAX: usize = 2048;
+
+const WHOLE_GROUP_STRETCH: f64 = 1.6;
 
 /// Enough that the files of common writers need no shelf unless they have very many columns.
 const RESERVE_BYTES_MIN: usize = 6 << 20;
@@ -316,9 +318,14 @@ impl Reader {
             self.plans.iter().map(|plan| Ok(chunk(plan)?.uncompressed_size().max(1) as f64));
         let sizes = sizes.collect::<Result<Vec<_>>>()?;
         let total: f64 = sizes.iter().sum();
+        // A little more memory is well spent if no page must then be decompressed twice.
+        let page_bytes = match self.page_bytes as f64 {
+            usual if total < usual * WHOLE_GROUP_STRETCH => usual.max(1.01 * total),
+            usual => usual,
+        };
         for (plan, size) in self.plans.iter().zip(sizes) {
             // Shares by size make every column, if any, pass over its pages equally often.
-            let share_bytes = (self.page_bytes as f64 * size / total) as usize;
+            let share_bytes = (page_bytes * size / total) as usize;
             let (file, shelf) = (&self.input.file, &self.shelf);
             self.leaves.push(LeafReader::new(plan, file, shelf, chunk(plan)?, share_bytes)?);
         }

@@ -267,6 +267,16 @@ impl Source {
         Ok(&self.buffer[self.at - count..self.at])
     }
 
+    /// The next bytes, as far as they are in memory, and no further than a place can reach.
+    pub fn buffered(&self) -> &[u8] {
+        let buffered = &self.buffer[self.at..];
+        &buffered[..buffered.len().min(u32::MAX as usize)]
+    }
+
+    pub fn skip_buffered(&mut self, count: usize) {
+        self.at += count;
+    }
+
     /// Like [`Source::take`], but a long value is never held twice.
     #[inline]
     pub fn append_to(&mut self, count: usize, out: &mut Vec<u8>) -> Result<()> {

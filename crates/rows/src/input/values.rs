@@ -11,6 +11,9 @@ use crate::schema::Physical;
 
 pub const RLE: i64 = 3;
 
+/// A longer string may need the overdraft.
+const LONG_BYTES: usize = 64 << 10;
+
 pub struct ValueReader {
     physical: Physical,
     pub source: Source,
@@ -209,17 +212,50 @@ pub fn read_plain(
             let (values, _) = source.take(8 * count)?.as_chunks();
             out.words.extend(values.iter().map(|&value| u64::from_le_bytes(value)));
         }
-        Physical::Fixed(length) => {
-            return until_full(count, bytes_max, out, |data| source.append_to(length, data));
-        }
-        Physical::Bytes => {
-            return until_full(count, bytes_max, out, |data| {
-                let length = source.length()?;
-                source.append_to(length, data)
-            });
+        Physical::Fixed(_) | Physical::Bytes => {
+            let mut done = 0;
+            while done < count && (done == 0 || out.data.len() < bytes_max) {
+                done += match read_buffered(physical, source, count - done, bytes_max, out) {
+                    0 => until_full(1, bytes_max, out, |data| {
+                        let length = physical.plain_bytes().map_or_else(|| source.length(), Ok)?;
+                        source.append_to(length, data)
+                    })?,
+                    read => read,
+                };
+            }
+            return Ok(done);
         }
     }
     Ok(count)
+}
+
+/// Reads those of `count` plain strings that are in memory and fit, and says how many.
+fn read_buffered(
+    physical: Physical,
+    source: &mut Source,
+    count: usize,
+    bytes_max: usize,
+    out: &mut Values,
+) -> usize {
+    let (buffered, fixed) = (source.buffered(), physical.plain_bytes());
+    let (mut at, mut done) = (0, 0);
+    while done < count {
+        let (start, length) = match (fixed, buffered[at..].first_chunk()) {
+            (Some(length), _) => (at, length),
+            (None, Some(&length)) => (at + 4, u32::from_le_bytes(length) as usize),
+            (None, None) => break,
+        };
+        if start + length > buffered.len()
+            || out.data.len() + length >= bytes_max
+            || length > LONG_BYTES
+        {
+            break;
+        }
+        out.push_string(buffered, place(start, length));
+        (at, done) = (start + length, done + 1);
+    }
+    source.skip_buffered(at);
+    done
 }
 
 #[inline]

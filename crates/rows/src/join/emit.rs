@@ -3,8 +3,8 @@
 use lazyjoin_model::{Side, Sides};
 
 use super::JoinError;
-use crate::column::Batch;
-use crate::output::SegmentWriter;
+use crate::column::{Batch, Column};
+use crate::output::{SegmentWriter, Source};
 use crate::{Allowance, Shape};
 
 const STEP_ROWS_MAX: usize = 1024;
@@ -19,6 +19,7 @@ pub struct Emitter<'a, 'w> {
     writer: &'a mut SegmentWriter<'w>,
     /// A side without a batch is null.
     batches: Sides<Option<&'a Batch>>,
+    has_nulls: Sides<Vec<bool>>,
     /// The side that supplies the keys, and whose rows repeat in a product.
     outer: Side,
     rows: Sides<Vec<u32>>,
@@ -45,6 +46,9 @@ impl<'a, 'w> Emitter<'a, 'w> {
             allowance,
             writer,
             batches,
+            has_nulls: batches.map(|batch| {
+                batch.iter().flat_map(|it| &it.columns).map(Column::has_nulls).collect()
+            }),
             outer,
             rows: Sides::default(),
             step_rows,
@@ -70,13 +74,16 @@ impl<'a, 'w> Emitter<'a, 'w> {
     }
 
     #[inline]
-    fn push(&mut self, outer: u32, inner: &[u32]) -> Result<(), JoinError> {
-        for &inner in inner {
-            self.rows[self.outer].push(outer);
-            self.rows[self.outer.other()].push(inner);
+    fn push(&mut self, outer: u32, mut inner: &[u32]) -> Result<(), JoinError> {
+        while !inner.is_empty() {
+            let (now, later) =
+                inner.split_at(inner.len().min(self.step_rows - self.rows.left.len()));
+            self.rows[self.outer].extend(std::iter::repeat_n(outer, now.len()));
+            self.rows[self.outer.other()].extend_from_slice(now);
             if self.rows.left.len() == self.step_rows {
                 self.flush()?;
             }
+            inner = later;
         }
         Ok(())
     }
@@ -87,8 +94,10 @@ impl<'a, 'w> Emitter<'a, 'w> {
         }
         let columns =
             self.shape.result_leaves().iter().map(|&(side, at)| (side.unwrap_or(self.outer), at));
-        let sources =
-            columns.map(|(side, at)| Some((&self.batches[side]?.columns[at], &*self.rows[side])));
+        let sources = columns.map(|(side, at)| {
+            let column = &self.batches[side]?.columns[at];
+            Some(Source { column, has_nulls: self.has_nulls[side][at], rows: &self.rows[side] })
+        });
         // Such a pair would end the row group anyway, since one of its rows is new.
         let overflows = |side| match (self.batches[side], &*self.rows[side]) {
             (Some(batch), &[row]) => self.writer.overflows(batch.row_bytes(row as usize)),

@@ -107,10 +107,20 @@ pub fn join<H: BlockHandle>(
     };
     let blocks = Blocks::new(shape, listed, &mut read, allowance);
 
-    let usable_bytes = allowance.memory_bytes.saturating_sub(RESERVED_BYTES);
-    let usable_bytes = usable_bytes.max(allowance.memory_bytes / 4);
-    let writer_bytes = (usable_bytes / 2).min(WRITER_BYTES_MAX);
-    let rows_bytes = (usable_bytes - writer_bytes).min(ROWS_BYTES_MAX);
-    let writer = SegmentWriter::new(shape.result(), writer_bytes, &mut out)?;
+    let (writer_bytes, rows_bytes) = shares(allowance.memory_bytes);
+    let writer = SegmentWriter::new(shape.result(), shape.habits(), writer_bytes, &mut out)?;
     Joiner::new(shape, blocks, writer, rows_bytes, result_rows_max).run(owns)
+}
+
+/// The decoded size up to which a partition is joined in one piece. A larger one comes out in several
+/// pieces, each of which repeats the smaller side's values, so its result is larger.
+pub fn partition_bytes_max(memory_bytes: usize) -> usize {
+    shares(memory_bytes).1 / 8 * 7
+}
+
+/// The memory for the writer, and for rows.
+fn shares(memory_bytes: usize) -> (usize, usize) {
+    let usable_bytes = memory_bytes.saturating_sub(RESERVED_BYTES).max(memory_bytes / 4);
+    let writer_bytes = (usable_bytes / 2).min(WRITER_BYTES_MAX);
+    (writer_bytes, (usable_bytes - writer_bytes).min(ROWS_BYTES_MAX))
 }

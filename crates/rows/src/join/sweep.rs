@@ -16,7 +16,7 @@ use super::blocks::{Blocks, Partition};
 use super::emit::Emitter;
 use super::held::{HeldKeys, STRAY};
 use super::{JoinError, Joined};
-use crate::column::Batch;
+use crate::column::{Batch, SLOT_BYTES};
 use crate::groups::Groups;
 use crate::output::SegmentWriter;
 use crate::{Content, Shape};
@@ -98,7 +98,8 @@ impl<'a> Joiner<'a> {
         loop {
             let is_first = unheld.start == partition.rows[side].start;
             let mut keys = HeldKeys::new(self.shape.kinds(side, Content::Keys), self.seed);
-            let (mut batch, mut groups) = (self.batch(side), Vec::new());
+            let expected = if needs_rows { unheld.clone() } else { 0..0 };
+            let (mut batch, mut groups) = self.room_for(side, expected, held_bytes_max / 2);
             let mut held_bytes = 0;
             while held_bytes <= held_bytes_max
                 && let Some(block) = unheld.next()
@@ -158,7 +159,7 @@ impl<'a> Joiner<'a> {
         let mut matched = vec![false; keys.groups()];
         let mut unread = partition.rows[side].clone();
         while !unread.is_empty() {
-            let (mut batch, mut groups) = (self.batch(side), Vec::new());
+            let (mut batch, mut groups) = self.room_for(side, unread.clone(), bytes_max);
             while batch.memory_bytes() + GROUPING_BYTES * groups.len() <= bytes_max
                 && let Some(block) = unread.next()
             {
@@ -255,7 +256,13 @@ impl<'a> Joiner<'a> {
         Ok(())
     }
 
-    fn batch(&self, side: Side) -> Batch {
-        Batch::new(self.shape.kinds(side, Content::Rows))
+    /// An empty batch and its groups, with room for `blocks` if they seem to fit in `bytes_max`.
+    fn room_for(&self, side: Side, blocks: Range<usize>, bytes_max: usize) -> (Batch, Vec<u32>) {
+        let mut batch = Batch::new(self.shape.kinds(side, Content::Rows));
+        let row_bytes = SLOT_BYTES * batch.columns.len() + GROUPING_BYTES;
+        let rows = self.blocks.rows(blocks) as usize;
+        let rows = if rows * row_bytes <= bytes_max / 8 * 7 { rows } else { 0 };
+        batch.reserve(rows);
+        (batch, Vec::with_capacity(rows))
     }
 }

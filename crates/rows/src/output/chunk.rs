@@ -11,13 +11,17 @@ use parquet::schema::types::ColumnDescPtr;
 
 use super::choice::{self, Layout};
 use super::footer::Chunk;
+use super::habits::{Habit, Habits, Occasion};
 use super::pages::{Body, Compressor, Pages};
-use super::{Sink, encode, unwritable};
+use super::{Sink, Source, encode, unwritable};
 use crate::JoinError;
 use crate::bits::Cursor;
-use crate::column::{Column, Kind, Memo, SLOT_BYTES, Values, length_of, place, reserve};
+use crate::column::{
+    Column, Kind, Memo, SLOT_BYTES, Values, length_of, map_stretches, place, reserve,
+};
 use crate::distinct::Distinct;
 use crate::schema::{Field, Leaf, Physical};
+use crate::short;
 
 /// How many pages are written in an encoding before it is chosen anew.
 const PAGES_PER_CHOICE: usize = 16;
@@ -25,11 +29,14 @@ const PAGES_PER_CHOICE: usize = 16;
 /// If so many leading values of a chunk hardly repeat, it gets no dictionary.
 const UNIQUE_TRIAL: usize = 1024;
 
+/// Beside longer values a trial costs little, and a wrong habit much.
+const HABIT_VALUE_BYTES_MAX: usize = 256;
+
 const FEW_VALUES: usize = 32;
 
 const BLOB_BYTES_MIN: usize = 32 << 10;
 
-pub struct ChunkWriter {
+pub struct ChunkWriter<'a> {
     leaf: Leaf,
     column: ColumnDescPtr,
     candidates: &'static [Encoding],
@@ -41,6 +48,10 @@ pub struct ChunkWriter {
     string_bytes: usize,
     mode: Mode,
     pages: Pages,
+    habits: &'a Habits,
+    position: u32,
+    /// How the chunk began, and whether it follows a habit, unless its values are long.
+    occasion: Option<(Occasion, bool)>,
 }
 
 enum Mode {
@@ -58,8 +69,13 @@ impl Mode {
     }
 }
 
-impl ChunkWriter {
-    pub fn new(field: &Field, leaf: Leaf, column: &ColumnDescPtr) -> ChunkWriter {
+impl<'a> ChunkWriter<'a> {
+    pub fn new(
+        field: &Field,
+        leaf: Leaf,
+        column: &ColumnDescPtr,
+        (habits, position): (&'a Habits, u32),
+    ) -> ChunkWriter<'a> {
         ChunkWriter {
             column: column.clone(),
             candidates: choice::candidates(leaf.physical, field.hints_dictionary()),
@@ -70,6 +86,9 @@ impl ChunkWriter {
             mode: Mode::initial(leaf.physical),
             pages: Pages::default(),
             leaf,
+            habits,
+            position,
+            occasion: None,
         }
     }
 
@@ -104,30 +123,27 @@ impl ChunkWriter {
 
     /// The part of [`ChunkWriter::group_bytes`] that is due to blobs, or `None` if a staged blob is new.
     pub fn known_blob_bytes(&self) -> Option<usize> {
-        fn blobs(values: &Values) -> impl Iterator<Item = &[u8]> {
+        fn blobs(values: &Values) -> impl Iterator<Item = u64> {
             let is_blob =
-                |&&word: &&u64| values.kind == Kind::Bytes && length_of(word) >= BLOB_BYTES_MIN;
-            values.words.iter().filter(is_blob).map(|&word| values.bytes(word))
+                |&word: &u64| values.kind == Kind::Bytes && length_of(word) >= BLOB_BYTES_MIN;
+            values.words.iter().copied().filter(is_blob)
         }
         let Mode::Dictionary { distinct, .. } = &self.mode else {
             return blobs(&self.staged).next().is_none().then_some(0);
         };
-        let known = blobs(&self.staged).all(|blob| distinct.find(blob).is_some());
-
-        known.then(|| blobs(&distinct.values).map(|blob| 2 * blob.len() + blob.len() / 4).sum())
+        let known = blobs(&self.staged).all(|blob| distinct.find(&self.staged, blob).is_some());
+        known.then(|| {
+            blobs(&distinct.values).map(length_of).map(|bytes| 2 * bytes + bytes / 4).sum()
+        })
     }
 
     /// Stages `count` rows: the given rows of a column, or nulls.
-    pub fn stage(
-        &mut self,
-        source: Option<(&Column, &[u32])>,
-        count: usize,
-    ) -> Result<(), JoinError> {
+    pub fn stage(&mut self, source: Option<Source<'_>>, count: usize) -> Result<(), JoinError> {
         reserve(&mut self.definitions, count);
         let suits = match source {
             None => self.stage_nulls(count),
-            Some((column, rows)) if self.leaf.is_nested() => self.stage_nested(column, rows),
-            Some((column, rows)) => self.stage_flat(column, rows),
+            Some(source) if self.leaf.is_nested() => self.stage_nested(source.column, source.rows),
+            Some(source) => self.stage_flat(source),
         };
         suits.ok_or_else(|| {
             JoinError::Unwritable(format!("a value does not suit column {}", self.column.path()))
@@ -142,32 +158,29 @@ impl ChunkWriter {
         (self.leaf.definition_shift() == 0 || count == 0).then_some(())
     }
 
-    fn stage_flat(&mut self, Column { values, nulls }: &Column, rows: &[u32]) -> Option<()> {
-        let start = self.staged.len();
-        self.definitions.extend(rows.iter().map(|&row| u8::from(!nulls[row as usize])));
-        let defined = &self.definitions[self.definitions.len() - rows.len()..];
-        let words = &mut self.staged.words;
+    fn stage_flat(&mut self, Source { column, has_nulls, rows }: Source<'_>) -> Option<()> {
+        let (Column { values, nulls }, start) = (column, self.staged.len());
+        let (words, source) = (&mut self.staged.words, values.words.as_slice());
         reserve(words, rows.len());
-        words.extend(rows.iter().map(|&row| values.words[row as usize]));
-        if defined.contains(&0) {
-            let mut end = start;
-            for (at, &defined) in (start..).zip(defined) {
-                words[end] = words[at];
-                end += usize::from(defined);
+        words.extend(rows.iter().map(|&row| source[row as usize]));
+        if has_nulls {
+            self.definitions.extend(rows.iter().map(|&row| u8::from(!nulls[row as usize])));
+            let defined = &self.definitions[self.definitions.len() - rows.len()..];
+            let (added, mut kept) = (&mut words[start..], 0);
+            for (at, &defined) in defined.iter().enumerate() {
+                added[kept] = added[at];
+                kept += usize::from(defined);
             }
-            words.truncate(end);
-            (self.leaf.definition_shift() == 0).then_some(())?;
+            words.truncate(start + kept);
+            (self.leaf.definition_shift() == 0 || kept == rows.len()).then_some(())?;
+        } else {
+            self.definitions.resize(self.definitions.len() + rows.len(), 1);
         }
         if values.kind == Kind::Bytes {
-            let (data, mut memo) = (&mut self.staged.data, Memo::new());
-            for word in &mut words[start..] {
-                *word = memo.get(*word, || {
-                    let string = values.bytes(*word);
-                    reserve(data, string.len());
-                    data.extend_from_slice(string);
-                    place(data.len() - string.len(), string.len())
-                });
-            }
+            let copies = map_stretches(&words[start..], |places| {
+                copy_strings(values, places, &mut self.staged.data)
+            });
+            words[start..].copy_from_slice(&copies);
             let mut lengths = words[start..].iter().map(|&word| length_of(word));
             self.string_bytes += lengths.clone().sum::<usize>();
             if let Physical::Fixed(fixed) = self.leaf.physical {
@@ -210,6 +223,9 @@ impl ChunkWriter {
         is_last: bool,
         keep_bytes: usize,
     ) -> Result<()> {
+        if self.pages.data.is_empty() {
+            self.begin_chunk(is_last, keep_bytes);
+        }
         let mut body = Body::default();
         encode::levels(&self.repetitions, self.leaf.repetition_max(), &mut body);
         encode::levels(&self.definitions, self.leaf.definition_max(), &mut body);
@@ -225,6 +241,26 @@ impl ChunkWriter {
         }
         self.definitions.clear();
         self.pages.push(body, entries, encoding, zstd)
+    }
+
+    fn begin_chunk(&mut self, is_only_page: bool, keep_bytes: usize) {
+        let Mode::Dictionary { distinct, layout, len_when_chosen } = &mut self.mode else { return };
+        *distinct = Distinct::new(self.staged.kind, 0).sparing(keep_bytes / 4);
+        if self.string_bytes >= HABIT_VALUE_BYTES_MAX * self.staged.len() {
+            return;
+        }
+        let occasion = Occasion::of(self.position, &self.staged.words, is_only_page);
+        let habit = self.habits.recall(occasion);
+        self.occasion = Some((occasion, habit.is_some()));
+        match habit {
+            Some(Habit::Dictionary { layout: usual, len }) => {
+                (*layout, *len_when_chosen) = (usual, len)
+            }
+            Some(Habit::Direct(encoding)) => {
+                self.mode = Mode::Direct { encoding, pages_left: PAGES_PER_CHOICE }
+            }
+            None => {}
+        }
     }
 
     /// Does nothing, and says so, unless the page is best written with the dictionary.
@@ -315,8 +351,20 @@ impl ChunkWriter {
         zstd: &mut Compressor,
         sink: &mut Sink<'_>,
     ) -> Result<Chunk, JoinError> {
+        let habit = match self.mode {
+            Mode::Dictionary { ref distinct, layout, .. } => {
+                Habit::Dictionary { layout, len: distinct.len() }
+            }
+            Mode::Direct { encoding, .. } => Habit::Direct(encoding),
+        };
         self.end_dictionary(Mode::initial(self.leaf.physical), zstd).map_err(unwritable)?;
         let mut pages = std::mem::take(&mut self.pages);
+        let value_bytes = pages.stored_bytes as f32 / pages.entries as f32;
+        match self.occasion.take() {
+            Some((occasion, true)) => self.habits.check(occasion, value_bytes),
+            Some((occasion, false)) => self.habits.learn(occasion, habit, value_bytes),
+            None => {}
+        }
         pages.encodings.push(Encoding::RLE);
         let start = sink.position();
         pages.dictionary.iter().try_for_each(|page| sink.write(page))?;
@@ -325,4 +373,20 @@ impl ChunkWriter {
         let Pages { encodings, entries, raw_bytes, .. } = pages;
         Ok(Chunk { encodings, entries, raw_bytes, start, data_start, end: sink.position() })
     }
+}
+
+/// Appends the strings at `places` to `data`, and returns their places there.
+fn copy_strings(values: &Values, places: &[u64], data: &mut Vec<u8>) -> Vec<u64> {
+    let (mut copies, mut memo) = (vec![0; places.len()], Memo::new());
+    for (copy, &string) in copies.iter_mut().zip(places) {
+        *copy = memo.get(
+            string,
+            #[inline(always)]
+            || {
+                short::append(&values.data, string, data);
+                place(data.len() - length_of(string), length_of(string))
+            },
+        );
+    }
+    copies
 }

@@ -4,8 +4,9 @@ use parquet::basic::Encoding;
 
 use super::pages::Body;
 use crate::bits::{mask, pack, put_varint, width, zigzag};
-use crate::column::{Values, length_of};
+use crate::column::{Values, length_of, place, start_of};
 use crate::schema::Physical;
+use crate::short::{self, WINDOW_BYTES};
 
 const DELTA_BLOCK: usize = 128;
 const DELTA_MINIBLOCK: usize = 32;
@@ -18,24 +19,25 @@ pub fn values(
     words: &[u64],
     body: &mut Body,
 ) {
-    let strings = words.iter().map(|&word| values.bytes(word));
+    let append = |&word: &u64, out: &mut Vec<u8>| short::append(&values.data, word, out);
     let lengths = || words.iter().map(|&word| length_of(word) as u64).collect::<Vec<_>>();
     let string_bytes = || words.iter().map(|&word| length_of(word)).sum::<usize>();
     let narrow = matches!(physical, Physical::Int32 | Physical::Float);
     let out = &mut body.bytes;
+    out.reserve(words.len() * if narrow { 4 } else { 8 });
     match (encoding, physical) {
         (Encoding::PLAIN, Physical::Boolean) => {
             pack(words.iter().map(|word| word & 1), 1, words.len(), out)
         }
         (Encoding::PLAIN, Physical::Fixed(length)) => {
-            out.reserve_exact(length * words.len());
-            strings.for_each(|string| out.extend_from_slice(string));
+            out.reserve_exact(length * words.len() + WINDOW_BYTES);
+            words.iter().for_each(|word| append(word, out));
         }
         (Encoding::PLAIN, Physical::Bytes) => {
-            out.reserve_exact(string_bytes() + 4 * words.len());
-            for string in strings {
-                out.extend_from_slice(&(string.len() as u32).to_le_bytes());
-                out.extend_from_slice(string);
+            out.reserve_exact(string_bytes() + 4 * words.len() + WINDOW_BYTES);
+            for word in words {
+                out.extend_from_slice(&(length_of(*word) as u32).to_le_bytes());
+                append(word, out);
             }
         }
         (Encoding::PLAIN, _) if narrow => {
@@ -52,22 +54,23 @@ pub fn values(
         (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
             delta(&lengths(), 32, out);
             body.seam();
-            body.bytes.reserve_exact(string_bytes());
-            strings.for_each(|string| body.bytes.extend_from_slice(string));
+            body.bytes.reserve_exact(string_bytes() + WINDOW_BYTES);
+            words.iter().for_each(|word| append(word, &mut body.bytes));
         }
         (Encoding::DELTA_BYTE_ARRAY, _) => {
             let mut previous: &[u8] = &[];
             let share =
                 |string| shared_prefix(std::mem::replace(&mut previous, string), string) as u64;
-            let prefixes: Vec<u64> = strings.clone().map(share).collect();
+            let prefixes: Vec<u64> =
+                words.iter().map(|&word| values.bytes(word)).map(share).collect();
             let suffixes: Vec<u64> =
                 lengths().iter().zip(&prefixes).map(|(all, head)| all - head).collect();
             delta(&prefixes, 32, out);
             delta(&suffixes, 32, out);
             body.seam();
-            body.bytes.reserve_exact(suffixes.iter().sum::<u64>() as usize);
-            for (string, prefix) in strings.zip(prefixes) {
-                body.bytes.extend_from_slice(&string[prefix as usize..]);
+            body.bytes.reserve_exact(suffixes.iter().sum::<u64>() as usize + WINDOW_BYTES);
+            for ((&word, prefix), suffix) in words.iter().zip(prefixes).zip(suffixes) {
+                append(&place(start_of(word) + prefix as usize, suffix as usize), &mut body.bytes);
             }
         }
         _ => unreachable!("{encoding} is never chosen for {physical:?}"),

@@ -8,6 +8,7 @@ mod choice;
 mod chunk;
 mod encode;
 mod footer;
+mod habits;
 mod pages;
 
 use std::io::Write;
@@ -20,6 +21,7 @@ use crate::schema::Field;
 use crate::{Checksummer, ChunkSums, JoinError};
 use chunk::ChunkWriter;
 use footer::Footer;
+pub(crate) use habits::Habits;
 use pages::Compressor;
 
 const PAGE_ROWS_MAX: usize = 32 << 10;
@@ -29,7 +31,7 @@ const STAGED_BYTES_MAX: usize = 16 << 20;
 pub(crate) struct SegmentWriter<'a> {
     sink: Sink<'a>,
     footer: Footer,
-    chunks: Vec<ChunkWriter>,
+    chunks: Vec<ChunkWriter<'a>>,
     compressor: Compressor,
 
     staged_bytes_max: usize,
@@ -37,6 +39,15 @@ pub(crate) struct SegmentWriter<'a> {
     staged_rows: usize,
     group_rows: usize,
     decoded_bytes: u64,
+}
+
+/// Some rows of a column, in the order in which to write them.
+#[derive(Clone, Copy)]
+pub(crate) struct Source<'a> {
+    pub column: &'a Column,
+    /// Anywhere in the column.
+    pub has_nulls: bool,
+    pub rows: &'a [u32],
 }
 
 struct Sink<'a> {
@@ -63,6 +74,7 @@ impl<'a> SegmentWriter<'a> {
     /// A quarter of `memory_bytes` is for staging, a quarter for encoding, and half for a row group.
     pub fn new(
         fields: &[Field],
+        habits: &'a Habits,
         memory_bytes: usize,
         out: &'a mut dyn Write,
     ) -> Result<SegmentWriter<'a>, JoinError> {
@@ -70,8 +82,12 @@ impl<'a> SegmentWriter<'a> {
         let leaves =
             fields.iter().flat_map(|field| field.leaves().into_iter().map(move |it| (field, it)));
         let chunks = leaves.zip(footer.descriptor.columns());
-        let chunks =
-            chunks.map(|((field, leaf), column)| ChunkWriter::new(field, leaf, column)).collect();
+        let chunks = chunks
+            .zip(0..)
+            .map(|(((field, leaf), column), position)| {
+                ChunkWriter::new(field, leaf, column, (habits, position))
+            })
+            .collect();
         let mut sink = Sink { out, checksummer: Checksummer::new() };
         sink.write(b"PAR1")?;
         Ok(SegmentWriter {
@@ -99,7 +115,7 @@ impl<'a> SegmentWriter<'a> {
     /// Appends `rows` rows. For each leaf, `sources` has a column and the rows to take, or nulls.
     pub fn append<'c>(
         &mut self,
-        sources: impl Iterator<Item = Option<(&'c Column, &'c [u32])>>,
+        sources: impl Iterator<Item = Option<Source<'c>>>,
         rows: usize,
     ) -> Result<(), JoinError> {
         for (chunk, source) in self.chunks.iter_mut().zip(sources) {
@@ -125,7 +141,7 @@ impl<'a> SegmentWriter<'a> {
     /// at once.
     pub fn append_group<'c>(
         &mut self,
-        sources: impl Iterator<Item = Option<(&'c Column, &'c [u32])>>,
+        sources: impl Iterator<Item = Option<Source<'c>>>,
     ) -> Result<(), JoinError> {
         self.end_group()?;
         let mut written = Vec::new();

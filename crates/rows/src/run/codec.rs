@@ -9,13 +9,15 @@
 //! Bases and dictionaries are learnt from the first rows. Later rows that suit them badly only take
 //! more room. A code's length is in the low bits of its first byte, so it is read without a loop.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use crate::bits::{load, unzigzag, zigzag};
-use crate::column::{Batch, Column, Kind, Memo, Values, length_of, reserve};
+use crate::column::{Batch, Column, Kind, Values, length_of, place, reserve, start_of};
 use crate::distinct::Distinct;
 use crate::scale::{Decimals, Divisor};
+use crate::short::{self, WINDOW_BYTES};
 
 const NULL: u64 = 0;
 const VERBATIM: u64 = 1;
@@ -67,7 +69,8 @@ impl Encoder {
         let dictionaries = choose_entries(sample, dictionary_bytes_max);
         let learn = |(column, dictionary): (&Column, &Distinct)| match column.values.kind {
             Kind::Bytes => {
-                let ends = dictionary.values.words.iter().map(|&it| (it >> 32) as u32 + it as u32);
+                let ends =
+                    dictionary.values.words.iter().map(|&it| (start_of(it) + length_of(it)) as u32);
                 let entries = dictionary.values.data.as_slice().into();
                 ColumnCodec::Strings { bounds: [0].into_iter().chain(ends).collect(), entries }
             }
@@ -77,66 +80,96 @@ impl Encoder {
         Encoder { codec: Arc::new(Codec { columns }), dictionaries }
     }
 
-    /// Appends those of the first `rows` rows that `admit`, given a row and its size, agrees to.
+    /// Writes those of the first `rows` rows that `admit`, given a row and its size, agrees to, from
+    /// `at` on. It lengthens `out` as needed, and leaves anything in it after the rows.
     pub fn encode(
         &self,
         batch: &Batch,
         rows: usize,
-        out: &mut Vec<u8>,
+        (out, mut at): (&mut Vec<u8>, usize),
         mut admit: impl FnMut(usize, usize) -> bool,
     ) {
         let columns = batch.columns.iter().zip(&self.codec.columns).zip(&self.dictionaries);
         let columns: Vec<_> = columns
-            .map(|((column, codec), dictionary)| {
-                let (values, known) = (&column.values, dictionary.len() as u64);
-                let codes = match codec {
-                    ColumnCodec::Numbers(frame) => frame.codes(column, rows),
-                    ColumnCodec::Strings { .. } if known == 0 => {
-                        codes(column, rows, |word| 1 + length_of(word) as u64)
-                    }
-                    ColumnCodec::Strings { .. } => {
-                        let code = |word| match dictionary.find(values.bytes(word)) {
-                            Some(entry) => 1 + u64::from(entry),
-                            None => 1 + known + length_of(word) as u64,
-                        };
-                        let mut memo = Memo::new();
-                        codes(column, rows, |word| memo.get(word, || code(word)))
-                    }
-                };
-                let tailed = if values.kind == Kind::Bytes {
-                    2 + known..u64::MAX
-                } else {
-                    VERBATIM..VERBATIM + 1
-                };
-                (values, codes, tailed)
-            })
+            .map(|((column, codec), dictionary)| Coded::of(column, rows, codec, dictionary))
             .collect();
-
-        let (mut at, bytes_max) = (out.len(), batch.bytes() + 8);
-        reserve(out, bytes_max);
-        out.resize(at + bytes_max, 0);
+        let tail_bytes = columns.iter().flat_map(|it| &it.tails).map(|&tail| length_of(tail));
+        let end_max = at + 8 * rows * columns.len() + tail_bytes.sum::<usize>() + WINDOW_BYTES;
+        if end_max > out.len() {
+            reserve(out, end_max - out.len());
+            out.resize(end_max, 0);
+        }
         let bytes = out.as_mut_slice();
         for row in 0..rows {
             let start = at;
-            for (values, codes, tailed) in &columns {
-                let code = codes[row];
-                let length = usize::from(CODE_BYTES[(code | 1).ilog2() as usize]);
-                bytes[at..at + 8].copy_from_slice(&((code << 1 | 1) << (length - 1)).to_le_bytes());
-                at += length;
-                if code.wrapping_sub(tailed.start) < tailed.end - tailed.start {
-                    let word = values.words[row];
-                    let verbatim = word.to_le_bytes();
-                    let tail =
-                        if values.kind == Kind::Bytes { values.bytes(word) } else { &verbatim };
-                    bytes[at..at + tail.len()].copy_from_slice(tail);
-                    at += tail.len();
+            for Coded { stored, tails, data } in &columns {
+                bytes[at..at + 8].copy_from_slice(&stored[row].to_le_bytes());
+                at += stored[row].trailing_zeros() as usize + 1;
+                if let Some(&tail) = tails.get(row) {
+                    short::copy(data, tail, &mut bytes[at..]);
+                    at += length_of(tail);
                 }
             }
             if !admit(row, at - start) {
                 at = start;
             }
         }
-        out.truncate(at);
+    }
+}
+
+/// One column of some rows, ready to be interleaved with the others.
+struct Coded<'a> {
+    /// Codes, with their lengths in their low bits.
+    stored: Vec<u64>,
+    /// The places of the tails in `data`, unless no row has one.
+    tails: Vec<u64>,
+    data: Cow<'a, [u8]>,
+}
+
+impl<'a> Coded<'a> {
+    fn of(
+        column: &'a Column,
+        rows: usize,
+        codec: &ColumnCodec,
+        dictionary: &Distinct,
+    ) -> Coded<'a> {
+        let (values, known) = (&column.values, dictionary.len() as u64);
+        let words = &values.words[..rows];
+        let mut codes: Vec<u64> = match codec {
+            ColumnCodec::Numbers(frame) => frame.codes(words),
+            ColumnCodec::Strings { .. } if known == 0 => {
+                words.iter().map(|&word| 1 + length_of(word) as u64).collect()
+            }
+            ColumnCodec::Strings { .. } => {
+                let mut codes = vec![NULL; rows];
+                for (code, &word) in codes.iter_mut().zip(words) {
+                    let entry = if word == 0 { None } else { dictionary.find(values, word) };
+                    *code = 1 + entry.map_or(known + length_of(word) as u64, u64::from);
+                }
+                codes
+            }
+        };
+        if column.has_nulls() {
+            let pairs = codes.iter_mut().zip(&column.nulls);
+            pairs.for_each(|(code, &null)| *code = if null { NULL } else { *code });
+        }
+
+        let (mut tails, mut data) = (Vec::new(), Cow::Borrowed(values.data.as_slice()));
+        let any = |is_tailed: fn(u64, u64) -> bool| {
+            codes.iter().fold(false, |any, &code| any | is_tailed(code, known))
+        };
+        if values.kind == Kind::Bytes && any(|code, known| code > 1 + known) {
+            let pairs = codes.iter().zip(words);
+            tails.extend(pairs.map(|(&code, &word)| if code > 1 + known { word } else { 0 }));
+        } else if values.kind != Kind::Bytes && any(|code, _| code == VERBATIM) {
+            let tail = |(row, &code)| place(8 * row, if code == VERBATIM { 8 } else { 0 });
+            tails.extend(codes.iter().enumerate().map(tail));
+            data = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        }
+        for code in &mut codes {
+            *code = (*code << 1 | 1) << (CODE_BYTES[(*code | 1).ilog2() as usize] - 1);
+        }
+        Coded { stored: codes, tails, data }
     }
 }
 
@@ -170,19 +203,22 @@ impl Codec {
                 }
                 ColumnCodec::Strings { bounds, entries } => {
                     let code = code as usize;
-                    let value = match code.checked_sub(bounds.len()) {
+                    let (data, string) = match code.checked_sub(bounds.len()) {
                         Some(length) => {
                             at += length;
-                            &bytes[at - length..at]
+                            (bytes, place(at - length, length))
                         }
-                        None => &entries[bounds[code.max(1) - 1] as usize..bounds[code] as usize],
+                        None => {
+                            let start = bounds[code.max(1) - 1] as usize;
+                            (&**entries, place(start, bounds[code] as usize - start))
+                        }
                     };
                     match column {
                         Some(column) if code == 0 => column.push_null(),
                         Some(column) => {
-                            column.values.push_bytes(value);
+                            column.values.push_string(data, string);
                             column.nulls.push(false);
-                            appended += value.len();
+                            appended += length_of(string);
                         }
                         None => {}
                     }
@@ -217,14 +253,15 @@ impl Frame {
         Frame { decimals, base, divisor: Divisor::of(distances) }
     }
 
-    fn codes(&self, column: &Column, rows: usize) -> Vec<u64> {
+    fn codes(&self, words: &[u64]) -> Vec<u64> {
         if self.decimals.is_some() || self.divisor.value > 1 {
-            return codes(column, rows, |word| self.code(word));
+            return words.iter().map(|&word| self.code(word)).collect();
         }
-        codes(column, rows, |word| match zigzag(word.wrapping_sub(self.base)) {
+        let code = |word: &u64| match zigzag(word.wrapping_sub(self.base)) {
             distance if distance < (1 << CODE_BITS_MAX) - 2 => distance + 2,
             _ => VERBATIM,
-        })
+        };
+        words.iter().map(code).collect()
     }
 
     #[inline]
@@ -241,12 +278,6 @@ impl Frame {
         let number = unzigzag(code - 2).wrapping_mul(self.divisor.value).wrapping_add(self.base);
         self.decimals.map_or(number, |decimals| decimals.float(number))
     }
-}
-
-#[inline]
-fn codes(column: &Column, rows: usize, mut code: impl FnMut(u64) -> u64) -> Vec<u64> {
-    let rows = column.values.words[..rows].iter().zip(&column.nulls);
-    rows.map(|(&word, &null)| if null { NULL } else { code(word) }).collect()
 }
 
 /// Gives the room to the strings that repeat most, whichever columns they are in.

@@ -1,6 +1,9 @@
 //! Keeping resident memory close to the bytes in use, which are what a worker's budget counts.
 //!
-//! The allocator is the system's. `journal/allocator.md` has the figures behind these settings.
+//! Large buffers come from [`pages`], and all else from the system's allocator.
+//! `journal/allocator.md` has the figures behind these settings.
+
+mod pages;
 
 use std::fs;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -9,6 +12,9 @@ use std::time::Duration;
 
 use lazyjoin_model::MIB;
 use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: pages::Recycler = pages::Recycler::new();
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A process that used less of the processor than this since the last check is idle.
@@ -23,6 +29,8 @@ const EXCESS_BYTES_MAX: u64 = 40 * MIB;
 /// at other times would only cost page faults.
 pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
     glibc::tune(threads);
+    // The rest of the bound is for small allocations, of which blocks and indexes can be many.
+    ALLOCATOR.keep_up_to((memory_bytes / 4 * 3 + 16 * MIB) as usize);
     let (alive, ended) = mpsc::channel::<()>();
     thread::scope(|scope| {
         scope.spawn(move || {
@@ -32,6 +40,7 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
                 cpu_time_before = cpu_time();
                 let near_bound = memory_bytes.saturating_add(EXCESS_BYTES_MAX);
                 if resident_bytes() > Some(if idle { IDLE_RESIDENT_BYTES } else { near_bound }) {
+                    ALLOCATOR.return_free_pages();
                     glibc::return_free_pages();
                 }
             }
@@ -65,9 +74,9 @@ mod glibc {
     /// Each arena keeps its own free memory, but threads that share one wait for each other.
     pub fn tune(threads: usize) {
         let settings = [
-            (libc::M_ARENA_MAX, threads as libc::c_int + 2),
+            (libc::M_ARENA_MAX, threads.min(8) as libc::c_int + 2),
             (libc::M_MMAP_THRESHOLD, 1 << 20),
-            (libc::M_TRIM_THRESHOLD, 2 << 20),
+            (libc::M_TRIM_THRESHOLD, 1 << 20),
         ];
         for (parameter, value) in settings {
             // SAFETY: `mallopt` takes plain integers, and no other thread is allocating yet.
