@@ -5,7 +5,7 @@ import pickle
 import shutil
 import signal
 from collections.abc import Callable
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import duckdb
@@ -30,6 +30,8 @@ def test_a_join_from_start_to_end(cluster: Cluster, client: Client, tmp_path: Pa
     ).fetchall()
     assert duckdb.from_arrow(client.read("out")).order("scan").fetchall() == expected
 
+    client.report(summary.job_id, tmp_path / "report.html")
+    assert summary.job_id in (tmp_path / "report.html").read_text()
     client.export("out", tmp_path / "out")
     assert pq.read_table(tmp_path / "out").num_rows == SCANS
     client.drop("out")
@@ -43,10 +45,12 @@ def test_every_option_reaches_the_join(client: Client) -> None:
         "suffixes": ("", "_later"),
         "select": ["scan_later", "scan"],
         "placement": "even",
+        "deadline": datetime(2020, 1, 1),
     }
     plan = client.dry_run("scans", "scans", on="id", into="out", **options)
     assert [column["name"] for column in plan["columns"]] == ["scan_later", "scan"]
-    client.join("scans", "scans", on={"id": "id"}, into="out", **options)
+    summary = client.join("scans", "scans", on={"id": "id"}, into="out", **options)
+    assert any("deadline" in warning for warning in summary.warnings)
     rows = client.read("out").to_arrow().sort_by("scan").to_pydict()
     assert rows == {"scan_later": list(range(2001, 2010)), "scan": list(range(1, 10))}
 

@@ -145,7 +145,9 @@ pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {
              `lazyjoin job {name}` shows how it ends",
             job.request.into
         );
-        return Err(Stop { state: "running", ..Stop::failed(message) }.of_job(name));
+        return Err(
+            Stop { state: "running", kind: "too_late", ..Stop::failed(message) }.of_job(name)
+        );
     }
     Ok(describe(&job))
 }

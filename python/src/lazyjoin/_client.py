@@ -29,6 +29,11 @@ class JobOptions(TypedDict, total=False):
     """Called about twice a second. `True`, the default, shows progress on stderr."""
 
 
+class AttachOptions(JobOptions, total=False):
+    allow_absent_workers: bool
+    """Go ahead without the workers that are down, even if some file may lie only with them."""
+
+
 class JoinOptions(JobOptions, total=False):
     how: Literal["inner", "left", "right", "full", "semi", "anti"]
     left_where: str
@@ -38,6 +43,8 @@ class JoinOptions(JobOptions, total=False):
     """For the columns that both tables have."""
     select: Sequence[str]
     placement: Literal["lazy", "weighted", "even"]
+    deadline: Duration | datetime
+    """Warn if the join will not commit by then. It never cancels. A string may be `06:00`."""
 
 
 class Client:
@@ -67,6 +74,9 @@ class Client:
         self, left: str, right: str, *, on: Keys, into: str, **options: Unpack[JoinOptions]
     ) -> Summary:
         """Joins two tables into a third, and waits for the commit.
+
+        Any of the three may be a folder in S3, `s3://BUCKET/FOLDER/`. A result there is a Delta
+        table.
 
         `on` is a column, several, or a mapping from left names to right names. An exception in
         this process, such as Ctrl-C, leaves the job running: `cancel` stops it.
@@ -128,8 +138,12 @@ class Client:
     def job(self, job_id: str) -> Job:
         return Job.from_json(self._ask("job", [job_id], {}))
 
+    def report(self, job_id: str, file: Path) -> None:
+        """Saves a join's timeline and links as one HTML file."""
+        self._ask("job", [job_id], {"report": file})
+
     def cancel(self, job_id: str) -> Job:
-        """Raises `FailedError`, of the kind `too_late`, if the job has committed."""
+        """Raises `FailedError`, of the kind `too_late`, if the job is bound to commit."""
         with self._start("cancel", [job_id], {}) as run:
             return Job.from_json(run.finish(changes=True, job_id=job_id))
 
@@ -198,6 +212,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags.append(f"{flag}={os.fspath(value)}")
             case timedelta():
                 flags.append(f"{flag}={value // timedelta(milliseconds=1)}ms")
+            case datetime():
+                flags.append(f"{flag}={value.astimezone(UTC).isoformat()}")
             case Mapping():
                 flags.append(f"{flag}={','.join(f'{a}={b}' for a, b in value.items())}")
             case Sequence():

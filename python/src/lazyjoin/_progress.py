@@ -28,7 +28,7 @@ class SlowLink:
 class Progress:
     job_id: str
     phase: str
-    """`waiting`, `scanning`, `shuffling`, `copying` or `committing`."""
+    """`waiting`, `scanning`, `shuffling`, `copying`, `publishing` or `committing`."""
     fraction: float
     """From 0 to 1. It can fall, when work is lost."""
     seconds_left: float | None
