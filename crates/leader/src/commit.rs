@@ -19,6 +19,7 @@ use crate::outbox::{Subject, Topic};
 const DOUBT_AFTER: Duration = Duration::from_secs(3);
 /// Going through the ledger for every answer would be quadratic in a large cluster.
 const ATTEMPT_GAP: Duration = Duration::from_millis(50);
+const ATTEMPT_GAP_PER_SEGMENT: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(crate) struct Committer {
@@ -60,8 +61,9 @@ impl Join {
             return;
         };
         let committer = &mut self.committer;
-        let is_recent = committer.attempted_at.is_some_and(|at| now < at + ATTEMPT_GAP);
-        if is_recent && !committer.asked.is_empty() {
+        let gap = ATTEMPT_GAP.max(ATTEMPT_GAP_PER_SEGMENT * view.ledger.segments().len() as u32);
+        let is_recent = committer.attempted_at.is_some_and(|at| now < at + gap);
+        if is_recent && (!committer.asked.is_empty() || self.schedule.is_copying()) {
             return;
         }
         committer.attempted_at = Some(now);

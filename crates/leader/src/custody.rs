@@ -25,6 +25,7 @@ const REPAIRS_PER_WORKER: usize = 3;
 pub(crate) struct Custody {
     /// The workers that have listed their store in their present session.
     shown: BTreeSet<WorkerId>,
+    inventories_due: BTreeSet<WorkerId>,
     repairs: Copies,
     repairs_reviewed_at: Duration,
     newest_tombstone: Option<JobId>,
@@ -37,6 +38,7 @@ impl Custody {
     pub fn new(catalog: &Catalog) -> Custody {
         Custody {
             shown: BTreeSet::new(),
+            inventories_due: BTreeSet::new(),
             repairs: Copies::default(),
             repairs_reviewed_at: Duration::ZERO,
             newest_tombstone: catalog.tables().tombstones().next_back(),
@@ -57,16 +59,31 @@ impl Custody {
         self.repairs.forget(worker);
     }
 
-    pub fn take_inventory(&self, worker: WorkerId, cluster: &mut Cluster) {
+    /// Has the worker list its store, at the next review.
+    pub fn take_inventory(&mut self, worker: WorkerId) {
+        self.inventories_due.insert(worker);
+    }
+
+    /// One pass over all files serves all the workers that have come since the last.
+    fn ask_for_inventories(&mut self, cluster: &mut Cluster) {
+        if self.inventories_due.is_empty() {
+            return;
+        }
+        let due = std::mem::take(&mut self.inventories_due).into_iter();
+        let mut credited = BTreeMap::from_iter(due.map(|worker| (worker, Vec::new())));
         let catalog = cluster.catalog();
         let files = catalog.tables().versions().flat_map(|version| &version.table.files);
-        let published = files.filter(|file| file.holders.contains(&worker));
-        let published = published.filter_map(|file| file.location.segment());
+        let published = files.filter_map(|file| Some((file.location.segment()?, &file.holders)));
+        let published = published.flat_map(|(id, all)| all.iter().map(move |&holder| (id, holder)));
         let joins = catalog.jobs().all_running().iter().flat_map(|job| &job.join);
         let accepted = joins.flat_map(|join| join.ledger.segments());
-        let accepted = accepted.filter(|it| it.is_held_by(worker)).map(|it| it.segment.id);
-        let credited = published.chain(accepted).collect();
-        cluster.outbox.ask(worker, Question::Inventory(None), Topic::Inventory(credited));
+        let accepted = accepted.flat_map(|it| it.holders().map(|holder| (it.segment.id, holder)));
+        for (segment, holder) in published.chain(accepted) {
+            credited.entry(holder).and_modify(|segments| segments.push(segment));
+        }
+        for (worker, segments) in credited {
+            cluster.outbox.ask(worker, Question::Inventory(None), Topic::Inventory(segments));
+        }
     }
 
     /// Returns the copies that the worker was credited with, and does not have.
@@ -115,13 +132,14 @@ impl Custody {
         for ((job, worker), _) in self.sweeps.extract_if(.., |_, at| *at <= now) {
             cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }
+        self.ask_for_inventories(cluster);
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
         }
         self.repairs_reviewed_at = now;
         for worker in cluster.outbox.sessions() {
             if !self.has_shown(worker) && !cluster.outbox.is_asking(worker, is_listing) {
-                self.take_inventory(worker, cluster);
+                self.take_inventory(worker);
             }
         }
         self.repair(cluster);

@@ -90,7 +90,7 @@ impl Leader {
             {
                 tracing::info!(%worker, address = %self.cluster.address(worker), "a worker has retired");
                 self.end_session(worker);
-                self.awaited.remove(&worker);
+                self.gathering.excuse(worker);
                 self.cluster.outbox.push(Action::EndSession(worker));
                 self.cluster.log.apply_surely(Command::Retire(worker));
             }

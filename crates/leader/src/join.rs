@@ -101,7 +101,10 @@ impl Join {
         if holdings.take_if(is_stale).is_some() {
             cluster.outbox.order(worker, Order::Close(self.job));
         }
-        cluster.outbox.order(worker, Order::Open(self.brief.clone()));
+        // The popular keys can take a megabyte, which a new leader's link has no time for.
+        if holdings.is_none() {
+            cluster.outbox.order(worker, Order::Open(self.brief.clone()));
+        }
         self.committer.forget(worker);
         self.drive(cluster, |schedule, view, out| schedule.adopt(worker, holdings, view, out));
     }

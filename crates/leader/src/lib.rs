@@ -11,6 +11,7 @@ mod commit;
 mod custody;
 mod departures;
 mod forecast;
+mod gathering;
 mod history;
 mod join;
 mod load;
@@ -29,7 +30,7 @@ mod succession;
 mod summary;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
@@ -41,6 +42,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::custody::Custody;
+use crate::gathering::Gathering;
 use crate::log::Log;
 use crate::objects::Tidying;
 use crate::outbox::{Outbox, Topic};
@@ -52,8 +54,6 @@ use crate::succession::{Succession, coordinators};
 
 /// How often the leader shows that it lives, and how often idle workers do.
 const IDLE_PACE: Duration = Duration::from_millis(500);
-/// How long workers take to find a new leader.
-const GATHERING_MAX: Duration = Duration::from_millis(1500);
 /// Workers that are started together enrol within this of each other.
 const ENROLMENT_GAP: Duration = Duration::from_millis(300);
 const RATES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
@@ -69,8 +69,7 @@ pub struct Leader {
     succession: Succession,
     /// Workers that were welcomed, and have yet to say what they hold.
     greeted: BTreeMap<WorkerId, Capacity>,
-    /// Members of the roster that have had no session in this term.
-    awaited: BTreeSet<WorkerId>,
+    gathering: Gathering,
     /// Members of the roster that the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
     enrolled_at: Option<Duration>,
@@ -147,7 +146,7 @@ impl Leader {
             polls: Vec::new(),
             succession: Succession::default(),
             greeted: BTreeMap::new(),
-            awaited: catalog.roster().iter().map(|(worker, _)| worker).collect(),
+            gathering: Gathering::new(catalog.roster().iter().map(|(worker, _)| worker).collect()),
             newcomers: Vec::new(),
             enrolled_at: None,
             paced: None,
@@ -205,8 +204,7 @@ impl Leader {
 
     /// What must now be done, in order. Calling it once after many inputs batches the log.
     pub fn take_actions(&mut self) -> Vec<Action> {
-        let is_early = self.cluster.fleet.now() < GATHERING_MAX * 2;
-        let awaited = if is_early { self.awaited.len() } else { 0 };
+        let awaited = self.gathering.expected(self.cluster.fleet.now());
         let Cluster { log, fleet, outbox, .. } = &mut self.cluster;
         log.advance(fleet, awaited, outbox);
         outbox.take_actions()
@@ -218,6 +216,7 @@ impl Leader {
 
     fn tick(&mut self) {
         self.cluster.fleet.tick();
+        self.gathering.tick(self.cluster.fleet.now());
         for worker in self.cluster.outbox.sessions() {
             // It would otherwise be sent orders without end. If it wakes, it will call again.
             if self.cluster.fleet.state(worker) == WorkerState::Down {
@@ -255,7 +254,7 @@ impl Leader {
     fn begin_session(&mut self, worker: WorkerId, holdings: Holdings) {
         let Some(capacity) = self.greeted.remove(&worker) else { return };
         self.announce_peers();
-        self.awaited.remove(&worker);
+        let is_last = self.gathering.arrive(worker, self.cluster.fleet.now());
         let cluster = &mut self.cluster;
         cluster.fleet.connect(worker, capacity);
         cluster.fleet.set_retiring(worker, !cluster.catalog().roster().stays(worker));
@@ -267,8 +266,11 @@ impl Leader {
             cluster.outbox.order(worker, order);
         }
         cluster.log.show_mark(worker, &mut cluster.outbox);
-        self.custody.take_inventory(worker, cluster);
+        self.custody.take_inventory(worker);
         self.adopt(worker, holdings);
+        if is_last {
+            self.review_runs();
+        }
     }
 
     fn end_session(&mut self, worker: WorkerId) {
@@ -289,9 +291,9 @@ impl Leader {
     fn is_gathering(&self) -> bool {
         let now = self.cluster.fleet.now();
         let needed = if self.settings.one_copy { 1 } else { 2 };
-        let is_short = !self.awaited.is_empty() || self.cluster.fleet.live().count() < needed;
+        let is_short = !self.gathering.is_complete() || self.cluster.fleet.live().count() < needed;
         let is_growing = self.enrolled_at.is_some_and(|at| now < at + ENROLMENT_GAP);
-        (is_short && now < GATHERING_MAX) || (is_growing && !self.settings.one_copy)
+        (is_short && !self.gathering.has_ended()) || (is_growing && !self.settings.one_copy)
     }
 
     fn event(&mut self, worker: WorkerId, event: Event) {

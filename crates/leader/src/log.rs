@@ -13,9 +13,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
-use lazyjoin_model::{JobId, Mark, WorkerId, witnesses_needed};
+use lazyjoin_model::{Address, JobId, Mark, Table, WorkerId, witnesses_needed};
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::session::{Answer, Question};
+use serde::Serialize;
 
 use crate::Action;
 use crate::outbox::{Outbox, Topic};
@@ -50,6 +51,14 @@ struct Round {
     synced: BTreeSet<WorkerId>,
     failed: BTreeSet<WorkerId>,
     keepers: Vec<WorkerId>,
+}
+
+/// A table as it is kept beside its data.
+#[derive(Serialize)]
+struct Manifest<'a> {
+    name: Option<&'a str>,
+    table: &'a Table,
+    workers: Vec<Option<&'a Address>>,
 }
 
 struct Held {
@@ -226,12 +235,10 @@ impl Log {
         let stored = self.catalog.tables().version(job).filter(|it| it.redundancy.is_some());
         let Some(version) = stored else { return Vec::new() };
         let name = self.catalog.tables().all_named().find(|(_, it)| it.table.job == job);
-        let manifest = serde_json::json!({
-            "name": name.map(|(name, _)| name),
-            "workers": Vec::from_iter(self.catalog.roster().addresses()),
-            "table": version.table,
-        });
-        let manifest: Arc<str> = manifest.to_string().into();
+        let name = name.map(|(name, _)| name);
+        let workers = self.catalog.roster().addresses().collect();
+        let manifest = serde_json::to_string(&Manifest { name, table: &version.table, workers });
+        let manifest: Arc<str> = manifest.expect("a manifest has no maps").into();
 
         let mut keepers = Vec::new();
         for &holder in version.table.files.iter().flat_map(|file| &file.holders) {

@@ -176,7 +176,7 @@ impl Leader {
     }
 
     pub(crate) fn review_runs(&mut self) {
-        if !self.is_gathering() || self.cluster.fleet.now() > crate::GATHERING_MAX {
+        if !self.is_gathering() || self.gathering.has_ended() {
             for run in self.runs.values_mut() {
                 run.review(&mut self.cluster);
             }

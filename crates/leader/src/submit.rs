@@ -13,7 +13,8 @@ use rand::Rng;
 use crate::forecast::forecast;
 use crate::planning::{Planned, Planning};
 use crate::runs::Run;
-use crate::{GATHERING_MAX, Leader, Ticket};
+use crate::gathering::GATHERING_TIME;
+use crate::{Leader, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;
 
@@ -35,7 +36,7 @@ pub(crate) enum Aim {
 
 impl Leader {
     pub(crate) fn submit(&mut self, ticket: Ticket, request: JobRequest, aim: Aim) {
-        let gathering_until = Some(self.cluster.fleet.now() + GATHERING_MAX);
+        let gathering_until = Some(self.cluster.fleet.now() + GATHERING_TIME);
         let planning = Planning::new(ticket, self.cluster.random.random());
         self.submissions.push(Submission { ticket, request, aim, gathering_until, planning });
         self.review_submissions();

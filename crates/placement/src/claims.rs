@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{Region, SegmentId, WorkerId};
+use lazyjoin_model::{Cover, Region, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Claim, Written};
 
 use crate::ByWorker;
@@ -17,8 +17,9 @@ use crate::ByWorker;
 #[derive(Clone, Debug)]
 pub(crate) struct Claims {
     unclaimed: Region,
-    open: BTreeMap<SegmentId, Open>,
-    by_worker: ByWorker<BTreeSet<SegmentId>>,
+    /// In the order of their ids. Most decisions go through all the claims of one worker.
+    open: ByWorker<Vec<Open>>,
+    workers: BTreeMap<SegmentId, WorkerId>,
     spares: BTreeSet<SegmentId>,
 }
 
@@ -48,52 +49,55 @@ impl Claims {
     pub fn new(uncovered: Region) -> Claims {
         Claims {
             unclaimed: uncovered,
-            open: BTreeMap::new(),
-            by_worker: ByWorker::default(),
+            open: ByWorker::default(),
+            workers: BTreeMap::new(),
             spares: BTreeSet::new(),
         }
     }
 
     /// The claim is a spare unless all of its cells were unclaimed.
     pub fn insert(&mut self, open: Open) {
-        self.by_worker[open.worker].insert(open.claim.id);
+        let own = &mut self.open[open.worker];
+        own.insert(own.partition_point(|it| it.claim.id < open.claim.id), open);
         self.spares.insert(open.claim.id);
-        self.open.insert(open.claim.id, open);
+        let earlier = self.workers.insert(open.claim.id, open.worker);
+        assert!(earlier.is_none(), "a claim is opened once");
         self.promote(open.claim.id);
     }
 
     /// Makes a spare count again, if nobody has claimed any of its cells.
     pub fn promote(&mut self, id: SegmentId) -> bool {
-        let cover = self.open[&id].claim.cover;
-        let is_free = self.is_spare(id) && self.unclaimed.encloses(cover);
+        let is_free = self.is_spare(id) && self.unclaimed.encloses(self.cover(id));
         if is_free {
             self.spares.remove(&id);
-            self.unclaimed.remove(cover);
+            self.unclaimed.remove(self.cover(id));
         }
         is_free
     }
 
     pub fn make_spare(&mut self, id: SegmentId) {
         if self.spares.insert(id) {
-            self.unclaimed.insert(self.open[&id].claim.cover);
+            self.unclaimed.insert(self.cover(id));
         }
     }
 
     pub fn remove(&mut self, id: SegmentId) -> Open {
         self.make_spare(id);
         self.spares.remove(&id);
-        let open = self.open.remove(&id).expect("the claim is open");
-        self.by_worker[open.worker].remove(&id);
-        open
+        let (worker, at) = self.position(id).expect("the claim is open");
+        self.workers.remove(&id);
+        self.open[worker].remove(at)
     }
 
     /// The other open claims that share cells with this one.
     pub fn rivals(&self, id: SegmentId) -> Vec<SegmentId> {
-        let cover = self.open[&id].claim.cover;
-        let overlaps =
-            |other: &SegmentId| *other != id && self.open[other].claim.cover.overlaps(cover);
+        let cover = self.cover(id);
+        let overlaps = |other: &SegmentId| *other != id && self.cover(*other).overlaps(cover);
         match self.is_spare(id) {
-            true => self.open.keys().copied().filter(overlaps).collect(),
+            true => {
+                let sharing = self.all().filter(|open| open.claim.cover.overlaps(cover));
+                sharing.map(|open| open.claim.id).filter(|&other| other != id).collect()
+            }
             false => self.spares.iter().copied().filter(overlaps).collect(),
         }
     }
@@ -108,11 +112,11 @@ impl Claims {
     }
 
     pub fn get(&self, id: SegmentId) -> Option<&Open> {
-        self.open.get(&id)
+        self.position(id).map(|(worker, at)| &self.open[worker][at])
     }
 
     pub fn get_mut(&mut self, id: SegmentId) -> Option<&mut Open> {
-        self.open.get_mut(&id)
+        self.position(id).map(|(worker, at)| &mut self.open[worker][at])
     }
 
     pub fn is_spare(&self, id: SegmentId) -> bool {
@@ -120,11 +124,11 @@ impl Claims {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Open> {
-        self.open.values()
+        self.open.iter().flat_map(|(_, own)| own)
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Open> {
-        self.open.values_mut()
+        self.open.values_mut().flatten()
     }
 
     /// All but the spares.
@@ -133,12 +137,21 @@ impl Claims {
     }
 
     pub fn counted_len(&self) -> usize {
-        self.open.len() - self.spares.len()
+        self.workers.len() - self.spares.len()
     }
 
     /// Oldest first, spares included.
     pub fn of(&self, worker: WorkerId) -> impl Iterator<Item = &Open> {
-        self.by_worker[worker].iter().map(|id| &self.open[id])
+        self.open[worker].iter()
+    }
+
+    fn position(&self, id: SegmentId) -> Option<(WorkerId, usize)> {
+        let worker = *self.workers.get(&id)?;
+        Some((worker, self.open[worker].partition_point(|open| open.claim.id < id)))
+    }
+
+    fn cover(&self, id: SegmentId) -> Cover {
+        self.get(id).expect("the claim is open").claim.cover
     }
 }
 

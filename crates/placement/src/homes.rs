@@ -145,8 +145,10 @@ impl Schedule {
         let side = self.homes.side;
         for (at, home) in self.homes.homes.iter_mut().enumerate() {
             // So far it is a count of cells. The floor tells a home with no rows from a claimed one.
-            let bytes = self.sizes.cost(home.cover).max(1.0);
-            home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
+            if home.unclaimed_bytes > 0.0 {
+                let bytes = self.sizes.cost(home.cover).max(1.0);
+                home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
+            }
             let splits = view.ledger.extent().splits_read(home.cover, side);
             home.own_part = self.senders.part_assigned(home.owner, side, splits);
             home.is_kept = self.homes.by_owner[home.owner] == Some(at)

@@ -29,6 +29,11 @@ impl Schedule {
 
     /// How much of the job is done, from 0 to 1.
     pub fn fraction(&self, view: View) -> f64 {
+        if !self.is_started {
+            let whole = view.ledger.extent().whole();
+            let left = view.ledger.uncovered().covers().map(|cover| cover.cells()).sum::<u128>();
+            return 1.0 - left as f64 / whole.cells() as f64;
+        }
         let outlook = &self.outlook;
         let whole = self.sizes.bytes(self.sizes.shuffled())
             + self.sizes.bytes(view.ledger.extent().whole()) * outlook.result_ratio();

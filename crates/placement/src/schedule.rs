@@ -50,7 +50,7 @@ pub struct Schedule {
     /// How many workers a warning has named as sharing an uplink.
     pub(crate) named_sharing: usize,
     /// Until the first review, workers are only saying what they hold.
-    is_started: bool,
+    pub(crate) is_started: bool,
     announced_at: Duration,
 }
 
@@ -141,7 +141,9 @@ impl Schedule {
             self.drop_claim(id, out);
         }
         self.order(worker, JobOrder::Window(self.window.span()), out);
-        out.push(Step::Order(worker, self.senders.all_sources()));
+        if self.is_started {
+            self.senders.note_newcomer(worker);
+        }
 
         let Some(holdings) = holdings else { return };
         for scanned in &holdings.scanned {

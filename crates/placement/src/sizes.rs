@@ -5,10 +5,14 @@
 //! partition is cut along its splits: one side's if that side is large, and both, into a grid, if
 //! both are.
 
+mod excess;
+
 use std::collections::BTreeMap;
 
 use lazyjoin_model::{Cover, Extent, Plan, Region, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
+
+use self::excess::Excess;
 
 /// A claim may yield this many times the rows of an ordinary one before it must be cut.
 const RESULT_ROWS_SLACK: f64 = 4.0 * REPEAT_DISCOUNT;
@@ -43,9 +47,7 @@ struct Axis {
 
 #[derive(Clone, Debug, Default)]
 struct Hot {
-    /// Bytes beyond the even share, for each split and in all.
-    excess: Sides<BTreeMap<u32, f32>>,
-    excess_total: Sides<f64>,
+    excess: Sides<Excess>,
     /// The size of its result for each product of left and right bytes, once a claim has found it
     /// too large. It is zero for a suspect, which is claimed alone to find out.
     yield_per_pair: Option<f64>,
@@ -89,8 +91,7 @@ impl Sizes {
             let share = run_bytes as f64 / scanned.run_bytes.max(1) as f64;
             let excess = (shipped * share - even_share).max(0.0);
             let hot = self.hot.entry(partition).or_default();
-            hot.excess[side].insert(index, excess as f32);
-            hot.excess_total[side] += excess;
+            hot.excess[side].add(index, excess);
             axis.even_bytes[kind] -= excess;
         }
     }
@@ -133,8 +134,8 @@ impl Sizes {
             return axis.bytes(splits) * axis.passing_part * width(self.extent.whole().partitions);
         }
         let excess = |hot: &Hot| match splits.len() == self.extent.splits[side] {
-            true => hot.excess_total[side],
-            false => hot.excess[side].range(splits.iter()).map(|(_, &b)| f64::from(b)).sum(),
+            true => hot.excess[side].total_bytes(),
+            false => hot.excess[side].bytes_in(splits),
         };
         let excess: f64 = self.hot.range(cover.partitions.iter()).map(|(_, hot)| excess(hot)).sum();
         // What has not been scanned is taken to be like what has.

@@ -46,14 +46,14 @@ impl Patience {
 
 impl Schedule {
     pub(crate) fn unstick(&mut self, view: View, out: &mut Vec<Step>) {
-        let are_sources_ready = self.senders.are_ready();
+        let (are_sources_ready, cut_off) = (self.senders.are_ready(), self.senders.cut_off(view));
         let can_hand_over = view.fleet.willing().any(|worker| {
             !self.receivers[worker].cut_off
                 && self.shares.speed_both_ways(view.fleet, worker) >= SLOW
         });
         for (worker, _) in view.roster.iter() {
             let is_live = view.fleet.is_live(worker);
-            self.receivers[worker].cut_off = is_live && self.senders.is_cut_off(worker, view);
+            self.receivers[worker].cut_off = cut_off.contains(&worker);
             self.review_standing(worker, are_sources_ready, view, out);
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
             if is_live && is_slow && can_hand_over && !self.shares.are_fixed() {

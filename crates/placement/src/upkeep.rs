@@ -59,6 +59,11 @@ impl Schedule {
         }
     }
 
+    /// Whether any segment is waiting for a copy.
+    pub fn is_copying(&self) -> bool {
+        self.copies.wanted().len() > 0
+    }
+
     pub(crate) fn keep_up(&mut self, view: View, out: &mut Vec<Step>) {
         let (fleet, now) = (view.fleet, view.fleet.now());
         let wait_seconds = (self.outlook.seconds_left * WAIT_PART).min(WAIT_MAX.as_secs_f64());

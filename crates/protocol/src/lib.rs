@@ -9,5 +9,6 @@ pub mod forecast;
 pub mod objects;
 pub mod overview;
 pub mod session;
+mod sources;
 
 pub use fault::Fault;

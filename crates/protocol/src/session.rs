@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::objects::{Errand, Finding};
+pub use crate::sources::{SourceList, Sources};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
@@ -129,7 +130,7 @@ pub enum JobOrder {
     /// Drops a split's runs, or its scan if that is not done.
     Forget(SplitId),
     /// Replaces what was known about these splits.
-    Sources(Arc<[Sources]>),
+    Sources(SourceList),
     /// Ends in [`JobEvent::Written`] or `ClaimFailed`. A claim never fails for want of a source:
     /// it waits for one.
     Claim(Claim),
@@ -146,17 +147,6 @@ pub struct Scan {
     pub part: Part,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
-}
-
-/// The workers that can serve a split's blocks, the best first. A receiver uses a later one only
-/// while it cannot reach those before. When the first changes, it gives up any pull of the split
-/// that is under way from a worker who is no longer listed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sources {
-    pub split: SplitId,
-    pub workers: Vec<WorkerId>,
-    /// The split's Parquet bytes in KiB, from which a receiver judges the size of a pull.
-    pub kib: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! chooses a worker's pulls. Links, disks, rows, the quorum and the clients are models. A seed
 //! fixes everything, so any failure can be replayed with a trace.
 //!
-//! Beside that, [`check`] explores the ledger exhaustively, and [`project`] runs at full size.
+//! Beside that, [`check`] explores the ledger exhaustively, and [`scale`] runs at full size.
 
 mod check;
 mod client;
@@ -15,7 +15,7 @@ mod host;
 mod network;
 mod oracle;
 mod quorum;
-mod scale;
+pub mod scale;
 mod scenario;
 mod session;
 mod stage;
@@ -29,9 +29,8 @@ use std::time::Duration;
 
 pub use check::{Bounds, Checked, Counterexample, check};
 pub use oracle::{Promise, Violation};
-pub use scale::{Night, Projection, Scale, project};
 pub use scenario::SLUGGISH_SEEDS_FROM;
-pub use survey::{Survey, survey};
+pub use survey::{Survey, in_parallel, survey};
 
 use crate::scenario::Scenario;
 use crate::world::World;

@@ -1,10 +1,14 @@
 use std::io::Write;
 use std::num::NonZero;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use lazyjoin_model::{Outcome, Policy};
-use lazyjoin_simulator::{Bounds, Night, Scale, check, project, run, survey};
+use lazyjoin_model::Outcome;
+use lazyjoin_simulator::scale::{
+    Night, Projection, Rehearsal, Rehearsed, Setting, calibrate, project, rehearse,
+};
+use lazyjoin_simulator::{Bounds, check, in_parallel, run, survey};
 
 /// Runs the real leader on a virtual clock.
 #[derive(Parser)]
@@ -34,16 +38,23 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         changes: u8,
     },
-    /// Projects a join of full size on 1 Gbit/s links
+    /// Projects a calm night, and then these, with modelled workers
     Scale {
-        night: Night,
-        #[arg(long, default_value_t = 400)]
-        workers: usize,
-        #[arg(long, default_value_t = 64_000)]
-        gigabytes: u64,
-        #[arg(long, default_value_t = Policy::Lazy)]
-        policy: Policy,
+        nights: Vec<Night>,
+        /// When a link turns slow or a node fails, as a part of the calm night
+        #[arg(long, default_value_t = 0.5)]
+        at: f64,
+        #[command(flatten)]
+        setting: Setting,
     },
+    /// Holds projections against real runs
+    Calibrate {
+        /// Only the sizes with this in their names
+        #[arg(default_value = "")]
+        size: String,
+    },
+    /// Runs modelled workers against three real coordinators, and measures those
+    Standins(Rehearsal),
 }
 
 fn main() -> ExitCode {
@@ -62,20 +73,37 @@ fn main() -> ExitCode {
             Ok(checked) => (checked.to_string(), true),
             Err(counterexample) => (counterexample.to_string(), false),
         },
-        Command::Scale { night, workers, gigabytes, policy } => {
-            let input_bytes = gigabytes * 1_000_000_000;
-            let projection = project(Scale { workers, input_bytes, night, policy });
-            let memory = peak_memory().unwrap_or_else(|| "unknown".into());
-            let text = format!("{projection}; peak memory with the models {memory}");
-            (text, matches!(projection.outcome, Outcome::Committed(_)))
+        Command::Scale { nights, at, setting } => scale(setting, &nights, at, threads),
+        Command::Calibrate { size } => match calibrate(&size, threads) {
+            Ok(calibration) => (calibration.to_string(), true),
+            Err(error) => (format!("{error:#}"), false),
+        },
+        Command::Standins(rehearsal) => {
+            print(Rehearsed::HEADER);
+            match rehearse(rehearsal, print) {
+                Ok(()) => return ExitCode::SUCCESS,
+                Err(error) => (format!("{error:#}"), false),
+            }
         }
     };
-    // The reader may be `head`.
-    writeln!(std::io::stdout(), "{text}").ok();
+    print(text);
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn peak_memory() -> Option<String> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    Some(status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().into())
+fn scale(setting: Setting, nights: &[Night], at: f64, threads: usize) -> (String, bool) {
+    let calm = project(setting, Night::Calm, at, Duration::ZERO);
+    let nights = Vec::from_iter(nights.iter().copied().filter(|&night| night != Night::Calm));
+    let others = in_parallel(&nights, threads, |&night| project(setting, night, at, calm.time));
+    let (mut text, mut has_passed) = (Projection::HEADER.to_owned(), true);
+    for (night, it) in [(&Night::Calm, &calm)].into_iter().chain(nights.iter().zip(&others)) {
+        text +=
+            &format!("\n| `{}` | {:.2} | {it}", night.name(), it.time.div_duration_f64(calm.time));
+        has_passed &= matches!(it.outcome, Outcome::Committed(_));
+    }
+    (text, has_passed)
+}
+
+fn print(text: impl std::fmt::Display) {
+    // The reader may be `head`.
+    writeln!(std::io::stdout(), "{text}").ok();
 }

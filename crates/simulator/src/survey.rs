@@ -41,6 +41,27 @@ pub fn survey(seeds: Range<u64>, threads: usize) -> Survey {
     survey.into_inner().expect("runs catch their panics")
 }
 
+/// What `work` makes of each item, in their order.
+pub fn in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    threads: usize,
+    work: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let (items, results) = (Mutex::new(items.iter().enumerate()), Mutex::new(BTreeMap::new()));
+    let next = || items.lock().expect("work is done outside the lock").next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some((at, item)) = next() {
+                    let result = work(item);
+                    results.lock().expect("work is done outside the lock").insert(at, result);
+                }
+            });
+        }
+    });
+    results.into_inner().expect("work is done outside the lock").into_values().collect()
+}
+
 impl fmt::Display for Survey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (what, count) in &self.counts {

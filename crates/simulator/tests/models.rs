@@ -1,7 +1,10 @@
 //! The model check and the projection, at sizes that take seconds.
 
-use lazyjoin_model::{Outcome, Policy};
-use lazyjoin_simulator::{Bounds, Night, Scale, check, project};
+use std::time::Duration;
+
+use lazyjoin_model::Outcome;
+use lazyjoin_simulator::scale::{Night, Setting, calibrate, project};
+use lazyjoin_simulator::{Bounds, check};
 
 #[test]
 fn no_order_of_events_makes_the_ledger_commit_a_wrong_result() {
@@ -15,16 +18,23 @@ fn no_order_of_events_makes_the_ledger_commit_a_wrong_result() {
 /// The clock is virtual, so these times are the same on any machine.
 #[test]
 fn slow_links_cost_little_unless_placement_ignores_them() {
-    let time = |night, policy| {
-        let projection =
-            project(Scale { workers: 20, input_bytes: 200_000_000_000, night, policy });
+    let time = |night, policy: &str, calm| {
+        let arguments = format!("--workers 20 --gigabytes 100 --policy {policy}");
+        let projection = project(Setting::parse(&arguments).unwrap(), night, 0.5, calm);
         assert!(matches!(projection.outcome, Outcome::Committed(_)), "{projection}");
         projection.time
     };
-    let calm = time(Night::Calm, Policy::Lazy);
-    for night in [Night::SlowIn, Night::SlowBoth, Night::Late] {
-        let stretch = time(night, Policy::Lazy).div_duration_f64(calm);
+    let calm = time(Night::Calm, "lazy", Duration::ZERO);
+    for night in [Night::SlowIn, Night::SlowBoth, Night::Late, Night::Crash, Night::Failover] {
+        let stretch = time(night, "lazy", calm).div_duration_f64(calm);
         assert!(stretch < 1.5, "{night:?} takes {stretch:.2} times as long");
     }
-    assert!(time(Night::SlowIn, Policy::Even) > 4 * calm);
+    assert!(time(Night::SlowIn, "even", calm) > 4 * calm);
+}
+
+#[test]
+fn projections_match_the_real_runs_on_twenty_machines() {
+    let calibration = calibrate("fleet of 20", 2).unwrap();
+    let errors = calibration.held_out_errors();
+    assert!(errors.len() >= 2 && errors.iter().all(|error| error.abs() <= 0.15), "{calibration}");
 }

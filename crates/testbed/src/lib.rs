@@ -22,7 +22,7 @@ pub use cluster::{Client, Cluster, ClusterSpec, Node, Outcome, Relay};
 pub use demo::demo;
 pub use error::{Error, Result};
 pub use naive::NaiveJoin;
-pub use process::Usage;
+pub use process::{Process, Usage};
 pub use spark::{Spark, SparkSettings, SparkSpec};
 pub use trials::run_trial;
 pub use workdir::Workdir;

@@ -16,7 +16,7 @@ use crate::error::Doing;
 use crate::{Error, Result};
 
 /// A running program. It is killed when this is dropped, or when this process dies in any way.
-pub(crate) struct Process(Child);
+pub struct Process(Child);
 
 /// What a process has used since it started.
 #[derive(Clone, Copy, Debug, Default, Serialize)]

@@ -40,7 +40,7 @@ pub mod turns;
 mod vitals;
 mod worker;
 
-pub use budget::MEMORY_BYTES_MIN;
+pub use budget::{Budget, MEMORY_BYTES_MIN};
 pub use config::{Config, WorkerError};
 pub use store::segment_path;
 pub use vitals::{Pulse, Vitals};

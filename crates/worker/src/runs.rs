@@ -180,7 +180,11 @@ impl Encoder {
     }
 
     fn batch(mut self) -> Result<Batch, Fault> {
-        let mut room = self.node.buffers.buffer(self.node.budget.merge_target_bytes);
+        let (budget, buffers) = (&self.node.budget, &self.node.buffers);
+        let splits = self.sections.iter().flat_map(|section| &section.splits);
+        let target = budget.merge_target_for(splits.map(|(_, split)| split.runs.len()).sum());
+        let mut room =
+            buffers.reserve(target).unwrap_or_else(|| buffers.buffer(budget.merge_target_bytes));
         let (mut blocks, mut bytes, mut dropped) = (Vec::new(), 0, Tally::default());
         // Going on while the batch is small finishes a small pull in one turn on the pool.
         // A filter may leave nothing to send for long, and silence would be taken for death.

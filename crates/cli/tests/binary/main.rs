@@ -20,6 +20,7 @@ mod retiring;
 mod s3;
 mod s3_faults;
 mod samples;
+mod stand_ins;
 mod standalone;
 mod transfers;
 mod trials;

@@ -62,7 +62,7 @@ impl Senders {
             let mut moved = false;
             for at in 0..self.splits.len() {
                 let state = &self.splits[at];
-                let able = state.holders(view).filter(|&holder| is_able(state, holder));
+                let able = || state.holders(view).filter(|&holder| is_able(state, holder));
                 if let Some(better) = self.better_holder(state, able, shares) {
                     self.assign(at, Some(better));
                     moved = true;
@@ -90,19 +90,20 @@ impl Senders {
         self.fair_load = (self.total_bytes / total_weight).max(1.0);
     }
 
-    fn better_holder(
+    fn better_holder<I: Iterator<Item = WorkerId>>(
         &self,
         state: &SplitState,
-        able: impl Iterator<Item = WorkerId>,
+        able: impl Fn() -> I,
         shares: &Shares,
     ) -> Option<WorkerId> {
         let assignee = state.assignee?;
-        let able: Vec<_> = able.filter(|&holder| holder != assignee).collect();
+        let others = || able().filter(|&holder| holder != assignee);
         // An owner whose link has recovered still has the runs.
         let is_back = |owner: &WorkerId| {
-            able.contains(owner)
+            *owner != assignee
                 && state.scanned_by.contains(owner)
                 && self.workers[*owner].weight >= 1.0
+                && others().any(|holder| holder == *owner)
         };
         if let Some(owner) =
             state.owner.filter(is_back).filter(|&it| self.strain(it, state.bytes) < STEAL_BELOW)
@@ -115,7 +116,7 @@ impl Senders {
             true if strain > RESCAN_ABOVE && !shares.are_fixed() => strain * RESCAN_GAIN,
             true => return None,
         };
-        cheapest(able, |&holder| self.strain(holder, state.bytes))
+        cheapest(others(), |&holder| self.strain(holder, state.bytes))
             .filter(|&holder| self.strain(holder, state.bytes) < limit)
     }
 

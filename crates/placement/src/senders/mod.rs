@@ -7,19 +7,20 @@
 mod balance;
 mod readers;
 mod scope;
+mod sources;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lazyjoin_model::{
-    JobId, KIB, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId,
-};
-use lazyjoin_protocol::client::Direction;
-use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned, Sources};
+use lazyjoin_model::{JobId, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId};
+use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned};
+use smallvec::SmallVec;
 
 pub(crate) use self::scope::Scope;
-use crate::shares::CRAWLING;
 use crate::{ByWorker, Shares, Step, View};
+
+/// Every review goes through every split, so what it reads of one is kept in one place.
+type Few = SmallVec<[WorkerId; 4]>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Senders {
@@ -34,8 +35,8 @@ pub(crate) struct Senders {
     scanned: (usize, f64),
     /// Splits whose sources have changed since they were last announced.
     changed: BTreeSet<usize>,
-    /// This and [`Sender::has_begun`] spare a new job a pass over all splits for every worker.
-    has_listed: bool,
+    /// The workers that have missed announcements.
+    newcomers: BTreeSet<WorkerId>,
     /// Total load over total weight: the load of a typical sender.
     fair_load: f64,
     scan_time: Option<Duration>,
@@ -53,12 +54,12 @@ struct SplitState {
     assignee: Option<WorkerId>,
     /// Scans under way, and when each was ordered.
     scans: Vec<(WorkerId, Duration)>,
-    scanned_by: Vec<WorkerId>,
+    scanned_by: Few,
     /// Holders whose copy is missing or changed.
     barred: Vec<WorkerId>,
     /// Those who stand in for holders, if its file is in S3.
     readers: Vec<WorkerId>,
-    sources: Vec<WorkerId>,
+    sources: Few,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -74,6 +75,7 @@ struct Sender {
     queue: VecDeque<usize>,
     stealable: Vec<usize>,
     scans: u32,
+    /// Spares a new job a pass over all splits for every worker.
     has_begun: bool,
     scanned_bytes: f64,
 }
@@ -91,10 +93,10 @@ impl Senders {
                 owner: None,
                 assignee: None,
                 scans: Vec::new(),
-                scanned_by: Vec::new(),
+                scanned_by: Few::new(),
                 barred: Vec::new(),
                 readers: Vec::new(),
-                sources: Vec::new(),
+                sources: Few::new(),
             }));
         }
         if let Some(homes) = &plan.homes {
@@ -113,7 +115,7 @@ impl Senders {
             workers: ByWorker::default(),
             scanned: (0, 0.0),
             changed: BTreeSet::new(),
-            has_listed: false,
+            newcomers: BTreeSet::new(),
             fair_load: 0.0,
             scan_time: None,
             moves: 0,
@@ -146,6 +148,9 @@ impl Senders {
             let Some(assignee) = state.assignee.filter(|_| self.scope.has(state.id)) else {
                 continue;
             };
+            if state.is_begun_by(assignee) && !self.workers[assignee].doubted {
+                continue;
+            }
             for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
                 // A receiver that is cut off from the assignee needs a second source.
                 if holder == assignee || self.workers[assignee].doubted {
@@ -262,10 +267,10 @@ impl Senders {
     fn unscan(&mut self, worker: WorkerId, at: usize) {
         self.end_scan(worker, at);
         let state = &mut self.splits[at];
-        if state.scanned_by == [worker] {
+        if state.scanned_by[..] == [worker] {
             self.scanned = (self.scanned.0 - 1, self.scanned.1 - state.bytes);
         }
-        state.scanned_by.retain(|&holder| holder != worker);
+        state.scanned_by.retain(|holder| *holder != worker);
     }
 
     fn end_scan(&mut self, worker: WorkerId, at: usize) -> Option<Duration> {
@@ -273,45 +278,6 @@ impl Senders {
         let (_, ordered_at) = scans.remove(scans.iter().position(|scan| scan.0 == worker)?);
         self.workers[worker].scans -= 1;
         Some(ordered_at)
-    }
-
-    fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
-        let state = &mut self.splits[at];
-        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources {
-            return;
-        }
-        let is_good = |worker| {
-            view.fleet.is_live(worker)
-                && shares.speed(view.fleet, worker, Direction::Outbound) >= CRAWLING
-        };
-        let mut sources = state.scanned_by.clone();
-        sources.sort_by_key(|&worker| (Some(worker) != state.assignee, !is_good(worker)));
-        // Leaving a bad source out makes receivers give up the pulls that are stuck on it.
-        if let Some(&first) = sources.first().filter(|&&first| is_good(first)) {
-            let is_needed = self.workers[first].doubted;
-            sources.retain(|&worker| is_good(worker) || (is_needed && view.fleet.is_live(worker)));
-        }
-        if sources != state.sources {
-            state.sources = sources;
-            self.changed.insert(at);
-            self.has_listed = true;
-        }
-    }
-
-    /// Tells every worker of the sources that have changed.
-    pub fn announce(&mut self, out: &mut Vec<Step>) {
-        let changed = std::mem::take(&mut self.changed);
-        if !changed.is_empty() {
-            let sources = changed.into_iter().map(|at| self.splits[at].as_sources()).collect();
-            out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Sources(sources))));
-        }
-    }
-
-    /// For a worker that has missed announcements.
-    pub fn all_sources(&self) -> Order {
-        let splits = if self.has_listed { &self.splits[..] } else { &[] };
-        let listed = splits.iter().filter(|state| !state.sources.is_empty());
-        Order::Job(self.job, JobOrder::Sources(listed.map(SplitState::as_sources).collect()))
     }
 
     pub fn is_scanned(&self) -> bool {
@@ -380,15 +346,6 @@ impl Senders {
             .all(|state| state.assignee.is_some_and(|w| state.scanned_by.contains(&w)))
     }
 
-    /// Whether there is a split that `receiver` can get from none of its live holders.
-    pub fn is_cut_off(&self, receiver: WorkerId, view: View) -> bool {
-        let mut unreachable = view.fleet.unreachable_from(receiver).to_vec();
-        unreachable.retain(|&peer| view.fleet.is_live(peer));
-        let is_open = |holder| view.fleet.is_live(holder) && !unreachable.contains(&holder);
-        !unreachable.is_empty()
-            && self.splits.iter().any(|s| s.assignee.is_some() && !s.holders(view).any(is_open))
-    }
-
     /// Each split's file, with its assignee if it has one.
     pub fn files<'a>(
         &self,
@@ -422,11 +379,6 @@ impl SplitState {
 
     fn is_begun_by(&self, worker: WorkerId) -> bool {
         self.scanned_by.contains(&worker) || self.scans.iter().any(|scan| scan.0 == worker)
-    }
-
-    fn as_sources(&self) -> Sources {
-        let kib = (self.bytes as u64).div_ceil(KIB).min(u32::MAX.into()) as u32;
-        Sources { split: self.id, workers: self.sources.clone(), kib }
     }
 }
 

@@ -11,7 +11,7 @@ use crate::input::BATCH_ROWS_MAX;
 /// A merge reads whole granules for what may be a few rows, and the index has an entry for each.
 const GRANULE_BYTES_MIN: usize = 1 << 10;
 const GRANULE_BYTES_USUAL: usize = 4 << 10;
-const GRANULE_BYTES_MAX: usize = 32 << 10;
+const GRANULE_BYTES_MAX: usize = 8 << 10;
 const GRANULES: usize = 2048;
 const GRANULES_OF_SHORT_RUN: usize = 384;
 

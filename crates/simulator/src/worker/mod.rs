@@ -93,6 +93,7 @@ impl Process {
         let capacity = gear.spec.capacity;
         let limits = Limits {
             block_bytes_max: capacity.block_bytes_max,
+            wanted_splits_max: u64::MAX,
             local_pulls: 2,
             joins: capacity.scans as usize,
         };

@@ -83,7 +83,7 @@ impl Process {
                 job.runs.remove(&split);
                 self.chores.retain(|chore| chore.scans(id) != Some(split));
             }
-            JobOrder::Sources(sources) => self.pulling.set_sources(id, &sources),
+            JobOrder::Sources(sources) => self.pulling.set_sources(id, sources.iter()),
             JobOrder::Claim(claim) => {
                 let (read, block_bytes, is_fetched, written) = Default::default();
                 let open = OpenClaim { claim, read, block_bytes, is_fetched, written };

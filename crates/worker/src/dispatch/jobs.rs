@@ -109,7 +109,7 @@ impl Dispatcher {
                 job.scanned.remove(&split);
             }
             JobOrder::Sources(sources) => {
-                self.pulling.set_sources(id, &sources);
+                self.pulling.set_sources(id, sources.iter());
                 self.review_filters(id);
             }
             JobOrder::Claim(claim) => self.claim(claim),

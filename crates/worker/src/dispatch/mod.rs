@@ -70,6 +70,7 @@ impl Dispatcher {
     pub fn new(node: Arc<Node>) -> Dispatcher {
         let limits = Limits {
             block_bytes_max: node.budget.capacity().block_bytes_max,
+            wanted_splits_max: node.budget.wanted_splits_max,
             local_pulls: node.budget.merges,
             joins: node.budget.workspaces,
         };

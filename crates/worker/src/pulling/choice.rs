@@ -27,9 +27,7 @@ pub const SMALL_PULL_GAP: Duration = Duration::from_millis(20);
 
 /// A worker that cannot keep up with its joins should leave the claims to others.
 const UNJOINED_CLAIMS_PER_JOIN: usize = 8;
-/// These bound the memory that describes open claims, though a few are always allowed.
-const OPEN_CLAIMS: std::ops::Range<usize> = 4..256;
-const WANTED_SPLITS_MAX: u64 = 200_000;
+pub const OPEN_CLAIMS: std::ops::Range<usize> = 4..256;
 
 pub struct Choice {
     /// A position among the claims.
@@ -110,7 +108,11 @@ impl Pulling {
         };
         let unjoined = self.claims.iter().filter(|needs| needs.is_fetched()).count();
         let wanted: u64 = self.claims.iter().map(|needs| u64::from(needs.wanted_count)).sum();
-        let open_max = if wanted < WANTED_SPLITS_MAX { OPEN_CLAIMS.end } else { OPEN_CLAIMS.start };
+        let open_max = if wanted < self.limits.wanted_splits_max {
+            OPEN_CLAIMS.end
+        } else {
+            OPEN_CLAIMS.start
+        };
         newest.claim.bytes <= room
             && unjoined < UNJOINED_CLAIMS_PER_JOIN * self.limits.joins
             && self.claims.len() < open_max

@@ -17,6 +17,7 @@ use lazyjoin_model::{Extent, How, JobId, SegmentId, Side, SplitId, WorkerId};
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Sources};
 
+pub use choice::{OPEN_CLAIMS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 use needs::{Batch, Needs, Routes};
 pub use reach::Outcome;
 use reach::Reach;
@@ -45,6 +46,8 @@ pub enum Action {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub block_bytes_max: u64,
+    /// Bounds the memory that describes open claims, though a few are always allowed.
+    pub wanted_splits_max: u64,
     /// How many pulls from itself a worker with no peers makes at once.
     pub local_pulls: usize,
     /// How many claims can be joined at once.
@@ -125,7 +128,7 @@ impl Pulling {
         }
     }
 
-    pub fn set_sources(&mut self, job: JobId, changes: &[Sources]) {
+    pub fn set_sources(&mut self, job: JobId, changes: impl IntoIterator<Item = Sources>) {
         self.heed_reach();
         for sources in changes {
             let Some(Job { routes, .. }) = self.jobs.get_mut(&job) else { return };
@@ -133,7 +136,7 @@ impl Pulling {
                 continue;
             };
             let before = routes.choose(sources.split, &self.reach);
-            routes.set(sources);
+            routes.set(&sources);
             let after = routes.choose(sources.split, &self.reach);
             for needs in self.claims.iter_mut().filter(|needs| needs.claim.id.job == job) {
                 needs.redirect(sources.split, before, after);

@@ -23,7 +23,12 @@ struct Script {
 
 impl Script {
     fn new(me: u32, how: How, left: u32, right: u32) -> Script {
-        let limits = Limits { block_bytes_max: 1000 * MIB, local_pulls: 2, joins: 1 };
+        let limits = Limits {
+            block_bytes_max: 1000 * MIB,
+            wanted_splits_max: 200_000,
+            local_pulls: 2,
+            joins: 1,
+        };
         let mut pulling = Pulling::new(limits);
         let extent = Extent { partitions: 100, splits: Sides { left, right } };
         pulling.begin_session(WorkerId(me));
@@ -42,7 +47,7 @@ impl Script {
     fn source(&mut self, side: Side, index: u32, workers: &[u32]) {
         let workers = workers.iter().copied().map(WorkerId).collect();
         self.pulling
-            .set_sources(JOB, &[Sources { split: SplitId { side, index }, workers, kib: 1 }]);
+            .set_sources(JOB, [Sources { split: SplitId { side, index }, workers, kib: 1 }]);
         self.wait(Duration::ZERO);
     }
 

@@ -40,7 +40,9 @@ async fn claims_that_tile_the_box_add_up_to_the_join() {
     for (scan, worker) in job.scans.iter().zip((0..3).cycle()) {
         sessions[worker as usize].scan(scan).await.unwrap();
         for session in &mut sessions {
-            session.tell(JobOrder::Sources([source(scan.split, &[worker])].into())).await;
+            session
+                .tell(JobOrder::Sources([source(scan.split, &[worker])].into_iter().collect()))
+                .await;
         }
     }
 
