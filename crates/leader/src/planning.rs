@@ -17,7 +17,11 @@ use lazyjoin_rows::Shape;
 use crate::outbox::Topic;
 use crate::{Cluster, Ticket};
 
-const LOOK_TIME_MAX: Duration = Duration::from_secs(1);
+/// A look at a large file takes longer, since all of it is read before any of it is believed. Two
+/// looks must end before the client asks again.
+const LOOK_TIME_MIN: Duration = Duration::from_secs(1);
+const LOOK_TIME_MAX: Duration = Duration::from_secs(4);
+const LOOKED_AT_BYTES_PER_SECOND: f64 = 100e6;
 const SAMPLES_PERCENT_MIN: usize = 75;
 
 pub(crate) struct Planning {
@@ -57,7 +61,7 @@ impl Planning {
                 Some((Look::Survey, ..)) => (Look::Sample, self.ask_for_samples(join, cluster)),
                 None => (Look::Survey, self.ask_for_surveys(join, cluster)),
             };
-            self.look = Some((look, wanted, now + LOOK_TIME_MAX));
+            self.look = Some((look, wanted, now + look_time(join, cluster)));
         }
     }
 
@@ -146,4 +150,12 @@ impl Planning {
         }
         Ok((draft, shape))
     }
+}
+
+fn look_time(join: &JoinRequest, cluster: &Cluster) -> Duration {
+    let tables = Side::BOTH.map(|side| cluster.catalog().tables().named(&join.tables[side]));
+    let mean_bytes = |table: &Table| table.bytes() / table.files.len().max(1) as u64;
+    let file_bytes = tables.into_iter().flatten().map(|it| mean_bytes(&it.table)).max();
+    let seconds = file_bytes.unwrap_or(0) as f64 / LOOKED_AT_BYTES_PER_SECOND;
+    Duration::from_secs_f64(seconds).clamp(LOOK_TIME_MIN, LOOK_TIME_MAX)
 }

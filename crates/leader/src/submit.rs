@@ -11,9 +11,9 @@ use lazyjoin_rows::DeltaSchema;
 use rand::Rng;
 
 use crate::forecast::forecast;
+use crate::gathering::GATHERING_TIME;
 use crate::planning::{Planned, Planning};
 use crate::runs::Run;
-use crate::gathering::GATHERING_TIME;
 use crate::{Leader, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;

@@ -19,6 +19,9 @@ use smallvec::SmallVec;
 pub(crate) use self::scope::Scope;
 use crate::{ByWorker, Shares, Step, View};
 
+/// Reviews are so far apart for each split. That spaces them out only in a join of many minutes.
+const REVIEW_GAP_PER_SPLIT: Duration = Duration::from_micros(15);
+
 /// Every review goes through every split, so what it reads of one is kept in one place.
 type Few = SmallVec<[WorkerId; 4]>;
 
@@ -40,6 +43,7 @@ pub(crate) struct Senders {
     /// Total load over total weight: the load of a typical sender.
     fair_load: f64,
     scan_time: Option<Duration>,
+    review_due_at: Duration,
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
 }
@@ -118,12 +122,17 @@ impl Senders {
             newcomers: BTreeSet::new(),
             fair_load: 0.0,
             scan_time: None,
+            review_due_at: Duration::ZERO,
             moves: 0,
         }
     }
 
     /// Reconsiders every assignee, and orders the scans that follow from that.
     pub fn review(&mut self, view: View, shares: &Shares, out: &mut Vec<Step>) {
+        if view.fleet.now() < self.review_due_at {
+            return;
+        }
+        self.review_due_at = view.fleet.now() + REVIEW_GAP_PER_SPLIT * self.splits.len() as u32;
         self.choose_readers(view);
         self.balance(view, shares);
         self.fill_queues(view);

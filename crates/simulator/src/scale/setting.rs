@@ -159,7 +159,9 @@ impl Setting {
             deadline: None,
             work,
         };
-        let attach = |table: &str| request(table, Work::Attach { folder: table.into(), allows_absent: false });
+        let attach = |table: &str| {
+            request(table, Work::Attach { folder: table.into(), allows_absent: false })
+        };
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], self.how);
         let join = JoinRequest { tables: TABLES.map(|&it| it.into()), spec, policy: self.policy };
         [attach(TABLES.left), attach(TABLES.right), request("result", Work::Join(join))]
