@@ -29,11 +29,6 @@ class JobOptions(TypedDict, total=False):
     """Called about twice a second. `True`, the default, shows progress on stderr."""
 
 
-class AttachOptions(JobOptions, total=False):
-    allow_absent_workers: bool
-    """Go ahead without the workers that are down, even if some file may lie only with them."""
-
-
 class JoinOptions(JobOptions, total=False):
     how: Literal["inner", "left", "right", "full", "semi", "anti"]
     left_where: str
@@ -98,7 +93,7 @@ class Client:
         allow_absent_workers: bool = False,
         **options: Unpack[JobOptions],
     ) -> Summary:
-        """Registers the Parquet files that lie in a folder under the workers' `--input`."""
+        """Registers the Parquet files that lie under the workers' `--input`, or in S3."""
         flags = {"allow_absent_workers": allow_absent_workers, **options}
         return self._run_job("attach", [table, folder], flags)
 
