@@ -64,8 +64,9 @@ def reference(db, query):
     return {"rows": rows, "bytes": path.stat().st_size, "cpu_seconds": time.process_time() - began}
 
 
-def run(db, sql):
+def run(db, folder, sql):
     """The rows that the last statement yields, as text."""
+    os.chdir(folder)
     return [list(map(str, row)) for row in db.execute(sql).fetchall()]
 
 

@@ -109,9 +109,9 @@ impl Checker {
         self.ask(json!({ "action": "reference", "query": query }))
     }
 
-    /// The rows that the last statement of `sql` yields, as text.
-    pub fn run(&self, sql: &str) -> Result<Vec<Vec<String>>> {
-        self.ask(json!({ "action": "run", "sql": sql }))
+    /// The rows that the last statement of `sql` yields, as text. Paths in it start at `folder`.
+    pub fn run(&self, folder: &Path, sql: &str) -> Result<Vec<Vec<String>>> {
+        self.ask(json!({ "action": "run", "folder": absolute(folder), "sql": sql }))
     }
 
     fn ask<Reply: DeserializeOwned>(&self, request: Value) -> Result<Reply> {

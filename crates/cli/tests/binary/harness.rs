@@ -57,10 +57,14 @@ impl Shell {
         entries(self.home.path()).into_iter().map(name).collect()
     }
 
-    /// `line` is split at spaces.
+    /// `line` is split at spaces, apart from those between backticks.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(line.split(' ')).current_dir(self.home.path()).stdin(Stdio::null());
+        let words = line.split('`').enumerate().flat_map(|(at, part)| match at % 2 {
+            0 => part.split(' ').filter(|word| !word.is_empty()).collect(),
+            _ => vec![part],
+        });
+        command.args(words).current_dir(self.home.path()).stdin(Stdio::null());
         command.env_remove("LAZYJOIN_COORDINATORS").env_remove("LAZYJOIN_KEYS");
         command.envs(self.env.iter().cloned());
         command
@@ -118,6 +122,28 @@ impl Shell {
         let expected = CHECKER.expect(&query).unwrap();
         CHECKER.check(&self.path(folder), &expected).unwrap();
         expected.rows
+    }
+
+    /// Has DuckDB run `sql` in the working folder, and returns the last statement's rows.
+    #[track_caller]
+    pub fn sql(&self, sql: &str) -> Vec<Vec<String>> {
+        CHECKER.run(self.home.path(), sql).unwrap()
+    }
+
+    /// Checks that a folder has the columns of `query` in their order and types, and its rows.
+    #[track_caller]
+    pub fn check_sql(&self, folder: &str, query: &str) {
+        let digest = |query: &str| {
+            let columns = "list(column_name || ' ' || column_type)";
+            format!(
+                "SELECT (SELECT {columns} FROM (DESCRIBE {query})), count(*), \
+                 sum(hash(one::TEXT)) FROM ({query}) AS one"
+            )
+        };
+        let (found, expected) = (digest(&format!("FROM '{folder}/*.parquet'")), digest(query));
+        let digests = self.sql(&format!("{found} UNION ALL {expected}"));
+        assert_eq!(digests[0], digests[1], "`{folder}` is not {query}");
+        assert_ne!(digests[0][1], "0", "{query} has no rows, and so shows little");
     }
 
     #[track_caller]

@@ -1,14 +1,17 @@
-//! Random tables, joined by lazyjoin and by DuckDB.
+//! Random tables, with random predicates and selections, joined by lazyjoin and by DuckDB.
 //!
 //! `LAZYJOIN_SEED` replays a case, and `LAZYJOIN_CASES` sets how many run.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 
+use arrow_schema::SchemaRef;
 use lazyjoin_testbed::{Cluster, ClusterSpec, Query};
+use rand::prelude::*;
 
 use crate::harness::{CHECKER, Shell, spec};
-use crate::random_tables;
+use crate::{random_predicates, random_tables};
 
 /// Every pair of a kind of join and a policy comes up once in this many seeds.
 const CASES_DEFAULT: u64 = 18;
@@ -42,16 +45,35 @@ fn check(seed: u64, shell: Shell, join: impl FnOnce(&Shell, &str)) {
     let policy = ["lazy", "weighted", "even"][(seed / 6 % 3) as usize];
     println!("LAZYJOIN_SEED={seed}: {how} join, {policy} placement");
     let (left, right) = (shell.path("left"), shell.path("right"));
-    let keys = random_tables::write(seed, [&left, &right]);
-    join(&shell, &format!("--on {} --how {how} --placement {policy}", keys.join(",")));
+    let (keys, schemas) = random_tables::write(seed, [&left, &right]);
+    let mut query = Query::new(&left, &right, keys, how);
+    narrow(&mut query, how, &schemas, &mut StdRng::seed_from_u64(!seed));
+    let narrowing: String = query.narrowing_args().iter().map(|arg| format!(" `{arg}`")).collect();
+    println!("   {narrowing}");
+    join(&shell, &format!("--on {} --how {how} --placement {policy}{narrowing}", keys.join(",")));
 
-    let expected = CHECKER.expect(&Query::new(&left, &right, keys, how)).unwrap();
+    let expected = CHECKER.expect(&query).unwrap();
     let verdict = CHECKER.check(&shell.path("out"), &expected);
     if let Err(wrong) = verdict {
         let kept = std::env::temp_dir().join(format!("lazyjoin-seed-{seed}"));
         fs::rename(shell.path(""), &kept).ok();
         panic!("LAZYJOIN_SEED={seed}: {wrong}; the files are in {}", kept.display());
     }
+}
+
+/// Two joins in three get predicates or a selection.
+fn narrow(query: &mut Query, how: &str, schemas: &[SchemaRef], dice: &mut StdRng) {
+    if dice.random_ratio(1, 3) {
+        return;
+    }
+    for (predicate, schema) in query.predicates.iter_mut().zip(schemas) {
+        *predicate = dice.random_bool(0.7).then(|| random_predicates::predicate(dice, schema));
+    }
+    let shown = &schemas[..if matches!(how, "semi" | "anti") { 1 } else { 2 }];
+    let names = shown.iter().flat_map(|schema| schema.fields().iter().map(|it| it.name().clone()));
+    query.select = BTreeSet::from_iter(names).into_iter().collect();
+    query.select.shuffle(dice);
+    query.select.truncate(dice.random_range(0..5));
 }
 
 fn seeds() -> Range<u64> {

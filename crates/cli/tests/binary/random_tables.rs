@@ -10,7 +10,7 @@ use arrow_array::{
 use arrow_buffer::{NullBuffer, OffsetBuffer};
 use arrow_cast::cast;
 use arrow_schema::DataType::{self, *};
-use arrow_schema::{Field, Fields, TimeUnit};
+use arrow_schema::{Field, Fields, SchemaRef, TimeUnit};
 use parquet::basic::Compression;
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::prelude::*;
@@ -25,8 +25,8 @@ const EDGES: [i128; 8] =
 /// Bounds the pairs that ordinary keys make, and those of the hot key.
 const PAIRS_MAX: usize = 300_000;
 
-/// Writes a table into each folder, and returns the names of their key columns.
-pub fn write(seed: u64, folders: [&Path; 2]) -> &'static [&'static str] {
+/// Writes a table into each folder, and returns the names of their key columns, and their schemas.
+pub fn write(seed: u64, folders: [&Path; 2]) -> (&'static [&'static str], Vec<SchemaRef>) {
     let dice = &mut StdRng::seed_from_u64(seed);
     let key_names = &KEY_NAMES[..pick(dice, &[1, 1, 1, 2, 3])];
     let key_types: Vec<[DataType; 2]> = key_names.iter().map(|_| key_types(dice)).collect();
@@ -35,6 +35,7 @@ pub fn write(seed: u64, folders: [&Path; 2]) -> &'static [&'static str] {
     let hot_share = (PAIRS_MAX as f64 / (rows[0] * rows[1]).max(1) as f64).sqrt().min(0.5);
     let hot_share = pick(dice, &[0.0, hot_share]);
 
+    let mut schemas = Vec::new();
     for (side, folder) in folders.into_iter().enumerate() {
         let null_share = pick(dice, &[0.0, 0.0, 0.05, 0.5]);
         let ids: Vec<u64> = (0..rows[side])
@@ -53,9 +54,11 @@ pub fn write(seed: u64, folders: [&Path; 2]) -> &'static [&'static str] {
             columns.push((format!("{} {index}", ["l", "r"][side]), payload(dice, rows[side], 2)));
         }
         columns.shuffle(dice);
-        write_files(dice, folder, &RecordBatch::try_from_iter(columns).unwrap());
+        let table = RecordBatch::try_from_iter(columns).unwrap();
+        write_files(dice, folder, &table);
+        schemas.push(table.schema());
     }
-    key_names
+    (key_names, schemas)
 }
 
 fn pick<T: Clone>(dice: &mut StdRng, choices: &[T]) -> T {
@@ -149,8 +152,12 @@ fn payload(dice: &mut StdRng, rows: usize, depth: u32) -> ArrayRef {
 
 fn leaf(dice: &mut StdRng, present: &[bool]) -> ArrayRef {
     let distinct = pick(dice, &[2, 50, 100_000]);
-    let ids: Vec<Option<u64>> =
+    let mut ids: Vec<Option<u64>> =
         present.iter().map(|here| here.then(|| dice.random_range(0..distinct))).collect();
+    // Statistics can then tell row groups apart.
+    if dice.random() {
+        ids.sort();
+    }
     match dice.random_range(0..8) {
         0 => Arc::new(BooleanArray::from_iter(ids.iter().map(|id| id.map(|id| id % 2 == 0)))),
         1 => {
