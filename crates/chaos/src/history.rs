@@ -129,6 +129,9 @@ pub enum Source {
         right: String,
         how: String,
         placement: String,
+        /// More arguments, for predicates and a selection.
+        #[serde(default)]
+        narrowing: Vec<String>,
     },
     Load {
         dir: PathBuf,
@@ -265,8 +268,9 @@ impl Request {
         match self {
             Self::Make(Make { job, table, replace, patience_s, source, .. }) => {
                 let command = match source {
-                    Source::Join { left, right, how, placement } => format!(
-                        "join {left} {right} --on parcel_id --into {table} --how {how} --placement {placement}"
+                    Source::Join { left, right, how, placement, narrowing } => format!(
+                        "join {left} {right} --on parcel_id --into {table} --how {how} --placement {placement}{}",
+                        narrowing.iter().map(|arg| format!(" {arg}")).collect::<String>()
                     ),
                     Source::Load { .. } => format!("load {table}"),
                     Source::Attach { subdir, allows_absent } => {

@@ -42,7 +42,7 @@ fn make(job: &str, table: &str, source: Source, digest: Digest) -> Make {
 
 fn join(job: &str, table: &str, digest: Digest) -> Make {
     let [left, right, how, placement] = ["in", "in", "inner", "lazy"].map(String::from);
-    make(job, table, Source::Join { left, right, how, placement }, digest)
+    make(job, table, Source::Join { left, right, how, placement, narrowing: Vec::new() }, digest)
 }
 
 fn submit(time: Time, make: Make, code: i32, error: &str) -> Entry {

@@ -1,4 +1,4 @@
-//! A short chaos run: three clusters meet three storms each.
+//! Short chaos runs, in which each cluster meets three storms.
 
 use std::process::Command;
 
@@ -6,11 +6,20 @@ use lazyjoin_testbed::network::{Links, Network, Rate};
 
 #[test]
 fn a_short_run_keeps_every_promise() {
+    keeps_every_promise("--joins 36");
+}
+
+#[test]
+fn so_does_one_with_predicates_and_selections() {
+    keeps_every_promise("--joins 0 --narrow-joins 1");
+}
+
+fn keeps_every_promise(joins: &str) {
     if let Err(why) = Network::new(1, Links::new(Rate::mbit(1.0), 1500)) {
         return eprintln!("skipped: {why}");
     }
     let mut chaos = Command::new(env!("CARGO_BIN_EXE_chaos"));
-    chaos.args(["run", "--seed", "1", "--joins", "36", "--parallel", "3", "--rounds", "3"]);
+    chaos.args(["run", "--seed", "1", "--parallel", "3", "--rounds", "3"]).args(joins.split(' '));
     chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
     assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
 }

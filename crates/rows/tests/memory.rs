@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
-use lazyjoin_model::{How, Side};
-use lazyjoin_rows::{Content, MEMORY_BYTES_MIN, Merge, join, scan};
+use lazyjoin_model::{How, JoinSpec, Side, Sides};
+use lazyjoin_rows::{Content, MEMORY_BYTES_MIN, Merge, Shape, join, scan};
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use pipeline::{Job, allowance, parquet_with};
@@ -129,14 +129,16 @@ fn every_stage_stays_within_its_allowance() {
             excesses.extend((peak > allowed).then(|| format!("{stage} of {table:?}")));
         };
 
+        let mut spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], How::Full);
+        spec.predicates.left = Some("upper(left0) || key > 'C' AND left3 IS NOT NULL".into());
+        let narrowed = Shape::new(&job.schemas, &spec).unwrap();
         for memory_bytes in [MEMORY_BYTES_MIN, 16 << 20] {
             let (split, allowance) = (job.split(Side::Left, 0), allowance(memory_bytes));
-            let scan = || {
-                scan(&job.shape, &job.partitioning, split, whole.partitions, allowance, |_, _| {
-                    Ok(())
-                })
-            };
-            check("scan", memory_bytes, peak_bytes(|| drop(scan().unwrap())));
+            for (stage, shape) in [("scan", &job.shape), ("scan with a predicate", &narrowed)] {
+                let keep = whole.partitions;
+                let scan = || scan(shape, &job.partitioning, split, keep, allowance, |_, _| Ok(()));
+                check(stage, memory_bytes, peak_bytes(|| drop(scan().unwrap())));
+            }
             let join = || join(&job.shape, intake.clone(), allowance, std::io::sink());
             check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
         }

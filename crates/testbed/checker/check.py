@@ -19,6 +19,9 @@ HASHED_DIRECTLY = re.compile(r"BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|VARCH
 
 def expect(db, query):
     """The digest of the right answer."""
+    if any(query.get("predicates", [])):
+        # The engine skips row groups by their statistics, so its judge must not.
+        db.execute("SET disabled_optimizers = 'filter_pushdown,statistics_propagation'")
     left, right = (columns(db, table(query[side])) for side in ("left", "right"))
     # Where the sides' keys differ in type the result may use either, so keys are compared in a type that holds both.
     common = columns(db, join({**query, "how": "full", "select": query["on"]}))

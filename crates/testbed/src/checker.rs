@@ -21,7 +21,7 @@ pub struct Checker {
 }
 
 /// A join of two folders of Parquet files.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Hash, Serialize)]
 pub struct Query {
     left: PathBuf,
     right: PathBuf,

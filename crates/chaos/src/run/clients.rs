@@ -6,15 +6,18 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use lazyjoin_testbed::Query;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::narrowing::narrow;
 use super::scale::Scale;
 use super::stage::{Stage, Twist};
 use super::stock::{LARGE_HOT, Pair};
 use crate::history::{Damage, Entry, Make, Request, Source};
 
+const KEY: &str = "parcel_id";
 const HOWS: [&str; 6] = ["inner", "left", "right", "full", "semi", "anti"];
 pub const PATIENCE_S: u64 = 60;
 /// For calls that are expected to fail.
@@ -105,12 +108,15 @@ impl Clients<'_> {
         let (stock, table) = (self.stage.stock, self.stage.new_name("t"));
         let [ours, other] = [&stock.pairs[0], &stock.pairs[3]];
         let load = |pair: &Pair| self.stage.upload(&table, &pair.data.right.dir, false);
-        let answer = |pair: &Pair| stock.of_join(&ours.data.left.dir, &pair.data.right.dir, "left");
+        let answer = |pair: &Pair| {
+            stock.of_join(&Query::new(&ours.data.left.dir, &pair.data.right.dir, &[KEY], "left"))
+        };
         let source = Source::Join {
             left: ours.names[0].clone(),
             right: table.clone(),
             how: "left".into(),
             placement: "lazy".into(),
+            narrowing: Vec::new(),
         };
         let mut join = Make { source, expected: vec![answer(ours)?], ..join };
         let (before, after) = (load(ours)?, load(other)?);
@@ -161,6 +167,10 @@ impl Clients<'_> {
             pairs.choose_weighted(random, |pair| 1.0 / pair.data.bytes().max(4_000_000) as f64)?;
         let [left, right] = if random.random_bool(0.75) { [0, 1] } else { [1, 0] };
         let (how, tables) = (*HOWS.choose(random).expect("some"), pair.data.tables());
+        let mut query = Query::new(&tables[left].dir, &tables[right].dir, &[KEY], how);
+        if self.stage.narrows {
+            narrow(&mut query, [left, right], how, random);
+        }
         Ok(Make {
             job: self.stage.new_name("j"),
             table: table.into(),
@@ -171,8 +181,9 @@ impl Clients<'_> {
                 right: pair.names[right].clone(),
                 how: how.into(),
                 placement: self.stage.scale.placements().choose(random).expect("some").to_string(),
+                narrowing: query.narrowing_args(),
             },
-            expected: vec![stock.of_join(&tables[left].dir, &tables[right].dir, how)?],
+            expected: vec![stock.of_join(&query)?],
         })
     }
 

@@ -5,6 +5,7 @@
 mod clients;
 mod disk;
 mod lookout;
+mod narrowing;
 mod observe;
 mod round;
 mod scale;
@@ -24,7 +25,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use self::scale::{FIRST_LARGE, Scale};
+use self::scale::{FIRST_LARGE, FIRST_NARROW, Scale};
 use self::stage::Stage;
 use self::stock::{Stock, hash};
 use self::storm::Kind;
@@ -32,6 +33,7 @@ use crate::check::{self, Tally};
 
 const JOINS: usize = 500;
 const LARGE_JOINS: usize = 400;
+const NARROW_JOINS: usize = 100;
 const STORMS_PER_AIMED: usize = 6;
 
 #[derive(clap::Args)]
@@ -42,6 +44,10 @@ pub struct Options {
     /// The same for clusters with large tables, whose numbers start at 1000 [default: 400, or 0 with --joins]
     #[arg(long)]
     large_joins: Option<usize>,
+    /// The same for clusters whose joins have predicates and selections, whose numbers start at 1000000.
+    /// With large joins, as many again are large [default: 100, or 0 with --joins]
+    #[arg(long)]
+    narrow_joins: Option<usize>,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]
     parallel: usize,
@@ -95,20 +101,23 @@ pub fn run(options: &Options) -> Result<Tally> {
     ensure!(!large_deck.is_empty(), "no kind of fault is named like `{}`", options.fault);
 
     let large_joins = options.large_joins.unwrap_or(options.joins.map_or(LARGE_JOINS, |_| 0));
-    let with_large = options.cluster.map_or(large_joins > 0, |number| number >= FIRST_LARGE);
+    let narrow_joins = options.narrow_joins.unwrap_or(options.joins.map_or(NARROW_JOINS, |_| 0));
+    let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it) != Scale::Small);
     let listed = if with_large { &large_deck } else { &deck };
     let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
     let stock = Stock::new(&options.work_dir, options.seed, with_large)?;
     let run = Run { options, stock, tally };
     let series = [
-        Series::new(FIRST_LARGE, large_joins, large_deck),
-        Series::new(0, options.joins.unwrap_or(JOINS), deck),
+        Series::new(FIRST_LARGE, large_joins, large_deck.clone()),
+        Series::new(0, options.joins.unwrap_or(JOINS), deck.clone()),
+        Series::new(FIRST_NARROW + FIRST_LARGE, narrow_joins.min(large_joins), large_deck),
+        Series::new(FIRST_NARROW, narrow_joins, deck),
     ];
     match options.cluster {
-        Some(number) => drop(run.cluster(number, &series[usize::from(number < FIRST_LARGE)].deck)?),
+        Some(number) => drop(run.cluster(number, &series[usize::from(!with_large)].deck)?),
         None => clients::at_once(0..options.parallel, |lane| {
             // Large clusters need much more CPU, so only some lanes begin with them.
-            let order = if lane % 2 == 0 { [1, 0] } else { [0, 1] };
+            let order = if lane % 2 == 0 { [1, 0, 3, 2] } else { [0, 1, 2, 3] };
             order.into_iter().try_for_each(|index| run.series(&series[index]))
         })?,
     }
@@ -148,7 +157,8 @@ impl Run<'_> {
         let _ = fs::remove_dir_all(&out);
         fs::create_dir_all(&out)?;
         let (scale, memory_bytes) = (Scale::of(number), 16 << 20 << (number % 2));
-        let stage = Stage::start(self.options, &self.stock, scale, memory_bytes, &out)?;
+        let mut stage = Stage::start(self.options, &self.stock, scale, memory_bytes, &out)?;
+        stage.narrows = number >= FIRST_NARROW;
 
         let mut told = BTreeSet::new();
         let mut tell = || {

@@ -75,7 +75,8 @@ impl Stage<'_> {
                 continue;
             }
             // Unfiltered, these tables shuffle over half of their bytes, unless only the scans' keys are needed.
-            let filtered = left.starts_with(FEW_MATCHES)
+            let filtered = !self.narrows
+                && left.starts_with(FEW_MATCHES)
                 && (left.ends_with("scans") || !matches!(how.as_str(), "semi" | "anti"))
                 && answers::traffic_bytes(&call).is_some_and(|(scanned, shuffled)| {
                     scanned > LARGE_BYTES / 10 * 9 && (1..LARGE_BYTES / 4).contains(&shuffled)

@@ -4,6 +4,8 @@ use lazyjoin_testbed::network::Rate;
 
 /// Clusters from this number on have large tables.
 pub const FIRST_LARGE: usize = 1000;
+/// From here the numbering starts again, for clusters whose joins have predicates and selections.
+pub const FIRST_NARROW: usize = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scale {
@@ -16,7 +18,7 @@ pub enum Scale {
 
 impl Scale {
     pub fn of(cluster: usize) -> Self {
-        match cluster {
+        match cluster % FIRST_NARROW {
             ..FIRST_LARGE => Self::Small,
             _ if cluster % 3 == 2 => Self::Tight,
             _ => Self::Large,

@@ -34,6 +34,8 @@ pub struct Stage<'a> {
     pub cluster: Cluster,
     pub stock: &'a Stock,
     pub scale: Scale,
+    /// Whether its joins have predicates and selections.
+    pub narrows: bool,
     lookout: Mutex<Lookout>,
     roster: Mutex<Roster>,
     history: Mutex<(File, Vec<Entry>)>,
@@ -92,6 +94,7 @@ impl<'a> Stage<'a> {
             cluster,
             stock,
             scale,
+            narrows: false,
             lookout: Mutex::default(),
             roster: Mutex::new(roster),
             history: Mutex::new((File::create(out.join("history.jsonl"))?, Vec::new())),

@@ -77,9 +77,8 @@ impl Stock {
         })
     }
 
-    pub fn of_join(&self, left: &Path, right: &Path, how: &str) -> Result<Digest> {
-        let query = Query::new(left, right, &["parcel_id"], how);
-        self.ask_once((left, right, how), || self.checker.expect(&query))
+    pub fn of_join(&self, query: &Query) -> Result<Digest> {
+        self.ask_once(query, || self.checker.expect(query))
     }
 
     pub fn of_folder(&self, dir: &Path) -> Result<Digest> {

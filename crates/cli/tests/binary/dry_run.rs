@@ -1,8 +1,10 @@
 //! `--dry-run` says what a join would do, refuses what it would refuse, and leaves no trace.
 
+use lazyjoin_testbed::data::{Keys, Nightly};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::{Value, json};
 
-use crate::harness::{JOIN, Shell, cluster};
+use crate::harness::{JOIN, Shell, cluster, spec};
 
 /// The scans have 12,000 rows, whose `depot` is `text 0` to `text 11999`.
 fn check_plan(shell: &Shell) -> Value {
@@ -13,6 +15,8 @@ fn check_plan(shell: &Shell) -> Value {
     assert_eq!(plan["columns"], columns);
     let left = &plan["inputs"]["left"];
     assert_eq!((&left["rows"], &left["columns_read"]), (&json!(12_000), &json!(["id", "depot"])));
+    // A split that was not surveyed in time counts for more than it has, and never for less.
+    assert!((1200..12_000).contains(&left["expected_rows"].as_u64().unwrap()), "{plan}");
     assert!(shell.ok(&line).stdout.contains("nothing was published"));
 
     shell.fails(&format!("{JOIN} --dry-run --select weight"), 2, &["no column `weight`"]);
@@ -38,4 +42,23 @@ fn on_a_cluster() {
     shell.fails("job j", 2, &["no job"]);
     assert_eq!(shell.tables(), ["parcels", "scans"]);
     shell.fails("join scans parcels --on id --into scans --dry-run", 2, &["exists"]);
+}
+
+#[test]
+fn once_a_join_has_measured_the_links_it_gives_a_time() {
+    let worker_args = vec!["--bandwidth=8Mbit".into()];
+    let cluster = Cluster::start(ClusterSpec { worker_args, ..spec(3) }).unwrap();
+    let shell = Shell::empty().on(&cluster);
+    let data = Nightly { bytes: 3_000_000, files: 6, keys: Keys::Uniform, seed: 1 };
+    data.generate(&shell.path("")).unwrap();
+    shell.load_samples();
+    let join = "join scans parcels --on parcel_id --into out --replace";
+    shell.ok(&format!("{join} --job-id first"));
+
+    // A new leader has measured nothing itself.
+    cluster.kill(cluster.leader().unwrap());
+    let said = shell.ok(&format!("{join} --dry-run")).stdout;
+    assert!(said.contains("as measured by job first"), "{said}");
+    let plan = shell.json(&format!("{join} --dry-run"));
+    assert!(plan["expected_seconds"].as_f64().unwrap() > 0.0, "{plan}");
 }

@@ -6,7 +6,6 @@ mod bandwidth;
 mod busy;
 mod columns;
 mod commands;
-mod commands;
 mod compatibility;
 mod credentials;
 mod draining;

@@ -45,7 +45,6 @@ fn every_kind_of_expression_keeps_the_rows_that_duckdb_keeps() {
         }
     });
 
-    // A view of the file would let DuckDB skip row groups itself, and it forgets NaN when it does.
     let kept =
         |(number, case): &(_, _)| format!("SELECT {number}, id FROM everything WHERE {case}");
     let wrong = shell.sql(&format!(

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
-use lazyjoin_model::{Cover, How, Side, Sides, Span, Tally};
-use lazyjoin_rows::JoinError;
+use lazyjoin_model::{Cover, How, JoinSpec, Side, Sides, Span, Tally};
+use lazyjoin_rows::{JoinError, Shape};
 use parquet::file::properties::WriterProperties;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -157,6 +157,26 @@ fn a_scan_finds_the_same_whatever_its_memory_and_whatever_it_keeps() {
     assert_eq!((roomy.totals.shipped.rows, roomy.totals.dropped_rows), (200_000, 0));
     // The hot key is heavy, and the null keys, which are more, are not.
     assert_eq!((roomy.heavy.len(), roomy.heavy[0].0), (1, cramped.heavy[0].0));
+}
+
+#[test]
+fn rows_that_fail_a_predicate_are_dropped_alike_whatever_the_memory() {
+    let keys = (0..200_000).map(|row| (row % 4 != 0).then_some(row));
+    let mut job =
+        Job::new(&keyed("l", keys), &keyed("r", None.into_iter()), &["key"], How::Left).unwrap();
+    let mut spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], How::Left);
+    spec.predicates.left = Some("key IS NULL OR key >= 199000".into());
+    job.shape = Shape::new(&job.schemas, &spec).unwrap();
+    // Where a row with a null key goes depends on its position, which batches must not shift.
+    let outcome = |job: &Job| {
+        let cover = Cover { partitions: Span::single(1), ..job.extent().whole() };
+        let intake = job.join(job.intake(cover).unwrap()).unwrap().0.intake.left;
+        (job.scan(Side::Left, 0, cover.partitions).unwrap().0.totals, intake)
+    };
+    let roomy = outcome(&job);
+    job.memory_bytes = 300_000;
+    assert_eq!(outcome(&job), roomy);
+    assert_eq!((roomy.0.shipped.rows, roomy.0.dropped_rows), (50_750, 149_250));
 }
 
 #[test]

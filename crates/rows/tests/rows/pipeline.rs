@@ -9,7 +9,8 @@ use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use lazyjoin_model::{
-    Cover, Extent, How, JoinSpec, Labels, Part, Partitioning, Side, Sides, Span, SplitId, Tally,
+    Cover, Extent, How, JoinSpec, Labels, Part, Partitioning, Schema, Side, Sides, Span, SplitId,
+    Tally,
 };
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
@@ -62,6 +63,7 @@ pub fn lines(batch: &RecordBatch) -> Vec<String> {
 
 pub struct Job {
     _folder: TempDir,
+    pub schemas: Sides<Schema>,
     pub shape: Shape,
     pub partitioning: Partitioning,
     pub splits: Sides<Vec<(PathBuf, ChunkSums, Part)>>,
@@ -91,6 +93,7 @@ impl Job {
         Ok(Job {
             _folder: folder,
             shape: Shape::new(&schemas, &JoinSpec::new(on, how))?,
+            schemas,
             partitioning: Partitioning::plain(1, 3),
             splits,
             memory_bytes: MEMORY_BYTES_MIN,
