@@ -8,7 +8,7 @@ use std::time::Duration;
 use lazyjoin_model::{Incarnation, JobId, KIB, Timestamp, Traffic, WorkerId};
 
 use crate::latch::Latch;
-use crate::{Cell, Chronicle, Column, Condition, Kind, Link, forecast};
+use crate::{Cell, Chronicle, Column, Condition, Kind, Link, pace};
 
 const LOOK_GAP_MIN: Duration = Duration::from_millis(500);
 const LOOK_GAP_PER_WORKER: Duration = Duration::from_millis(2);
@@ -261,7 +261,7 @@ impl Chronicler {
         let has_gained = column.done_per_million > before;
         self.looks_without_gain = if has_gained { 0 } else { self.looks_without_gain + 1 };
         let by_links = by_links.filter(|_| !self.is_stalled());
-        let left = forecast::time_left(&self.chronicle.columns, column, by_links);
+        let left = pace::time_left(&self.chronicle.columns, column, by_links);
         column.expected_millis = left.map(|left| self.millis(now + left));
 
         let Some(deadline) = self.deadline else { return };

@@ -7,9 +7,9 @@
 mod annals;
 mod chronicle;
 mod chronicler;
-mod forecast;
 mod incident;
 mod latch;
+mod pace;
 
 pub use annals::Annals;
 pub use chronicle::{Cell, Chronicle, Column, Condition, Link, Worker};

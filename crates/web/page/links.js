@@ -59,7 +59,7 @@ function strip(link, { columns, typical }) {
     const { from, seen_millis } = columns[index], carried = (1024 * kib * SECOND) / seen_millis;
     const opacity = condition === "fine" ? 0.1 + 0.75 * Math.min(carried / typical || 0, 1) : { slow: 0.85, absent: 0.55 }[condition];
     const tip = () => `${clock(from, true)} · ${condition === "absent" ? "lost" : `carried ${rate(carried)}`}`;
-    return condition !== "unseen" && svg(`rect.mark.${condition}`, { x: index, width: 1, height: 1, opacity, tip });
+    return condition !== "unseen" && svg(`rect.mark.${condition}`, { x: index, width: 1, height: 1, "fill-opacity": opacity, tip });
   };
   const viewBox = `0 0 ${columns.length} 1`;
   return svg("svg", { viewBox, preserveAspectRatio: "none", "shape-rendering": "crispEdges" }, link.strip.map(cell));
@@ -71,7 +71,7 @@ function map(way, story) {
   const workers = story.workers.toSorted((a, b) => compare(place(a), place(b)));
   const conditions = workers.map((worker) => shownAs(worker, way.name, story).condition);
   const tile = (worker, index) => html(`i.${conditions[index]}`, {
-    style: { opacity: conditions[index] === "fine" ? 0.1 + (0.5 * worker[way.name].bytes) / way.most : 1 },
+    style: { "--strength": percent(conditions[index] === "fine" ? 0.1 + (0.45 * worker[way.name].bytes) / way.most : 1) },
     tip: () => describeLink(worker, way, story),
     onclick: () => {
       $("filter").value = $("filter").value === worker.address ? "" : worker.address;

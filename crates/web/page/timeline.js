@@ -79,7 +79,7 @@ function lane({ name, tone, value, dots = [], format = number }, floor, { seen }
   const column = (it) => {
     const height = Math.max((room * value(it)) / peak, 1.5);
     const across = Math.max(x(it.to) - x(it.from) - 1, 1);
-    return svg(`rect.mark.${tone}`, { x: x(it.from), y: floor - height, width: across, height, opacity: dots.length ? 0.35 : 0.75 });
+    return svg(`rect.mark.${tone}`, { x: x(it.from), y: floor - height, width: across, height, "fill-opacity": dots.length ? 0.35 : 0.75 });
   };
   const dot = ({ at, tone, text }) =>
     svg(`circle.mark.${tone}`, { cx: x(at), cy: floor - room / 2, r: 5, tip: () => `${clock(at, true)}\n${text}` });

@@ -16,7 +16,7 @@ use crate::samples;
 pub const BINARY: &str = env!("CARGO_BIN_EXE_lazyjoin");
 pub const JOIN: &str = "join scans parcels --on id --into out";
 /// Only a hang takes this long.
-const HANG_TIME: Duration = Duration::from_secs(180);
+pub const HANG_TIME: Duration = Duration::from_secs(180);
 
 pub static CHECKER: LazyLock<Checker> = LazyLock::new(|| Checker::install().unwrap());
 

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use crate::harness::{JOIN, Running, Shell, wait_until};
 
 /// Starts a cluster, and applies the lines that it prints. Returns it with its nodes' addresses.
-fn start(shell: &mut Shell, flags: &str) -> (Running, Vec<String>) {
+pub fn start(shell: &mut Shell, flags: &str) -> (Running, Vec<String>) {
     let mut local = shell.spawn(&format!("local --workers 2 --memory 32MiB {flags}"));
     local.until(|local| local.stdout().ends_with('\n'));
     let variable = |line: &str| {

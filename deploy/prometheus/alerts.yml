@@ -1,0 +1,65 @@
+# Example alerts. They expect every node's --http port to be scraped under the job name `lazyjoin`.
+# Only the leader gives the cluster's figures, so `max by` carries an alert across a change of leader.
+groups:
+  - name: lazyjoin
+    rules:
+      - alert: LazyjoinJoinLate
+        expr: |
+          max by (table) (
+            (lazyjoin_join_end_timestamp_seconds - lazyjoin_join_deadline_timestamp_seconds > 0
+              or time() - lazyjoin_join_deadline_timestamp_seconds > 0)
+            and lazyjoin_join_running == 1
+          )
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The join into {{ $labels.table }} will miss its deadline. The page says why.
+
+      - alert: LazyjoinJoinStalled
+        expr: max by (table) (lazyjoin_join_stalled) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The join into {{ $labels.table }} is getting no further.
+
+      - alert: LazyjoinJoinFailed
+        expr: max by (table) (lazyjoin_join_failed and time() - lazyjoin_join_end_timestamp_seconds < 86400) == 1
+        labels: { severity: page }
+        annotations:
+          summary: The last join into {{ $labels.table }} failed, and published nothing.
+
+      - alert: LazyjoinNoLeader
+        expr: absent(lazyjoin_leader == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator leads, so no job can commit.
+
+      - alert: LazyjoinDataUnavailable
+        expr: max(lazyjoin_files_unavailable) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Some files have no live copy. `lazyjoin status` names the tables.
+
+      - alert: LazyjoinCopiesShort
+        expr: max(lazyjoin_files_short) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Some files have long had only one copy.
+
+      - alert: LazyjoinNodeNotReady
+        expr: up{job="lazyjoin"} == 0 or lazyjoin_ready == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+
+      # A few slow links are routine, and cost a join little.
+      - alert: LazyjoinManySlowLinks
+        expr: max(lazyjoin_slow_links) / max(lazyjoin_workers{state="up"}) > 0.2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: More than a fifth of the links are slow.
