@@ -21,13 +21,14 @@ const INCIDENTS_SHOWN = 12;
 function readIncidents({ chronicle, start, address }) {
   return chronicle.incidents.kept.map(({ at_millis, kind, workers, others, detail }) => {
     const [lane, tone, describe] = INCIDENTS[kind];
-    return { at: start + at_millis, lane, tone, text: describe(someOf(workers.map(address), others), detail) };
+    const text = describe(someOf(workers.map(address), others), detail);
+    return { at: start + at_millis, lane, tone, text, reach: workers.length + others };
   });
 }
 
 function drawIncidents(story, incidents) {
   const gravity = ({ tone }) => ["good", "quiet", "slow", "hot", "bad"].indexOf(tone);
-  const gravest = incidents.toSorted((a, b) => gravity(a) - gravity(b)).slice(-INCIDENTS_SHOWN);
+  const gravest = incidents.toSorted((a, b) => gravity(a) - gravity(b) || a.reach - b.reach).slice(-INCIDENTS_SHOWN);
   const shown = view.allIncidents ? incidents : incidents.filter((it) => gravest.includes(it));
   const item = ({ at, tone, text }) => html("li", {}, html("time", {}, clock(at, true)), key(tone), html("span", {}, text));
   const { dropped } = story.chronicle.incidents;

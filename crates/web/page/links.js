@@ -1,6 +1,6 @@
 // Every worker's link, each way: a table with the troubled first, and for a large cluster, a map.
 
-const ROWS_SHOWN = 24;
+const SMALL_CLUSTER = 24, ROWS_UNDER_MAP = 12;
 const ORDERS = {
   trouble: (it) => -(it.absent_millis > 0) * 1e15 - it.inbound.slow_millis - it.outbound.slow_millis,
   "inbound rate": (it) => it.inbound.bytes_per_second,
@@ -11,7 +11,7 @@ const ORDERS = {
 
 function drawLinks(story) {
   const { workers } = story, wanted = $("filter").value.trim().toLowerCase();
-  const isLarge = workers.length > ROWS_SHOWN;
+  const isLarge = workers.length > SMALL_CLUSTER;
   const ways = WAYS.map((name) => {
     const bytes = workers.map((worker) => worker[name].bytes), total = sum(bytes) || 1;
     const decimals = workers.length > 100 ? 3 : 1;
@@ -21,7 +21,7 @@ function drawLinks(story) {
   const matches = workers
     .filter((worker) => `${worker.address} ${worker.rack ?? ""}`.toLowerCase().includes(wanted))
     .sort((a, b) => sign * (by(a) - by(b)) || a.address.localeCompare(b.address, "en", { numeric: true }));
-  const shown = view.allWorkers ? matches : matches.slice(0, ROWS_SHOWN);
+  const shown = view.allWorkers || !isLarge ? matches : matches.slice(0, ROWS_UNDER_MAP);
   const row = (worker) => html("tr", {},
     html("td", {}, worker.address, worker.rack && html("small", {}, ` ${worker.rack}`)),
     ways.map((way) => linkCells(worker, way, story)));
@@ -46,11 +46,17 @@ function linkCells(worker, way, story) {
   const link = worker[way.name], { condition, bytesPerSecond } = shownAs(worker, way.name, story);
   const tip = () => describeLink(worker, way, story);
   return [
-    html("td.wide.apart", {}, strip(link, story)),
+    html("td.wide.apart", {}, link.strip.length > 0 ? strip(link, story) : html("small", {}, inWords(worker, link))),
     html(`td.number.${condition}${condition === "fine" ? "" : ".toned"}`, { tip }, condition === "absent" ? "lost" : rate(bytesPerSecond)),
     html("td.number", { tip }, way.share(link)),
     html("td", { tip }, bar(condition, link.bytes / way.most, way.total / story.workers.length / way.most)),
   ];
+}
+
+// In a large cluster, only the most troubled workers have strips.
+function inWords({ absent_millis }, { slow_millis }) {
+  if (absent_millis > 0) return `lost for ${span(absent_millis)}`;
+  return slow_millis > 0 ? `slow for ${span(slow_millis)}` : "never slow";
 }
 
 // How much it carried in each column of time: the more, the stronger the colour.

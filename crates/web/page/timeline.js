@@ -46,7 +46,8 @@ function axis({ start }, { x, width, bottom, length }) {
 
 function progress({ gist, start, end, seen }, { x, width }) {
   const y = (done) => TOP + PROGRESS_HEIGHT * (1 - done);
-  const points = [[start, 0], ...seen.map((it) => [Math.min(start + it.at_millis, end), it.done]), [end, gist.fraction]];
+  const looks = seen.map((it) => [start + it.at_millis, it.done]).filter(([at]) => at < end);
+  const points = [[start, 0], ...looks, [end, gist.fraction]];
   const path = `M${points.map(([at, done]) => `${x(at)},${y(done)}`).join("L")}`;
   const level = (done) => [
     svg("line.rule", { x1: GUTTER, x2: width, y1: y(done), y2: y(done) }),
@@ -82,7 +83,7 @@ function lane({ name, tone, value, dots = [], format = number }, floor, { seen }
     return svg(`rect.mark.${tone}`, { x: x(it.from), y: floor - height, width: across, height, "fill-opacity": dots.length ? 0.35 : 0.75 });
   };
   const dot = ({ at, tone, text }) =>
-    svg(`circle.mark.${tone}`, { cx: x(at), cy: floor - room / 2, r: 5, tip: () => `${clock(at, true)}\n${text}` });
+    svg(`circle.mark.${tone}`, { cx: x(at), cy: floor - room / 2, r: dots.length > 12 ? 3.5 : 5, tip: () => `${clock(at, true)}\n${text}` });
   return [
     svg("g", { "pointer-events": "none" },
       svg("line.rule", { x1: 0, x2: width, y1: floor, y2: floor }),

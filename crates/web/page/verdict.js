@@ -69,11 +69,19 @@ function slowLinks({ workers, typical, isRunning, gist, start, end }, way) {
   const speed = `${rate(slow[0][way].slow_bytes_per_second)} of the usual ${rate(typical)}`;
   const who = slow.length === 1
     ? `${slow[0].address} ${be(1, isRunning)} slow ${way}, at ${speed}. It has`
-    : `${number(slow.length)} links ${be(2, isRunning)} slow ${way}, the worst ${slow[0].address} at ${speed}. They have`;
+    : `${number(slow.length)} links ${be(2, isRunning)} slow ${way}${inOneRack(slow)}. The worst, ${slow[0].address}, ${be(1, isRunning)} at ${speed}. They have`;
   const bytes = (workers) => sum(workers.map((worker) => worker[way].bytes));
   const share = percent(bytes(slow) / (bytes(workers) || 1), 1), even = percent(slow.length / workers.length, 1);
   const cure = gist.placement === "lazy" ? "" : " Only lazy placement moves work off a slow link.";
   return ["slow", `${who} carried ${share} of the bytes; an even share is ${even}.${cure}`];
+}
+
+// Many slow links in one rack point to its switch.
+function inOneRack(workers) {
+  const counts = new Map();
+  for (const { rack } of workers) if (rack != null) counts.set(rack, (counts.get(rack) ?? 0) + 1);
+  const [rack, most] = [...counts].sort((a, b) => b[1] - a[1])[0] ?? [];
+  return most >= Math.max(3, workers.length / 4) ? `, ${most === workers.length ? "all" : most} of them in ${rack}` : "";
 }
 
 // Full links mean that only more of them would help. Idle ones mean that the cause is elsewhere.

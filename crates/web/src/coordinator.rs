@@ -23,6 +23,9 @@ use crate::server::{Response, Site, check, content, plain};
 use crate::{figures, page};
 
 const ANSWER_TIME: Duration = Duration::from_secs(4);
+const OVERVIEW_FRESH_FOR: Duration = Duration::from_millis(900);
+/// Anyone may ask for these, and they cost the leader a pass over all files.
+const FIGURES_FRESH_FOR: Duration = Duration::from_secs(4);
 
 pub struct CoordinatorSite {
     probe: Probe,
@@ -67,7 +70,13 @@ impl Site for CoordinatorSite {
 
 impl CoordinatorSite {
     pub fn new(probe: Probe, client: Client, access: Access) -> CoordinatorSite {
-        CoordinatorSite { probe, client, access, overview: Recent::new(), figures: Recent::new() }
+        CoordinatorSite {
+            probe,
+            client,
+            access,
+            overview: Recent::new(OVERVIEW_FRESH_FOR),
+            figures: Recent::new(FIGURES_FRESH_FOR),
+        }
     }
 
     async fn overview(&self, query: &str) -> Response {

@@ -5,20 +5,21 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-const FRESH_FOR: Duration = Duration::from_millis(900);
-
 /// The answer to the last question. One question is asked at a time.
-pub(crate) struct Recent<Q, A>(Mutex<Option<(Q, Instant, A)>>);
+pub(crate) struct Recent<Q, A> {
+    fresh_for: Duration,
+    last: Mutex<Option<(Q, Instant, A)>>,
+}
 
 impl<Q: PartialEq, A: Clone> Recent<Q, A> {
-    pub fn new() -> Self {
-        Recent(Mutex::new(None))
+    pub fn new(fresh_for: Duration) -> Self {
+        Recent { fresh_for, last: Mutex::new(None) }
     }
 
     pub async fn get(&self, question: Q, ask: impl Future<Output = A>) -> A {
-        let mut last = self.0.lock().await;
+        let mut last = self.last.lock().await;
         match &*last {
-            Some((asked, at, answer)) if *asked == question && at.elapsed() < FRESH_FOR => {
+            Some((asked, at, answer)) if *asked == question && at.elapsed() < self.fresh_for => {
                 answer.clone()
             }
             _ => {

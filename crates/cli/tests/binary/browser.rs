@@ -50,6 +50,7 @@ impl Browser {
         let tab = browser.call("Target.createTarget", json!({ "url": "about:blank" }));
         let attach = json!({ "targetId": tab["targetId"], "flatten": true });
         browser.session = browser.call("Target.attachToTarget", attach)["sessionId"].take();
+        browser.call("Page.bringToFront", json!({}));
         for domain in ["Runtime", "Log", "Network"] {
             browser.call(&format!("{domain}.enable"), json!({}));
         }
@@ -110,10 +111,13 @@ impl Browser {
         self.call("Input.dispatchMouseEvent", event);
     }
 
-    pub fn emulate(&mut self, width: u32, scheme: &str) {
+    pub fn resize(&mut self, width: u64, height: u64) {
         let screen =
-            json!({ "width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false });
+            json!({ "width": width, "height": height, "deviceScaleFactor": 1, "mobile": false });
         self.call("Emulation.setDeviceMetricsOverride", screen);
+    }
+
+    pub fn prefer(&mut self, scheme: &str) {
         let feature = json!({ "name": "prefers-color-scheme", "value": scheme });
         self.call("Emulation.setEmulatedMedia", json!({ "features": [feature] }));
     }
@@ -126,10 +130,9 @@ impl Browser {
             assert!(!markup.as_str().unwrap().contains(stray), "{stray} is shown in {markup}");
         }
         let Some(folder) = env::var_os("LAZYJOIN_SCREENSHOTS") else { return };
-        let mut clip = self.call("Page.getLayoutMetrics", json!({}))["cssContentSize"].take();
-        clip["scale"] = 1.into();
-        let shot = json!({ "clip": clip, "captureBeyondViewport": true });
-        let picture = self.call("Page.captureScreenshot", shot);
+        let size = self.evaluate("[innerWidth, document.documentElement.scrollHeight]");
+        self.resize(size[0].as_u64().unwrap(), size[1].as_u64().unwrap());
+        let picture = self.call("Page.captureScreenshot", json!({}));
         let picture = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
         fs::write(Path::new(&folder).join(format!("{name}.png")), picture).unwrap();
     }

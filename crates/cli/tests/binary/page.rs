@@ -117,14 +117,14 @@ fn a_thousand_workers_stay_legible() {
     fs::write(&file, lazyjoin_web::report(&overview)).unwrap();
 
     let mut browser = Browser::start();
-    browser.emulate(1280, "dark");
+    browser.prefer("dark");
     browser.open(&format!("file://{}", file.path().display()));
     browser.sees("#verdict h1", &["On time"]);
-    browser.sees("#why li", &["50 links are slow inbound"]);
+    browser.sees("#why li", &["50 links are slow inbound, 20 of them in rack-31"]);
     browser.sees("#why li", &[MARKUP]);
     browser.sees("#maps h3", &["Inbound: 947 fine, 50 slow, 3 lost"]);
     assert_eq!(browser.texts(".map i").len(), 2000);
-    assert_eq!(browser.texts("#workers tbody tr").len(), 24);
+    assert_eq!(browser.texts("#workers tbody tr").len(), 12);
     browser.inspect("thousand");
     assert!(browser.requests.iter().all(|url| url.starts_with("file:") || url == "data:,"));
 
@@ -136,7 +136,7 @@ fn a_thousand_workers_stay_legible() {
     assert_eq!(browser.texts("#workers tbody tr").len(), 1);
     browser.sees("#workers tbody tr", &["Mbit/s", "0.1"]);
 
-    browser.emulate(390, "light");
+    browser.resize(390, 800);
     crate::harness::wait_until(|| {
         browser.evaluate("document.body.scrollWidth <= innerWidth") == true
     });
