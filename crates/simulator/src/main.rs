@@ -1,7 +1,6 @@
 use std::io::Write;
 use std::num::NonZero;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use lazyjoin_model::Outcome;
@@ -41,7 +40,7 @@ enum Command {
     /// Projects a calm night, and then these, with modelled workers
     Scale {
         nights: Vec<Night>,
-        /// When a link turns slow or a node fails, as a part of the calm night
+        /// When a link turns slow or a node fails, as a part of the limit, which is about the calm time
         #[arg(long, default_value_t = 0.5)]
         at: f64,
         #[command(flatten)]
@@ -91,11 +90,11 @@ fn main() -> ExitCode {
 }
 
 fn scale(setting: Setting, nights: &[Night], at: f64, threads: usize) -> (String, bool) {
-    let calm = project(setting, Night::Calm, at, Duration::ZERO);
-    let nights = Vec::from_iter(nights.iter().copied().filter(|&night| night != Night::Calm));
-    let others = in_parallel(&nights, threads, |&night| project(setting, night, at, calm.time));
-    let (mut text, mut has_passed) = (Projection::HEADER.to_owned(), true);
-    for (night, it) in [(&Night::Calm, &calm)].into_iter().chain(nights.iter().zip(&others)) {
+    let others = nights.iter().copied().filter(|&night| night != Night::Calm);
+    let nights = Vec::from_iter([Night::Calm].into_iter().chain(others));
+    let all = in_parallel(&nights, threads, |&night| project(setting, night, at, setting.limit()));
+    let (calm, mut text, mut has_passed) = (&all[0], Projection::HEADER.to_owned(), true);
+    for (night, it) in nights.iter().zip(&all) {
         text +=
             &format!("\n| `{}` | {:.2} | {it}", night.name(), it.time.div_duration_f64(calm.time));
         has_passed &= matches!(it.outcome, Outcome::Committed(_));

@@ -112,7 +112,7 @@ impl Setting {
     }
 
     /// The input and the result, once each, over all links at their full rate.
-    pub(super) fn limit(&self) -> Duration {
+    pub fn limit(&self) -> Duration {
         let bits = self.gigabytes * 8e9 * (1.0 + self.result_ratio);
         Duration::from_secs_f64(bits / (self.mbit * 1e6 * self.workers as f64))
     }
