@@ -28,6 +28,9 @@ pub(crate) struct Custody {
     inventories_due: BTreeSet<WorkerId>,
     repairs: Copies,
     repairs_reviewed_at: Duration,
+    /// The tables, and the workers whose copies did not count, when no file was last short. Going
+    /// through all files again can wait until one of those changes, or a copy is lost.
+    settled: Option<(Vec<JobId>, Vec<WorkerId>)>,
     newest_tombstone: Option<JobId>,
     /// When each worker is due to list what it has of a job.
     sweeps: BTreeMap<(JobId, WorkerId), Duration>,
@@ -41,6 +44,7 @@ impl Custody {
             inventories_due: BTreeSet::new(),
             repairs: Copies::default(),
             repairs_reviewed_at: Duration::ZERO,
+            settled: None,
             newest_tombstone: catalog.tables().tombstones().next_back(),
             sweeps: BTreeMap::new(),
         }
@@ -55,6 +59,7 @@ impl Custody {
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
+        self.settled = None;
         self.shown.remove(&worker);
         self.repairs.forget(worker);
     }
@@ -151,6 +156,15 @@ impl Custody {
         let counts = |&holder: &WorkerId| {
             fleet.state(holder) != WorkerState::Down && !fleet.is_disk_stalled(holder)
         };
+        let workers = catalog.roster().iter().map(|(worker, _)| worker);
+        let uncounted =
+            workers.filter(|worker| !counts(worker) || !catalog.roster().stays(*worker));
+        let versions = catalog.tables().versions().map(|version| version.table.job);
+        let standing = Some((versions.collect(), uncounted.collect()));
+        if self.settled == standing {
+            return;
+        }
+        self.settled = standing;
         let mut short = BTreeMap::new();
         for version in catalog.tables().versions() {
             let Some(redundancy) = version.redundancy else { continue };
@@ -159,8 +173,11 @@ impl Custody {
                 let staying = || holders().filter(|&holder| catalog.roster().stays(holder));
                 if let Location::Store(segment) = file.location
                     && !catalog.roster().spreads(redundancy, staying())
-                    && holders().any(|holder| fleet.delivers(holder))
                 {
+                    self.settled = None;
+                    if !holders().any(|holder| fleet.delivers(holder)) {
+                        continue;
+                    }
                     // Copying from a holder that stays also shows that its own copy is sound.
                     let sources = match staying().any(|holder| fleet.delivers(holder)) {
                         true => Vec::from_iter(staying()),
@@ -211,6 +228,7 @@ impl Custody {
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+        self.settled = None;
         cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: false });
     }
 

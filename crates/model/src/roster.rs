@@ -123,10 +123,10 @@ impl Roster {
         redundancy: Redundancy,
         holders: impl IntoIterator<Item = WorkerId>,
     ) -> bool {
-        let mut holders: Vec<_> = holders.into_iter().collect();
-        holders.sort_unstable();
-        holders.dedup();
-        redundancy.is_met(holders.iter().filter_map(|&worker| Some(&self.get(worker)?.site)))
+        let mut holders = holders.into_iter().filter_map(|id| Some((id, &self.get(id)?.site)));
+        let first = holders.next();
+        let others = holders.filter(|(id, _)| first.is_none_or(|(first, _)| *id != first));
+        redundancy.is_met(first.into_iter().chain(others).map(|(_, site)| site))
     }
 }
 

@@ -138,7 +138,7 @@ impl Setting {
                 let parts_max = rows.div_ceil(ROW_GROUP_ROWS).max(1) as u32;
                 let facts = data::facts(bytes as u64, random.random());
                 let facts = FileFacts { rows, parts_max, ..facts };
-                let path = format!("{}/day=2026-03-01/part-{number:06}.parquet", TABLES[side]);
+                let path = format!("{}/2026-03-01/part-{number:06}.parquet", TABLES[side]);
                 let others = sample(random, self.workers - 1, self.copies - 1).into_iter();
                 for step in others.map(|other| other + 1).chain([0]) {
                     inputs[(turn + step) % self.workers].push((path.clone(), facts, 0));
