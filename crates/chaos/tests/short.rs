@@ -23,3 +23,8 @@ fn keeps_every_promise(joins: &str) {
     chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
     assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
 }
+
+#[test]
+fn so_does_one_in_which_nodes_drain_and_retire() {
+    keeps_every_promise("--joins 0 --departure-joins 24");
+}

@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lazyjoin_leader::{Input, Ticket};
-use lazyjoin_model::{JobRequest, Location, Outcome, SegmentId, TableFile, Work, WorkerId};
-use lazyjoin_protocol::client::{JobState, JobStatus, Reply, Request, Response};
+use lazyjoin_model::{JobRequest, Location, Losses, Outcome, SegmentId, TableFile, Work, WorkerId};
+use lazyjoin_protocol::client::{JobState, JobStatus, Reply, Request, Response, Retirement};
 use rand::seq::SliceRandom;
 
 use crate::data::{self, Content};
 use crate::disk::File;
-use crate::host::host_at;
+use crate::host::{address, host_at};
 use crate::stage::{Cue, Moment, note};
 use crate::world::World;
 
@@ -39,6 +39,8 @@ pub enum Errand {
     Read(String),
     Drop(String),
     Status,
+    /// Waits for the worker on this host to retire, or calls that off in the end.
+    Retire(usize, Losses),
 }
 
 impl Client {
@@ -61,6 +63,7 @@ impl Errand {
             Errand::Cancel(name) => Request::Cancel(name.clone()),
             Errand::Read(table) | Errand::Drop(table) => Request::Table(table.clone()),
             Errand::Status => Request::Status,
+            &Errand::Retire(host, losses) => Request::Retire(address(host), Some(losses)),
         }
     }
 }
@@ -80,7 +83,7 @@ impl World {
                 stage.reach(Moment::JoinSubmitted);
             }
             let ticket = stage.facts.note_request(request.clone(), stage.now);
-            if !matches!(request, Request::Job { .. }) {
+            if !matches!(request, Request::Job { .. } | Request::Retirement(_)) {
                 note!(stage, "term {} <- client {ticket:?} {request:?}", term.number);
             }
             client.sent = Some((ticket, stage.now));
@@ -102,6 +105,13 @@ impl World {
             (Errand::Drop(table), Ok(Response::Table(found, _))) => {
                 Some(Request::Drop { table, version: found.job })
             }
+            (
+                Errand::Retire(host, _),
+                Ok(Response::Retirement(Retirement::UnderWay { obstacle, .. })),
+            ) => Some(match self.calls_off_retirement(&address(host), obstacle.is_some()) {
+                true => Request::Retire(address(host), None),
+                false => Request::Retirement(address(host)),
+            }),
             _ => None,
         };
         let client = &mut self.clients[at];

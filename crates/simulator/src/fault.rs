@@ -45,6 +45,8 @@ pub enum Kind {
     QuorumOutage,
     /// Only the sluggish seeds have it, so it is not among [`Kind::ALL`].
     ThreadsHung,
+    /// SIGTERM. Only the seeds with departures have it.
+    Drain,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -138,6 +140,9 @@ impl World {
             Kind::NewWorker => {
                 let spare = self.hosts.iter_mut().find(|host| !host.gear.has_arrived);
                 return spare.map(|host| host.gear.has_arrived = true).is_some();
+            }
+            Kind::Drain => {
+                return process.map(|it| it.signalled_at.get_or_insert(stage.now)).is_some();
             }
             Kind::SessionReset => return process.is_some_and(|it| it.hang_up(stage)),
             Kind::ScratchFlip => return process.is_some_and(|it| it.damage_runs(stage)),

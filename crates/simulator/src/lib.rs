@@ -9,6 +9,7 @@
 mod check;
 mod client;
 mod data;
+mod departure;
 mod disk;
 mod fault;
 mod host;
@@ -28,6 +29,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 pub use check::{Bounds, Checked, Counterexample, check};
+pub use departure::DEPARTURE_SEEDS;
 pub use oracle::{Promise, Violation};
 pub use scenario::SLUGGISH_SEEDS_FROM;
 pub use survey::{Survey, in_parallel, survey};
@@ -50,7 +52,11 @@ pub struct Report {
 }
 
 pub fn run(seed: u64, is_traced: bool) -> Report {
-    let mut world = World::new(Scenario::draw(seed), is_traced);
+    let mut scenario = Scenario::draw(seed);
+    if DEPARTURE_SEEDS.contains(&seed) {
+        scenario = scenario.with_departures(seed);
+    }
+    let mut world = World::new(scenario, is_traced);
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.run())) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

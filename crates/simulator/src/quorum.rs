@@ -73,6 +73,10 @@ impl Term {
         session
     }
 
+    pub fn has_retired(&self, hello: &Hello) -> bool {
+        self.leader.has_retired(hello)
+    }
+
     pub fn post(&mut self, input: Input, stage: &mut Stage) {
         self.inbox.push((stage.now + stage.lag(), input));
     }

@@ -54,6 +54,7 @@ impl World {
     fn step(&mut self) {
         self.step_quorum();
         self.back_up_disks();
+        self.step_drains();
         self.step_faults();
         self.step_clients();
         for Host { gear, process } in &mut self.hosts {

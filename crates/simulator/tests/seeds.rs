@@ -35,3 +35,14 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
         assert_eq!((traced.counts, traced.simulated), (plain.counts, plain.simulated));
     }
 }
+
+#[test]
+fn every_promise_holds_while_workers_drain_and_retire() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let first = lazyjoin_simulator::DEPARTURE_SEEDS.start;
+    let survey = survey(first..first + SEEDS / 5, threads);
+    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+    for path in ["was dismissed", "Some(Refused)", "Some(Accepted)"] {
+        assert!(survey.counts.keys().any(|what| what.ends_with(path)), "no seed met `{path}`");
+    }
+}

@@ -3,6 +3,7 @@
 //! The seed and a cluster's number fix its data, scripts and storms. The timing is the machine's.
 
 mod clients;
+mod depart;
 mod disk;
 mod lookout;
 mod narrowing;
@@ -25,7 +26,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use self::scale::{FIRST_LARGE, FIRST_NARROW, Scale};
+use self::scale::{FIRST_DEPARTING, FIRST_LARGE, FIRST_NARROW, Scale};
 use self::stage::Stage;
 use self::stock::{Stock, hash};
 use self::storm::Kind;
@@ -34,6 +35,7 @@ use crate::check::{self, Tally};
 const JOINS: usize = 500;
 const LARGE_JOINS: usize = 400;
 const NARROW_JOINS: usize = 100;
+const DEPARTURE_JOINS: usize = 100;
 const STORMS_PER_AIMED: usize = 6;
 
 #[derive(clap::Args)]
@@ -48,6 +50,9 @@ pub struct Options {
     /// With large joins, as many again are large [default: 100, or 0 with --joins]
     #[arg(long)]
     narrow_joins: Option<usize>,
+    /// The same for clusters whose nodes drain and retire, from 5000 [default: 100, or 0 with --joins]
+    #[arg(long)]
+    departure_joins: Option<usize>,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]
     parallel: usize,
@@ -79,8 +84,9 @@ struct Run<'a> {
     tally: Mutex<Tally>,
 }
 
-/// The clusters with small tables, or those with large ones.
+/// The clusters of one kind, numbered from `first`.
 struct Series {
+    first: usize,
     joins: usize,
     /// Dealt to the rounds in turn, so that every kind leads a storm before any leads a second.
     deck: Vec<Kind>,
@@ -98,10 +104,17 @@ pub fn run(options: &Options) -> Result<Tally> {
     for (index, kinds) in deck.chunks(STORMS_PER_AIMED).enumerate() {
         large_deck.extend(kinds.iter().chain(aimed.iter().cycle().nth(index)));
     }
-    ensure!(!large_deck.is_empty(), "no kind of fault is named like `{}`", options.fault);
+    let departures: Vec<Kind> = storm::DEPARTURES.into_iter().filter(wanted).collect();
+    ensure!(
+        !large_deck.is_empty() || !departures.is_empty(),
+        "no kind of fault is named like `{}`",
+        options.fault
+    );
 
     let large_joins = options.large_joins.unwrap_or(options.joins.map_or(LARGE_JOINS, |_| 0));
     let narrow_joins = options.narrow_joins.unwrap_or(options.joins.map_or(NARROW_JOINS, |_| 0));
+    let departure_joins =
+        options.departure_joins.unwrap_or(options.joins.map_or(DEPARTURE_JOINS, |_| 0));
     let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it) != Scale::Small);
     let listed = if with_large { &large_deck } else { &deck };
     let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
@@ -112,12 +125,16 @@ pub fn run(options: &Options) -> Result<Tally> {
         Series::new(0, options.joins.unwrap_or(JOINS), deck.clone()),
         Series::new(FIRST_NARROW + FIRST_LARGE, narrow_joins.min(large_joins), large_deck),
         Series::new(FIRST_NARROW, narrow_joins, deck),
+        Series::new(FIRST_DEPARTING, departure_joins, departures),
     ];
     match options.cluster {
-        Some(number) => drop(run.cluster(number, &series[usize::from(!with_large)].deck)?),
+        Some(number) => {
+            let own = series.iter().filter(|it| it.first <= number).max_by_key(|it| it.first);
+            run.cluster(number, &own.expect("one series starts at 0").deck)?;
+        }
         None => clients::at_once(0..options.parallel, |lane| {
             // Large clusters need much more CPU, so only some lanes begin with them.
-            let order = if lane % 2 == 0 { [1, 0, 3, 2] } else { [0, 1, 2, 3] };
+            let order = if lane % 2 == 0 { [1, 4, 0, 3, 2] } else { [0, 1, 2, 3, 4] };
             order.into_iter().try_for_each(|index| run.series(&series[index]))
         })?,
     }
@@ -126,7 +143,12 @@ pub fn run(options: &Options) -> Result<Tally> {
 
 impl Series {
     fn new(first: usize, joins: usize, deck: Vec<Kind>) -> Self {
-        Self { joins: if deck.is_empty() { 0 } else { joins }, deck, begun: Mutex::new((first, 0)) }
+        Self {
+            first,
+            joins: if deck.is_empty() { 0 } else { joins },
+            deck,
+            begun: Mutex::new((first, 0)),
+        }
     }
 }
 

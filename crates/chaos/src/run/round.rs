@@ -21,7 +21,7 @@ use crate::history::{Damage, Entry, Fault, Goal, Request, Wait};
 
 pub const CLIENTS: usize = 4;
 /// The default `--patience`, since the documents give no other bound on a recovery.
-const WAIT_MAX: Duration = Duration::from_secs(120);
+pub const WAIT_MAX: Duration = Duration::from_secs(120);
 /// A worker's own small files, such as its identity, fit in this. No table's rows do.
 const IDLE_DISK_BYTES_MAX: u64 = 16 << 10;
 
@@ -49,7 +49,7 @@ impl Stage<'_> {
             storm.iter().map(|strike| (strike.act, &strike.victims, strike.hold)).collect();
         self.record(Entry::Note { at_ms: self.now_ms(), text: format!("STORM {plan:?}") });
         let outlook = match first.1 {
-            Target::TwoWorkers => Outlook::Wrecking,
+            Target::TwoWorkers if first.0 != Act::Drain => Outlook::Wrecking,
             target if target.is_fatal() => Outlook::Fatal,
             _ => Outlook::Survivable,
         };

@@ -7,6 +7,9 @@ pub const FIRST_LARGE: usize = 1000;
 /// From here the numbering starts again, for clusters whose joins have predicates and selections.
 pub const FIRST_NARROW: usize = 1_000_000;
 
+/// Clusters from this number on have small tables again, and their nodes drain and retire.
+pub const FIRST_DEPARTING: usize = 5000;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scale {
     Small,
@@ -19,7 +22,7 @@ pub enum Scale {
 impl Scale {
     pub fn of(cluster: usize) -> Self {
         match cluster % FIRST_NARROW {
-            ..FIRST_LARGE => Self::Small,
+            ..FIRST_LARGE | FIRST_DEPARTING.. => Self::Small,
             _ if cluster % 3 == 2 => Self::Tight,
             _ => Self::Large,
         }

@@ -42,6 +42,10 @@ pub enum Act {
     CutFromClients,
     Pester(Mischief),
     WrongKeys,
+    Drain,
+    /// As `Lose`, but by `lazyjoin retire`: while it runs, or after it has been killed.
+    Retire,
+    RetireDead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -126,6 +130,16 @@ pub const AIMED: [Kind; 3] = [
     (Act::EmptyDisk, Target::HotReceiver),
 ];
 
+/// Kinds that only the clusters with departures meet.
+pub const DEPARTURES: [Kind; 6] = [
+    (Act::Drain, Target::Worker),
+    (Act::Drain, Target::TwoWorkers),
+    (Act::Drain, Target::Leader),
+    (Act::Drain, Target::Everyone),
+    (Act::Retire, Target::Worker),
+    (Act::RetireDead, Target::Worker),
+];
+
 pub fn name((act, target): Kind) -> String {
     format!("{act:?}:{target:?}")
 }
@@ -157,7 +171,10 @@ pub fn plan(first: Kind, roster: &Roster, random: &mut StdRng) -> Vec<Strike> {
                 | Act::Pester(_)
                 | Act::WrongKeys
         );
-        let lasts = act == Act::Lose || target.is_fatal() || (may_last && random.random_bool(0.5));
+        let may_last = may_last && (act != Act::Drain || victims.len() == 1);
+        let lasts = act.damage() == Damage::Machine
+            || target.is_fatal()
+            || (may_last && random.random_bool(0.5));
         let hold_ms = if act == Act::Restart { 0..1 } else { 500..6000 };
         let early = target.is_fatal() && random.random_bool(0.5);
         let strike = Strike {
@@ -216,7 +233,7 @@ impl Act {
         match self {
             Self::EmptyDisk | Self::OldDisk => Damage::Stored,
             Self::FlipBits => Damage::Silent,
-            Self::Lose => Damage::Machine,
+            Self::Lose | Self::Retire | Self::RetireDead => Damage::Machine,
             _ => Damage::None,
         }
     }

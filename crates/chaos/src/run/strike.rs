@@ -87,6 +87,20 @@ impl Stage<'_> {
                 hold();
                 victims.iter().for_each(|&node| cluster.resume(node));
             }
+            Act::Drain => {
+                self.drain(victims);
+                hold();
+                victims.iter().try_for_each(|&node| cluster.start_node(node))?;
+            }
+            Act::Retire | Act::RetireDead => {
+                if strike.act == Act::RetireDead {
+                    self.kill(victim);
+                }
+                let detail = self.retire(victim)?;
+                hold();
+                self.replace_worker(cluster.host(victim))?;
+                return Ok(detail);
+            }
             Act::Arrive => self.start_spare()?,
             Act::Disk(health) => {
                 disk.set_health(health)?;

@@ -5,6 +5,7 @@ mod endings;
 mod liveness;
 mod replies;
 mod results;
+mod retirements;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -13,7 +14,9 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, Command};
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{Cover, FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work};
+use lazyjoin_model::{
+    Address, Cover, FileFacts, JobId, Outcome, SegmentId, Sides, Span, SplitId, Work,
+};
 use lazyjoin_protocol::client::Request;
 
 use crate::data::{Content, Gist};
@@ -64,6 +67,7 @@ pub struct Facts {
     disturbed_at: Duration,
     pub leader_acted_at: Duration,
     pub corruptions: BTreeMap<JobId, u32>,
+    retired: BTreeSet<Address>,
     /// Jobs whose client died.
     pub abandoned: BTreeSet<JobId>,
     /// Every file that was ever stored under each id, and when.
@@ -168,6 +172,9 @@ impl World {
         if let (Command::Fail(_, failure), Some(job)) = (&command, &ending) {
             self.judge_failure(job, failure);
         }
+        if let Command::Retire(worker) = command {
+            self.judge_retirement(worker);
+        }
         if self.quorum.catalog.apply(command.clone()).is_err() {
             return;
         }
@@ -190,6 +197,10 @@ impl World {
                     Entry::Totals(..) => {}
                     entry => stage.count(format!("path: a ledger took {}", variant(entry))),
                 }
+            }
+            Command::SetRetiring(..) => {
+                stage.facts.has_seen_faults = true;
+                stage.facts.note_disturbance(stage.now);
             }
             Command::Drop { table, .. } => note_version(table, catalog, stage),
             _ => {}

@@ -20,6 +20,13 @@ impl World {
             (Request::Drop { table, version }, Ok(Response::Dropped)) => {
                 self.quorum.catalog.tables().named(table).is_none_or(|it| it.table.job != *version)
             }
+            (Request::Retire(worker, _) | Request::Retirement(worker), reply) => match reply {
+                Ok(Response::Retirement(told)) => self.is_true_of_retirement(worker, told),
+                Err(Refusal::Failed(Failure::CannotRetire { .. } | Failure::NoSuchWorker(_))) => {
+                    true
+                }
+                _ => false,
+            },
             (Request::Status, Ok(Response::Status(_))) => true,
             (_, Err(Refusal::Failed(Failure::NoSuchTable(table)))) => was(table, None),
             (Request::Submit(_), Err(Refusal::Failed(Failure::TableExists(table)))) => {

@@ -62,6 +62,9 @@ pub struct Process {
     /// Faulty hardware will get the next join, or the next scan's totals, wrong.
     pub spoils_intake: bool,
     pub spoils_scan: bool,
+    /// When it was told to drain.
+    pub signalled_at: Option<Duration>,
+    pub is_dismissed: bool,
 }
 
 struct Job {
@@ -118,6 +121,8 @@ impl Process {
             deleted_jobs: BTreeSet::new(),
             spoils_intake: false,
             spoils_scan: false,
+            signalled_at: None,
+            is_dismissed: false,
         })
     }
 
@@ -186,7 +191,7 @@ impl Process {
                 && others_hold(|other| !other.runs.is_empty() || !other.claims.is_empty()))
     }
 
-    fn seek_leader(&mut self, gear: &Gear, quorum: &mut Quorum, stage: &mut Stage) {
+    fn seek_leader(&mut self, gear: &mut Gear, quorum: &mut Quorum, stage: &mut Stage) {
         let silence = stage.now - self.heard_at;
         let term_min = match &self.session {
             Some(_) if silence < SILENCE_SUSPECT => return,
@@ -209,6 +214,18 @@ impl Process {
             mark,
             capacity: spec.capacity,
         };
+        if term.has_retired(&hello) {
+            // An older disk has come back at its address, and the operator does as the log says.
+            if quorum
+                .catalog
+                .roster()
+                .retired(&hello.address)
+                .is_some_and(|it| it != self.incarnation)
+            {
+                gear.disk.empty(stage.now);
+            }
+            return;
+        }
         let session = term.welcome(hello, stage);
         self.begin_session(session, stage);
     }
@@ -253,7 +270,7 @@ impl Process {
             disk_stalled: self
                 .disk_stuck_since
                 .is_some_and(|at| stage.now > at + DISK_STALLED_AFTER),
-            draining: false,
+            draining: self.signalled_at.is_some(),
         };
         self.emit(Event::Heartbeat(heartbeat), stage);
 

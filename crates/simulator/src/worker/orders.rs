@@ -23,7 +23,8 @@ impl Process {
         self.has_news |= !matches!(order, Order::Pace(_));
         match order {
             Order::Pace(pace) => self.pace = pace,
-            Order::Dismiss | Order::Coordinators(_) => {}
+            Order::Dismiss => self.is_dismissed = true,
+            Order::Coordinators(_) => {}
             Order::Peers(peers) => {
                 self.roster.extend(peers.iter().map(|(worker, at)| (*worker, host_at(at))));
             }
