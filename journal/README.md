@@ -38,6 +38,9 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 ## Using it
 
 - [Reading a table from Python](readers.md)
+- [Draining and retiring workers](departures.md)
+- [Replacing a coordinator](replacing-a-coordinator.md)
+- [The bandwidth cap](bandwidth-cap.md)
 
 ## Evidence
 

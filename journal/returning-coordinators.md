@@ -88,7 +88,7 @@ confirmed has only A.
 | Every disk is older than some worker's mark | a newer disk: it waits, and logs the worker's name |
 
 Plain Raft needs no workers in the third row. That is the price of invariant 8. Workers that are gone
-for good count in the roster for as long as the state machine lists them.
+for good count in the roster until they are [retired](departures.md).
 
 ## The model check
 

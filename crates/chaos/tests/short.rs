@@ -14,6 +14,11 @@ fn so_does_one_with_predicates_and_selections() {
     keeps_every_promise("--joins 0 --narrow-joins 1");
 }
 
+#[test]
+fn so_does_one_in_which_nodes_drain_and_retire() {
+    keeps_every_promise("--joins 0 --departure-joins 24");
+}
+
 fn keeps_every_promise(joins: &str) {
     if let Err(why) = Network::new(1, Links::new(Rate::mbit(1.0), 1500)) {
         return eprintln!("skipped: {why}");
@@ -22,9 +27,4 @@ fn keeps_every_promise(joins: &str) {
     chaos.args(["run", "--seed", "1", "--parallel", "3", "--rounds", "3"]).args(joins.split(' '));
     chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
     assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
-}
-
-#[test]
-fn so_does_one_in_which_nodes_drain_and_retire() {
-    keeps_every_promise("--joins 0 --departure-joins 24");
 }

@@ -48,6 +48,12 @@ const COORDINATOR_EXAMPLE: &str = "\
 Example, on each of three machines, followed by one `lazyjoin init`:
   lazyjoin coordinator --listen a:7400 --peers a:7400,b:7400,c:7400 --data /var/lib/lazyjoin";
 
+const KEYGEN_EXAMPLE: &str = "\
+Example:
+  lazyjoin keygen keys/
+Give everyone ca.crt. Nodes and their operators also need node.*, users client.*, and those who may
+only look reader.*.";
+
 const WORKER_EXAMPLE: &str = "\
 Example:
   export LAZYJOIN_COORDINATORS=a:7400,b:7400,c:7400 LAZYJOIN_KEYS=/etc/lazyjoin/keys
@@ -85,14 +91,19 @@ impl Args {
 #[derive(Subcommand)]
 pub enum Command {
     /// Run the nightly job in small, on a local cluster with a slow link
+    #[command(after_help = "Example:\n  lazyjoin demo")]
     Demo {
         /// Save the page of the last night as one HTML file
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
     },
     /// Start a whole cluster on this machine, until Ctrl-C
+    #[command(
+        after_help = "Example:\n  lazyjoin local --workers 8 --data cluster/ --input tables/"
+    )]
     Local(LocalArgs),
     /// Make a cluster's TLS credentials
+    #[command(after_help = KEYGEN_EXAMPLE)]
     Keygen { dir: PathBuf },
     /// Run a coordinator, one of a quorum of three or five
     #[command(after_help = COORDINATOR_EXAMPLE)]
@@ -101,6 +112,7 @@ pub enum Command {
     #[command(after_help = WORKER_EXAMPLE)]
     Worker(WorkerArgs),
     /// Form the quorum, once
+    #[command(after_help = "Example:\n  lazyjoin init --coordinators a:7400,b:7400,c:7400")]
     Init {
         /// How long to wait for the coordinators to be up
         #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
@@ -127,8 +139,10 @@ pub enum Command {
     #[command(after_help = "Example:\n  lazyjoin cat enriched > enriched.arrows")]
     Cat(CatArgs),
     /// Show the leader, the workers, running jobs, and tables short of copies
+    #[command(after_help = "Example:\n  lazyjoin status --json")]
     Status,
     /// List the tables
+    #[command(after_help = "Example:\n  lazyjoin tables")]
     Tables,
     /// Show whether a job is running, committed, failed or cancelled
     #[command(after_help = "Example:\n  lazyjoin job nightly-0101 --report night.html")]
@@ -139,14 +153,19 @@ pub enum Command {
         report: Option<PathBuf>,
     },
     /// Stop a job, unless it has committed
+    #[command(after_help = "Example:\n  lazyjoin cancel nightly-0101")]
     Cancel { id: String },
     /// Remove a table. Attached files stay where they are
+    #[command(after_help = "Example:\n  lazyjoin drop enriched")]
     Drop { table: String },
     /// Copy a worker's files elsewhere, and then take it out of the cluster for good
     Retire(RetireArgs),
     /// Give a coordinator's seat to one at a new address
     ReplaceCoordinator(ReplaceArgs),
     /// Print a script that completes these commands in a shell
+    #[command(
+        after_help = "Example:\n  lazyjoin completions bash > /etc/bash_completion.d/lazyjoin"
+    )]
     Completions { shell: clap_complete::Shell },
 }
 

@@ -178,7 +178,7 @@ impl Custody {
                     if !holders().any(|holder| fleet.delivers(holder)) {
                         continue;
                     }
-                    // Copying from a holder that stays also shows that its own copy is sound.
+                    // The holders that stay are many, so the leaver's one link is not waited for.
                     let sources = match staying().any(|holder| fleet.delivers(holder)) {
                         true => Vec::from_iter(staying()),
                         false => Vec::from_iter(holders()),

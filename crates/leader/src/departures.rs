@@ -2,17 +2,20 @@
 //! table does either.
 //!
 //! ```text
-//! staying <--> retiring --witnessed, its files kept elsewhere, no job needs it--> retired
+//! staying <--> retiring --witnessed, its files confirmed elsewhere, no job needs it--> retired
 //! ```
 //!
 //! A retiring worker still counts in the size of the roster, but is no witness. So a majority of
 //! the old roster, all of whom stay, object to any log that is too old to know of the retirement.
 
-use lazyjoin_catalog::{Command, Version};
-use lazyjoin_model::{Address, Failure, Losses, TableFile, WorkerId};
-use lazyjoin_protocol::client::{Reply, Response, Retirement, WorkerState};
-use lazyjoin_protocol::session::{Hello, Order};
+use std::collections::BTreeMap;
 
+use lazyjoin_catalog::{Command, Version};
+use lazyjoin_model::{Address, Failure, Losses, SegmentId, TableFile, WorkerId};
+use lazyjoin_protocol::client::{Reply, Response, Retirement, WorkerState};
+use lazyjoin_protocol::session::{Answer, Hello, Order, Question};
+
+use crate::outbox::Topic;
 use crate::runs::Run;
 use crate::{Action, Leader};
 
@@ -20,7 +23,7 @@ use crate::{Action, Leader};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Prospect {
     Kept,
-    /// A copy can be made, or a holder that is not counted as down has yet to show its store.
+    /// A copy can be made, or a holder that is not counted as down has yet to confirm its own.
     Pending,
     Stranded,
 }
@@ -83,7 +86,12 @@ impl Leader {
                 self.cluster.outbox.order(worker, Order::Dismiss);
             }
         }
-        for (worker, losses) in self.cluster.catalog().roster().retiring().clone() {
+        let retiring = self.cluster.catalog().roster().retiring().clone();
+        if retiring.is_empty() {
+            self.proofs.clear();
+        }
+        for (worker, losses) in retiring {
+            self.ask_for_proofs(worker);
             if self.cluster.log.is_witnessed(self.cluster.log.momentous())
                 && self.job_in_the_way(worker).is_none()
                 && self.files_of(worker).all(|it| self.is_settled(it, worker, losses))
@@ -95,6 +103,39 @@ impl Leader {
                 self.cluster.log.apply_surely(Command::Retire(worker));
             }
         }
+    }
+
+    /// A copy that is merely listed may be damaged, or may never have been synced.
+    fn ask_for_proofs(&mut self, leaver: WorkerId) {
+        let mut due: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
+        for (_, file) in self.files_of(leaver) {
+            let Some(segment) = file.location.segment() else { continue };
+            for &holder in &file.holders {
+                if self.cluster.catalog().roster().stays(holder) && !self.has_proved(holder, file) {
+                    due.entry(holder).or_default().push((segment, file.facts));
+                }
+            }
+        }
+        for (holder, copies) in due {
+            if !self.cluster.outbox.is_asking(holder, |topic| matches!(topic, Topic::Proof(_))) {
+                let topic = Topic::Proof(copies.iter().map(|&(segment, _)| segment).collect());
+                self.cluster.outbox.ask(holder, Question::Confirm(copies), topic);
+            }
+        }
+    }
+
+    /// Any other answer is a fault of the holder's disk, and it is asked again.
+    pub(crate) fn proved(&mut self, holder: WorkerId, asked: Vec<SegmentId>, answer: Answer) {
+        if let Answer::Lacking(lacking) = answer {
+            self.proofs.entry(holder).or_default().extend(asked);
+            lacking.into_iter().for_each(|segment| self.lost(holder, segment));
+        }
+    }
+
+    /// An attached copy is the user's own, and is taken on trust.
+    fn has_proved(&self, holder: WorkerId, file: &TableFile) -> bool {
+        let is_proved = |id| self.proofs.get(&holder).is_some_and(|proofs| proofs.contains(&id));
+        self.cluster.fleet.is_live(holder) && file.location.segment().is_none_or(is_proved)
     }
 
     fn is_needed_by(&self, run: &Run, worker: WorkerId) -> bool {
@@ -147,7 +188,7 @@ impl Leader {
         let stays =
             |worker: &WorkerId| *worker != leaver && roster.stays(*worker) && is_there(worker);
         let keepers = || file.holders.iter().copied().filter(stays);
-        let shown = || keepers().filter(|&it| fleet.is_live(it) && self.custody.has_shown(it));
+        let shown = || keepers().filter(|&it| self.has_proved(it, file));
         let Some(redundancy) = version.redundancy else {
             return match (shown().next(), keepers().next()) {
                 (Some(_), _) => Prospect::Kept,

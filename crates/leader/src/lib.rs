@@ -34,7 +34,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, ClusterId, JobId, Mark, Member, Seating, Timestamp, Url, WorkerId};
+use lazyjoin_model::{
+    Address, ClusterId, JobId, Mark, Member, Seating, SegmentId, Timestamp, Url, WorkerId,
+};
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::client::{Reply, Request, WorkerState};
 use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
@@ -67,6 +69,8 @@ pub struct Leader {
     submissions: Vec<Submission>,
     polls: Vec<Poll>,
     succession: Succession,
+    /// While a worker retires, the copies that others have confirmed in their present sessions.
+    proofs: BTreeMap<WorkerId, BTreeSet<SegmentId>>,
     /// Workers that were welcomed, and have yet to say what they hold.
     greeted: BTreeMap<WorkerId, Capacity>,
     gathering: Gathering,
@@ -145,6 +149,7 @@ impl Leader {
             submissions: Vec::new(),
             polls: Vec::new(),
             succession: Succession::default(),
+            proofs: BTreeMap::new(),
             greeted: BTreeMap::new(),
             gathering: Gathering::new(catalog.roster().iter().map(|(worker, _)| worker).collect()),
             newcomers: Vec::new(),
@@ -278,6 +283,7 @@ impl Leader {
         self.cluster.fleet.disconnect(worker);
         self.cluster.outbox.end_session(worker);
         self.custody.forget(worker);
+        self.proofs.remove(&worker);
     }
 
     fn announce_peers(&mut self) {
@@ -329,7 +335,8 @@ impl Leader {
         }
     }
 
-    fn lost(&mut self, worker: WorkerId, segment: lazyjoin_model::SegmentId) {
+    fn lost(&mut self, worker: WorkerId, segment: SegmentId) {
+        self.proofs.entry(worker).or_default().remove(&segment);
         // A request that was held up in the network can ask for an orphan that is rightly gone.
         if self.cluster.catalog().credits(worker, segment) {
             tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
@@ -348,6 +355,7 @@ impl Leader {
             Topic::Keep => {}
             Topic::Tidy(job) => self.tidying.answer(worker, job, answer, cluster),
             Topic::Sample(ticket, surveyed) => self.sampled(ticket, surveyed, answer),
+            Topic::Proof(asked) => self.proved(worker, asked, answer),
             Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
             Topic::Inventory(credited) => {
                 for segment in self.custody.inventory(worker, credited, answer, cluster) {

@@ -27,6 +27,8 @@ pub(crate) enum Topic {
     Sample(Ticket, Option<Side>),
     /// With the copies that the worker was credited with when it was asked.
     Inventory(Vec<SegmentId>),
+    /// Whether it has these copies, which are to stand in for those of a retiring worker.
+    Proof(Vec<SegmentId>),
     /// An inventory of one job alone.
     Sweep(JobId),
     Job(JobId, Subject),

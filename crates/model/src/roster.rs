@@ -17,7 +17,8 @@ const RETIRED_MAX: usize = 1024;
 pub struct Roster {
     /// The last to have had each id.
     members: Vec<Member>,
-    present: BTreeSet<WorkerId>,
+    /// The ids that no member has now.
+    free: BTreeSet<WorkerId>,
     retiring: BTreeMap<WorkerId, Losses>,
     /// Oldest first.
     retired: VecDeque<(Address, Incarnation)>,
@@ -42,7 +43,7 @@ impl Roster {
     pub fn enrol(&mut self, member: Member) {
         let worker = self.id_for(&member.address);
         self.retired.retain(|(address, _)| *address != member.address);
-        self.present.insert(worker);
+        self.free.remove(&worker);
         match self.members.get_mut(worker.0 as usize) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),
@@ -51,22 +52,22 @@ impl Roster {
 
     /// The id that the worker at this address has, or would be given.
     pub fn id_for(&self, address: &Address) -> WorkerId {
-        let free = || (0..).map(WorkerId).find(|worker| !self.present.contains(worker));
-        self.find(address).or_else(free).expect("some id is free")
+        let unused = WorkerId(self.members.len() as u32);
+        self.find(address).or(self.free.first().copied()).unwrap_or(unused)
     }
 
     /// Begins a member's retirement, or with `None`, calls it off.
     pub fn set_retiring(&mut self, worker: WorkerId, losses: Option<Losses>) {
         self.retiring.remove(&worker);
-        if let Some(losses) = losses.filter(|_| self.present.contains(&worker)) {
+        if let Some(losses) = losses.filter(|_| self.get(worker).is_some()) {
             self.retiring.insert(worker, losses);
         }
     }
 
     pub fn remove(&mut self, worker: WorkerId) {
         self.retiring.remove(&worker);
-        if self.present.remove(&worker) {
-            let Member { address, incarnation, .. } = self[worker].clone();
+        if let Some(Member { address, incarnation, .. }) = self.get(worker).cloned() {
+            self.free.insert(worker);
             self.retired.push_back((address, incarnation));
             self.retired.drain(..self.retired.len().saturating_sub(RETIRED_MAX));
         }
@@ -77,11 +78,14 @@ impl Roster {
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Member> {
-        self.present.contains(&worker).then(|| &self[worker])
+        self.members.get(worker.0 as usize).filter(|_| !self.free.contains(&worker))
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (WorkerId, &Member)> {
-        self.present.iter().map(|&worker| (worker, &self[worker]))
+        let mut members =
+            (0..).map(WorkerId).zip(&self.members).filter(|(id, _)| !self.free.contains(id));
+        (self.free.len()..self.members.len())
+            .map(move |_| members.next().expect("they were counted"))
     }
 
     /// The members that are not retiring.
@@ -90,7 +94,7 @@ impl Roster {
     }
 
     pub fn stays(&self, worker: WorkerId) -> bool {
-        self.present.contains(&worker) && !self.retiring.contains_key(&worker)
+        self.get(worker).is_some() && !self.retiring.contains_key(&worker)
     }
 
     pub fn retiring(&self) -> &BTreeMap<WorkerId, Losses> {

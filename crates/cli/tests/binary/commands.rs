@@ -180,3 +180,18 @@ fn the_demo_checks_its_results_and_leaves_nothing() {
     }
     assert_eq!(shell.names(), [""; 0]);
 }
+
+#[test]
+fn the_help_of_every_command_ends_with_an_example_of_it() {
+    let shell = Shell::empty();
+    let (overview, script) = (shell.ok("--help").stdout, shell.ok("completions bash").stdout);
+    let listed = overview.split("Commands:\n").nth(1).unwrap().split("\n\n").next().unwrap();
+    let names = listed.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next());
+    for name in names.filter(|name| !["", "help"].contains(name)) {
+        let help = shell.ok(&format!("{name} --help")).stdout;
+        let (_, examples) = help.split_once("\nExample").unwrap_or_default();
+        assert!(examples.contains(&format!("lazyjoin {name}")), "{help}");
+        assert!(!examples.contains("\n      --"), "flags follow the examples: {help}");
+        assert!(script.contains(&format!("lazyjoin,{name})")), "`{name}` is not completed");
+    }
+}

@@ -3,7 +3,7 @@
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::busy::Busy;
-use crate::harness::{JOIN, Shell, cluster, contents, spec, wait_until};
+use crate::harness::{JOIN, Shell, cluster, contents, parquet_files, spec, wait_until};
 use crate::samples;
 
 const LEAVER: Node = Node::Worker(0);
@@ -48,6 +48,22 @@ fn a_dead_worker_retires_once_its_copies_are_made_again() {
     shell.ok(&retire(&cluster, LEAVER));
     samples::write_tables(&cluster.input_dir(1));
     assert!(!shell.ok("attach parcels parcels").stdout.contains("is down"));
+}
+
+#[test]
+fn a_damaged_copy_does_not_stand_in_for_a_retiring_one() {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load scans scans");
+    cluster.kill(Node::Worker(1));
+    let sound = contents(&cluster.data_dir(LEAVER));
+    for copy in parquet_files(&cluster.data_dir(Node::Worker(1))) {
+        if sound.contains(&std::fs::read(&copy).unwrap()) {
+            samples::spoil_last_page(&copy);
+        }
+    }
+    cluster.start_node(Node::Worker(1)).unwrap();
+    shell.ok(&retire(&cluster, LEAVER));
+    assert!(contents(&cluster.data_dir(Node::Worker(1))) == contents(&shell.path("scans")));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Short runs of the testbed's trials: files from other writers, and tables that strain a worker.
+//! Short runs of the testbed's trials: files from other writers, tables that strain a worker, and
+//! the files for deployment.
 
 use lazyjoin_testbed::run_trial;
 
@@ -38,4 +39,9 @@ fn blobs_and_many_columns_stay_within_memory() {
 #[test]
 fn a_hot_partition_larger_than_scratch_is_joined_a_few_splits_at_a_time() {
     passes("memory", "--scale 0.3 scratch-quarter-hot-full");
+}
+
+#[test]
+fn the_files_for_deployment_are_valid_and_their_command_lines_make_a_cluster() {
+    passes("deploy", "systemd kubernetes docker");
 }

@@ -50,13 +50,15 @@ impl World {
         *told != Retirement::Done || self.stage.facts.retired.contains(worker)
     }
 
-    /// Whether the operator gives up. That is justified only by an obstacle or a lasting fault.
+    /// Whether the operator gives up. That is justified only by an obstacle, a lasting fault,
+    /// or a copy that is still arriving over a slow link.
     pub fn calls_off_retirement(&mut self, worker: &Address, has_obstacle: bool) -> bool {
         let is_overdue = self.stage.now > self.stage.facts.disturbed_at + PATIENCE;
         let is_whole = self.hosts.iter().all(|host| !host.gear.is_maimed || host.gear.is_lost);
         if is_overdue {
             self.stage.count("path: a retirement was called off".into());
-            if is_whole && !has_obstacle {
+            let mut processes = self.hosts.iter().flat_map(|host| &host.process);
+            if is_whole && !has_obstacle && !processes.any(|it| it.is_copying()) {
                 self.stage.violate(Promise::Ends, format!("{worker} never retires"));
             }
         }

@@ -1,0 +1,165 @@
+"""Checks the files in deploy/, and runs the command lines in them as a cluster on loopback.
+
+Only the places change: each host name becomes a loopback address, and each path a temporary one.
+"""
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+
+import duckdb
+import kubernetes_validate
+import yaml
+
+DEPLOY = Path(__file__).resolve().parents[3] / "deploy"
+HANG_SECONDS = 180
+JOIN = "SELECT * FROM 'a.parquet' JOIN 'b.parquet' USING (id)"
+
+
+class Site(ExitStack):
+    """Hosts on loopback, and the processes that run on them until the site is closed."""
+
+    def __init__(self, binary):
+        super().__init__()
+        self.binary, self.addresses, self.nodes = binary, {}, []
+        self.home = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self.block = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        subprocess.run([binary, "keygen", self.home / "keys"], check=True, capture_output=True)
+
+    def address(self, host):
+        return self.addresses.setdefault(host, f"{self.block}.{len(self.addresses) + 1}")
+
+    def localise(self, text, host):
+        text = re.sub(r"[a-z][\w.-]+(?=:74\d\d)", lambda name: self.address(name[0]), text)
+        text = re.sub(r"/(var|etc|srv)/", rf"{self.home}/{host}/\1/", text)
+        return text.replace("0.0.0.0", self.address(host))
+
+    def start(self, host, role, arguments, environment):
+        """Gives the process no keys but those of its role."""
+        environment = {name: self.localise(value, host) for name, value in environment.items()}
+        keys = Path(environment["LAZYJOIN_KEYS"])
+        keys.mkdir(parents=True, exist_ok=True)
+        for name in ["ca.crt", f"{role}.crt", f"{role}.key"]:
+            shutil.copy(self.home / "keys" / name, keys)
+        process = subprocess.Popen([self.binary, *(self.localise(it, host) for it in arguments)], env=environment)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        self.coordinators = environment["LAZYJOIN_COORDINATORS"]
+        return process
+
+    def ask(self, line):
+        flags = ["--json", "--keys", "keys", "--coordinators", self.coordinators]
+        said = subprocess.run([self.binary, *line.split(), *flags], cwd=self.home, check=True, stdout=subprocess.PIPE)
+        return json.loads(said.stdout.splitlines()[-1])
+
+    def wait_until(self, holds):
+        deadline = time.monotonic() + HANG_SECONDS
+        while not holds():
+            assert time.monotonic() < deadline and all(node.poll() is None for node in self.nodes)
+            time.sleep(0.05)
+
+    def join_and_stop(self, workers):
+        self.wait_until(lambda: sum(it["state"] == "up" for it in self.ask("status")["workers"]) == workers)
+        os.chdir(self.home)
+        for table in "ab":
+            duckdb.sql(f"COPY (SELECT range % 700 AS id, range AS {table} FROM range(1000)) TO '{table}.parquet'")
+            self.ask(f"load {table} {table}.parquet")
+        assert self.ask("join a b --on id --into c")["redundancy"] == "two_machines"
+        self.ask("export c c")
+        assert sorted(duckdb.sql("FROM 'c/*.parquet'").fetchall()) == sorted(duckdb.sql(JOIN).fetchall())
+        for node in self.nodes:
+            node.terminate()
+        assert all(node.wait(HANG_SECONDS) == 0 for node in self.nodes)
+
+
+def settings(path):
+    return dict(line.split("=", 1) for line in path.read_text().splitlines() if re.match(r"\w+=", line))
+
+
+def systemd(site):
+    units = sorted((DEPLOY / "systemd").glob("*.service"))
+    if shutil.which("systemd-analyze"):
+        for unit in units:
+            copy = site.home / unit.name
+            copy.write_text(unit.read_text().replace("/usr/local/bin/lazyjoin", str(site.binary)))
+            said = subprocess.run(["systemd-analyze", "verify", copy], capture_output=True, text=True)
+            assert said.returncode == 0 and unit.name not in said.stderr, said.stderr
+    else:
+        print("systemd-analyze is not installed, so the units are only run")
+
+    notices = site.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    notices.bind(str(site.home / "notify"))
+    notices.settimeout(HANG_SECONDS)
+    shared = settings(DEPLOY / "systemd/lazyjoin.env") | {"NOTIFY_SOCKET": notices.getsockname()}
+    hosts = re.findall(r"([\w.]+):7400", shared["LAZYJOIN_COORDINATORS"])
+    for host in hosts:
+        environment = shared | {"HOST": host}
+        for unit in units:
+            line = re.sub(r"\$\{?(\w+)\}?", lambda name: environment[name[1]], settings(unit)["ExecStart"])
+            site.nodes.append(site.start(host, "node", line.split()[1:], environment))
+            assert notices.recv(64).strip() == b"READY=1"
+    site.ask("init")
+    site.join_and_stop(workers=len(hosts))
+
+
+def kubernetes(site):
+    objects = [it for path in sorted(DEPLOY.glob("kubernetes/*.yaml")) for it in yaml.safe_load_all(path.read_text())]
+    for it in objects:
+        kubernetes_validate.validate(it, "1.37", strict=True)
+    named = {(it["kind"], it["metadata"]["name"]): it for it in objects}
+
+    def start(spec, pod, host):
+        (container,), (volume,) = spec["containers"], spec["volumes"]
+        fields = {"metadata.name": pod, "spec.nodeName": f"node-of-{pod}"}
+        environment = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in container.get("env", [])}
+        environment |= named["ConfigMap", container["envFrom"][0]["configMapRef"]["name"]]["data"]
+        arguments = [re.sub(r"\$\((\w+)\)", lambda name: environment[name[1]], it) for it in container["args"]]
+        return site.start(host, volume["secret"]["secretName"].split("-")[1], arguments, environment)
+
+    urls = []
+    for spec in (it["spec"] for it in objects if it["kind"] == "StatefulSet"):
+        service, pod_spec = named["Service", spec["serviceName"]]["metadata"]["name"], spec["template"]["spec"]
+        container = pod_spec["containers"][0]
+        ports = {port["name"]: port["containerPort"] for port in container["ports"]}
+        probes = [container[f"{kind}Probe"]["httpGet"] for kind in ["startup", "liveness", "readiness"]]
+        for pod in (f"{service}-{number}" for number in range(spec["replicas"])):
+            host = f"{pod}.{service}"
+            site.nodes.append(start(pod_spec, pod, host))
+            urls += [f"http://{site.address(host)}:{ports[it['port']]}{it['path']}" for it in probes]
+    assert start(named["Job", "lazyjoin-init"]["spec"]["template"]["spec"], "init", "init").wait(HANG_SECONDS) == 0
+    site.wait_until(lambda: all(map(passes, urls)))
+    site.join_and_stop(workers=named["StatefulSet", "lazyjoin-worker"]["spec"]["replicas"])
+
+
+def passes(url):
+    try:
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10).status == 200
+    except OSError:
+        return False
+
+
+def docker(_site):
+    subprocess.run([Path(sys.executable).with_name("hadolint"), DEPLOY / "Dockerfile"], check=True)
+
+
+if __name__ == "__main__":
+    checks = {check.__name__: check for check in [systemd, kubernetes, docker]}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, required=True)
+    parser.add_argument("checks", nargs="+", choices=checks)
+    options = parser.parse_args()
+    binary = options.binary.resolve()
+    for name in options.checks:
+        with Site(binary) as site:
+            checks[name](site)

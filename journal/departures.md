@@ -1,0 +1,71 @@
+# Draining and retiring workers
+
+Code: `leader/departures.rs`, `placement/leaving.rs`, `model/roster.rs`.
+
+## Draining
+
+A crash is already safe, so a drain can only save work. The question was who decides that it is over.
+
+- **The worker, when its claims are done.** It cannot know that others still need its runs. Not built.
+- **Stay until the join ends.** That can be an hour. Not built.
+- **The leader.** It treats the worker as a holder to be replaced while it is still there, and dismisses it when the
+  join no longer needs it. Kept. A worker in no join does not ask.
+
+Eight workers on loopback, capped at 16 Mbit/s, joined 53 MB. One got a signal after 2.5 s. Three runs each, in a test
+build, on a busy machine (load about 100 on 32 cores).
+
+| | The join | Sent again | The worker exits after |
+|---|---|---|---|
+| calm | 4.8 to 4.9 s | 0 | |
+| SIGTERM | 5.1 to 5.3 s | 0 | 2.6 to 2.8 s |
+| SIGKILL | 5.5 to 5.7 s | 0.3 to 0.5 MB | |
+
+So the gain is small, and in a join this short the drain lasted about as long as the join. Its real use is a file
+with one copy, without which the join fails. The default of 25 s fits inside Kubernetes' default grace of 30. It has
+not been tried at full size.
+
+A leading coordinator hands over first. From the signal until `status` answered took 0.06 to 0.07 s after SIGTERM,
+and 1.2 to 1.3 s after SIGKILL.
+
+## Retiring, and the witnesses
+
+[A confirmed commit is safe](returning-coordinators.md) under condition C because a majority of the roster has its mark,
+and a founder must hear from half of the roster in *its* log. Simply removing a worker breaks that. With four workers,
+an old log needs two vouchers. After one is removed, a commit needs two witnesses of three. The removed worker and the
+third can then vouch for the old log.
+
+So a retirement has two entries. From the first, the worker is neither a witness nor a voucher, but still counts in the
+size of the roster from which witnesses are reckoned. The second is logged only when the first has been witnessed.
+
+- A log without the first entry is opposed by a majority of its own roster. None of those is the leaver, whose disk may
+  now be wiped.
+- A log with it has the smaller roster for vouchers, and every later mark is on a majority of that.
+
+This is an argument on paper. The model check still has a fixed roster. If too few workers stay to make up that
+majority, all that are live are used, as always, and only conditions A and B hold.
+
+## The same address again
+
+| Option | Trouble |
+|---|---|
+| Enrol whoever calls | The worker is still running when it retires, or its supervisor restarts it. It would be back at once. |
+| Refuse the address for ever | Addresses are reused, and the list grows without end. |
+| Refuse the same process, and any disk with a mark | Kept. Emptying the disk is how an operator says "this is a new one". |
+
+The last 1,024 retired addresses are remembered. One that wakes later than that enrols as a newcomer, which is safe.
+
+## A bounded roster
+
+A retired worker's id goes to the next newcomer. Waiting for a moment with no job running was considered, but a busy
+cluster has none. It is also needless: to a ledger, the newcomer is the old worker back with an empty disk, and its
+word counts only by incarnation. So the roster is as long as the cluster was at its largest. Dead workers that nobody
+retires still count.
+
+## A wrong guess
+
+The first version retired a worker once the catalog listed enough other holders. The simulator broke that in 6 of
+3,000 seeds. In the two that were traced, a copy was abandoned when its job committed, and before it was synced. An
+inventory then found the file, and it was listed. Now the holders that stay confirm their copies first, as for a
+commit. That also finds a copy that has rotted.
+
+Repairs still count such a found copy without asking.
