@@ -30,7 +30,7 @@ mod succession;
 mod summary;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};

@@ -149,8 +149,8 @@ def passes(url):
         return False
 
 
-def docker(_site):
-    subprocess.run([Path(sys.executable).with_name("hadolint"), DEPLOY / "Dockerfile"], check=True)
+def docker(site):
+    subprocess.run([Path(sys.executable).with_name("hadolint"), DEPLOY / "Dockerfile"], cwd=site.home, check=True)
 
 
 if __name__ == "__main__":
