@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
+use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
-    Failure, JobId, JobRequest, Outcome, Partitioning, Plan, Redundancy, Schema, Sides, Table, Work,
+    Failure, How, Intent, JobId, JobRequest, JoinRequest, JoinSpec, Outcome, Partitioning, Plan,
+    Policy, Redundancy, Schema, SegmentId, Sides, Table, Work,
 };
 
 fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
@@ -98,4 +100,53 @@ fn a_batch_that_is_logged_twice_is_applied_once() {
     assert!(catalog.apply_batch(batch));
     assert!(!catalog.apply_batch(Batch { start: 5, commands: vec![Command::Lead] }));
     assert_eq!(catalog, once);
+}
+
+/// Job 2 has joined an empty table into S3, so its ledger is complete.
+fn ready_for_s3() -> Catalog {
+    let mut join = submit(2, "s3://lake/out", false, Some(1));
+    let Command::Submit { request, redundancy, .. } = &mut join else { unreachable!() };
+    let (tables, spec) = (Sides::default(), JoinSpec::new(Vec::new(), How::Inner));
+    request.work = Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy });
+    *redundancy = Redundancy::ObjectStore;
+    let mut catalog = after([submit(1, "t", false, None), publish(1), join]);
+    let cover = catalog.jobs().join(JobId(2)).unwrap().plan.extent().whole();
+    let (id, (facts, intake)) = (SegmentId { job: JobId(2), serial: 7 }, Default::default());
+    assert!(matches!(catalog.apply(intend(0)), Err(Denial::Ledger(_))));
+    let accept = Entry::Accept(Segment { id, cover, facts, intake }, Vec::new());
+    catalog.apply(Command::Enter(JobId(2), accept)).unwrap();
+    catalog
+}
+
+fn intend(version: u64) -> Command {
+    let intent = Intent { version, time_millis: 0 };
+    Command::Intend { job: JobId(2), intent, summary: Box::default() }
+}
+
+#[test]
+fn a_cancel_before_the_intent_wins_and_leaves_everything_to_be_tidied() {
+    let mut catalog = ready_for_s3();
+    catalog.apply(cancel(2)).unwrap();
+    assert_eq!(catalog.apply(intend(0)), Err(Denial::NotRunning));
+    assert_eq!(catalog.leftovers()[0].published, [0; 0]);
+}
+
+#[test]
+fn after_the_intent_nothing_but_the_log_in_s3_ends_the_job() {
+    for (is_ours, published) in [(true, vec![7]), (false, vec![])] {
+        let (mut catalog, settle) = (ready_for_s3(), Command::Settle { job: JobId(2), is_ours });
+        assert_eq!(catalog.apply(settle.clone()), Err(Denial::OtherWay));
+        catalog.apply(intend(4)).unwrap();
+        let redo = Command::Enter(JobId(2), Entry::Redo { serial_min: 9 });
+        for command in [cancel(2), intend(5), redo] {
+            assert_eq!(catalog.apply(command), Err(Denial::Irrevocable));
+        }
+        assert!(catalog.leftovers().is_empty() && buried(&catalog).is_empty());
+        catalog.apply(settle).unwrap();
+        match catalog.jobs().named("job-2").unwrap().1.unwrap() {
+            Outcome::Committed(summary) => assert!(is_ours && summary.delta_version == Some(4)),
+            Outcome::Failed(why) => assert!(!is_ours && matches!(why, Failure::Forestalled { .. })),
+        }
+        assert_eq!(catalog.leftovers()[0].published, published);
+    }
 }

@@ -9,13 +9,15 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use lazyjoin_chaos::check::{self, Tally};
 use lazyjoin_chaos::run::stranger::{Mischief, pester};
-use lazyjoin_chaos::{history, run};
+use lazyjoin_chaos::{delta, history, run};
 
 /// Checks lazyjoin's promises on real clusters, under concurrent clients and seeded faults
 #[derive(Parser)]
 enum Chaos {
     /// Run clusters, record their histories, and check them
     Run(run::Options),
+    /// Strike at the moments around the commit of a Delta table in S3, and check with `deltalake`
+    Delta(delta::Options),
     /// Check recorded histories again
     Check { histories: Vec<PathBuf> },
     /// Print a history in order of time
@@ -29,6 +31,10 @@ fn main() -> Result<ExitCode> {
         Chaos::Run(mut options) => {
             options.binary = Some(options.binary.map_or_else(build_engine, Ok)?.canonicalize()?);
             run::run(&options)?
+        }
+        Chaos::Delta(mut options) => {
+            options.binary = Some(options.binary.map_or_else(build_engine, Ok)?.canonicalize()?);
+            return Ok(if delta::run(&options)? { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
         Chaos::Check { histories } => {
             let mut tally = Tally::default();

@@ -28,3 +28,11 @@ fn keeps_every_promise(joins: &str) {
     chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
     assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
 }
+
+#[test]
+fn a_short_series_of_delta_commits_keeps_every_promise() {
+    let mut chaos = Command::new(env!("CARGO_BIN_EXE_chaos"));
+    chaos.args(["delta", "--seed", "1", "--clusters", "2", "--rounds", "4"]);
+    chaos.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos")]);
+    assert!(chaos.status().unwrap().success(), "the seed and the violations are printed above");
+}

@@ -3,11 +3,11 @@
 use std::fs;
 use std::sync::Arc;
 
-use arrow_array::{Time64MicrosecondArray, UInt64Array};
+use arrow_array::{Int32Array, RecordBatch, StructArray, Time64MicrosecondArray, UInt64Array};
 use lazyjoin_testbed::s3::{Mood, S3};
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 
-use crate::harness::{Shell, spec};
+use crate::harness::{CHECKER, Shell, spec};
 use crate::samples::{self, numbers, texts};
 
 pub const JOIN: &str = "join s3://lake/scans/ s3://lake/parcels/ --on id --into s3://lake/out/";
@@ -133,7 +133,7 @@ fn an_attach_reads_only_footers_and_large_segments_go_up_in_parts() {
         ("depot", numbers((0..1_500_000).map(noise))),
     ];
     fs::remove_dir_all(shell.path("scans")).unwrap();
-    let batch = arrow_array::RecordBatch::try_from_iter(columns).unwrap();
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
     let one_group =
         parquet::file::properties::WriterProperties::builder().set_max_row_group_row_count(None);
     samples::write_batch(&shell.path("scans/big.parquet"), &batch, one_group.build());
@@ -204,4 +204,69 @@ fn what_cannot_become_a_delta_table_is_refused_before_any_work() {
     s3.set_mood(Mood::Careless).unwrap();
     shell.fails("join scans parcels --on id --into s3://lake/out", 2, &["ignores If-None-Match"]);
     assert_eq!(s3.keys("out").unwrap(), [""; 0]);
+}
+
+#[test]
+fn every_type_that_delta_has_comes_through() {
+    let lake = Lake::alone();
+    let kinds = [
+        "Boolean",
+        "Int8",
+        "Int16",
+        "Int32",
+        "Float32",
+        "Float64",
+        "Utf8",
+        "LargeUtf8",
+        "Date32",
+        "Decimal128(9, 2)",
+        "Decimal128(38, 5)",
+        "Dictionary(Int32, Utf8)",
+        "List(Int32)",
+        "Timestamp(Microsecond, None)",
+        "Timestamp(Microsecond, Some(\"+00:00\"))",
+    ];
+    let small = Int32Array::from_iter((0..100).map(|row| (row % 7 > 0).then_some(row)));
+    let cast = |kind: &str| arrow_cast::cast(&small, &kind.parse().unwrap()).unwrap();
+    let mut columns =
+        Vec::from_iter(kinds.iter().zip(0..).map(|(kind, at)| (format!("c{at}"), cast(kind))));
+    let members = RecordBatch::try_from_iter(columns.clone()).unwrap();
+    columns.push(("nested".into(), Arc::new(StructArray::from(members))));
+    columns.push((
+        "bytes".into(),
+        arrow_cast::cast(&texts(0..100), &"Binary".parse().unwrap()).unwrap(),
+    ));
+    columns.push(("id".into(), numbers(150..250)));
+    fs::remove_dir_all(lake.shell.path("scans")).unwrap();
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    samples::write_batch(&lake.shell.path("scans/all.parquet"), &batch, Default::default());
+
+    // The first version has no local times, so the second must raise the table's protocol.
+    lake.shell.ok("join parcels scans --on id --how semi --into s3://lake/out");
+    lake.shell.ok("join scans parcels --on id --how full --into s3://lake/out --replace");
+    lake.check_delta("out", 1, "full");
+}
+
+#[test]
+fn keys_are_hive_style_folders_and_what_is_ruled_out_is_not_fetched() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let Lake { shell, s3 } = &lake;
+    for (file, day) in [(0, 1), (1, 2), (2, 2)] {
+        let key = format!("by day/day=2027-01-0{day}/{file}%.parquet");
+        s3.put(&shell.path(&format!("scans/{file}.parquet")), &format!("hive/{key}")).unwrap();
+    }
+    shell.ok("attach scans s3://lake/hive");
+    s3.delete("hive/by day/day=2027-01-01/0%.parquet").unwrap();
+    let join = "join scans s3://lake/parcels --on id --how semi --left-where day>'2027-01-01' --into s3://lake/out";
+    shell.ok(&format!("{join} --dry-run"));
+    assert_eq!(s3.keys("out").unwrap(), [""; 0]);
+    shell.ok(&format!("{join} --select id,depot"));
+    for file in [0, 3, 4, 5] {
+        fs::remove_file(shell.path(&format!("scans/{file}.parquet"))).unwrap();
+    }
+    lake.check_delta("out", 0, "semi");
+
+    shell.ok("join scans s3://lake/parcels --on id --left-where day>'2027-01-01' --right-where id<0 --into s3://lake/out --replace");
+    s3.read_delta("out", 1, &shell.path("empty")).unwrap();
+    assert_eq!(CHECKER.summarize(&shell.path("empty")).unwrap().rows, 0);
 }
