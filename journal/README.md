@@ -41,6 +41,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Draining and retiring workers](departures.md)
 - [Replacing a coordinator](replacing-a-coordinator.md)
 - [The bandwidth cap](bandwidth-cap.md)
+- [Tables in S3](s3.md)
 
 ## Evidence
 

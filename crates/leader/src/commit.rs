@@ -70,7 +70,7 @@ impl Join {
 
         match view.ledger.manifest(&committer.confirmations, view.roster) {
             Ok(_) if let Some(table) = self.brief.destination.clone() => {
-                self.survey(table, cluster)
+                self.inspect(table, cluster)
             }
             Ok(_) => {
                 let confirmations = committer.confirmations.clone();

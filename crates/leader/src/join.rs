@@ -13,7 +13,7 @@ use rand::Rng;
 
 use crate::Cluster;
 use crate::commit::Committer;
-use crate::objects::Survey;
+use crate::objects::Inspection;
 use crate::patience::Evidence;
 use crate::summary::Record;
 use crate::watch::Watch;
@@ -34,7 +34,7 @@ pub(crate) struct Join {
     pub schedule: Schedule,
     pub committer: Committer,
     /// The last step of a join into S3, in place of the committer's.
-    pub survey: Option<Survey>,
+    pub inspection: Option<Inspection>,
     pub record: Record,
     pub chronicler: Chronicler,
     pub watch: Watch,
@@ -70,7 +70,7 @@ impl Join {
             schedule: new_schedule(job, brief.spec.how, policy, cluster),
             brief,
             committer: Committer::default(),
-            survey: None,
+            inspection: None,
             chronicler: cluster.chronicler(job),
             record: Record::new(watch.started_at),
             watch,

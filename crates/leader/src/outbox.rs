@@ -46,7 +46,7 @@ pub(crate) enum Subject {
     Footers(usize),
     /// A table in S3: before its join starts, when the join is done, and the write to its log.
     Vetting,
-    Survey,
+    Inspection,
     Publication,
 }
 

@@ -49,10 +49,10 @@ impl Run {
             (Run::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
             (Run::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
             (Run::Vetting(vetting), Subject::Vetting) => vetting.answer(worker, answer, cluster),
-            (Run::Join(join), Subject::Survey) => join.surveyed(worker, answer, cluster),
+            (Run::Join(join), Subject::Inspection) => join.inspected(worker, answer, cluster),
             (Run::Publishing(it), Subject::Publication) => it.answer(worker, answer, cluster),
             // Another worker was quicker, and the job has moved on.
-            (_, Subject::Vetting | Subject::Survey) => {}
+            (_, Subject::Vetting | Subject::Inspection) => {}
             _ => unreachable!("a job asks only its own kind of question"),
         }
     }

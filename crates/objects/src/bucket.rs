@@ -68,8 +68,12 @@ impl Bucket {
         let is_plain = |(name, value): &(String, String)| {
             name.starts_with("AWS_ENDPOINT") && value.starts_with("http://")
         };
+        let is_plain = settings.iter().any(is_plain);
+        // A bare container has no certificates. It needs none, unless a role is fetched over TLS.
+        let has_role = settings.iter().any(|(name, _)| name == "AWS_ROLE_ARN");
         let options = ClientOptions::new()
-            .with_allow_http(settings.iter().any(is_plain))
+            .with_allow_http(is_plain)
+            .with_no_system_certificates(is_plain && !has_role)
             .with_timeout_disabled()
             .with_read_timeout(SILENCE_MAX)
             .with_pool_idle_timeout(CONNECTION_IDLE_MAX);
@@ -82,8 +86,9 @@ impl Bucket {
             }
         }
         let store = builder.with_bucket_name(name).build();
-        let refusal =
-            |error| Fault::S3Refused(format!("the AWS_* variables are unusable: {error}"));
+        let refusal = |error| {
+            Fault::S3Refused(format!("{error}; check the AWS_* variables, and the CA certificates"))
+        };
         Ok(Bucket { store: store.map_err(refusal)? })
     }
 

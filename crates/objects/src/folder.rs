@@ -55,7 +55,7 @@ impl Bucket {
 
     /// The write that would come next in a table, and the serial and size of each segment that the
     /// job has there. Fails if that write could not be made safely.
-    pub async fn survey(&self, table: &Url, job: JobId) -> Result<(Intent, Vec<(u64, u64)>)> {
+    pub async fn inspect(&self, table: &Url, job: JobId) -> Result<(Intent, Vec<(u64, u64)>)> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let latest = self.latest_version(table).await?;
         match latest {

@@ -14,7 +14,7 @@ pub enum Errand {
     /// Reads the footers of these objects, which have these sizes.
     Describe(Vec<(Object, u64)>),
     /// Checks that the job could publish into this table, and lists the segments that it has there.
-    Survey {
+    Inspect {
         job: JobId,
         table: Url,
     },
@@ -29,7 +29,7 @@ pub enum Finding {
     /// The distinct schemas, and for each object in order, its facts and the position of its schema.
     Described(Vec<Schema>, Vec<(FileFacts, u32)>),
     /// The write that would come next, and the serial and size of each of the job's segments.
-    Surveyed(Intent, Vec<(u64, u64)>),
+    Inspected(Intent, Vec<(u64, u64)>),
     /// The version exists, and this job wrote it.
     Published,
     /// The version exists, and another writer wrote it.

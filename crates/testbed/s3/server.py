@@ -30,7 +30,7 @@ class Server:
     def __init__(self):
         self.moto = create_backend_app("s3")
         self.mood, self.gate, self.is_holding, self.served_bytes, self.refused = "calm", None, False, 0, 0
-        # The survey that precedes a join is let through.
+        # The inspection that precedes a join is let through.
         self.has_segments = False
         self.changed = threading.Condition()
         # moto checks a condition and then writes, in two steps.
@@ -73,9 +73,9 @@ class Server:
             return [b"".join(self.moto(request, respond))]
 
     def wait_at(self, step):
-        """Holds requests at the gate. Of surveys it holds only one, since tidying looks the same."""
+        """Holds requests at the gate. Of inspections it holds only one, since tidying looks the same."""
         with self.changed:
-            if step and step == self.gate and (step != "survey" or self.has_segments and not self.is_holding):
+            if step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
                 self.is_holding = True
                 self.changed.wait_for(lambda: self.gate != step)
             self.has_segments = step == "upload" or self.has_segments
@@ -134,7 +134,7 @@ def step_of(request):
     if method in ("PUT", "POST") and SEGMENT.search(path):
         return "upload"
     if method == "GET" and "lazyjoin-" in request["QUERY_STRING"]:
-        return "survey"
+        return "inspection"
     return "read" if method == "GET" and path.endswith(".parquet") else None
 
 

@@ -46,7 +46,7 @@ pub enum Gate {
     Read,
     Upload,
     /// The listing of a job's segments, which is the last request before its intent is logged.
-    Survey,
+    Inspection,
     /// A write to a Delta log: before it takes effect, and after that but before its answer.
     Commit,
     Answer,
@@ -82,6 +82,9 @@ impl S3 {
             ("AWS_ENDPOINT_URL", endpoint.as_str()),
             ("AWS_ACCESS_KEY_ID", KEY),
             ("AWS_SECRET_ACCESS_KEY", "testbed-secret"),
+            // As in a bare container.
+            ("SSL_CERT_FILE", "/dev/null"),
+            ("SSL_CERT_DIR", "/dev/null"),
         ];
         pairs.map(|(name, value)| (name.into(), value.into())).into()
     }

@@ -23,7 +23,7 @@ use self::judge::{Sighting, judge};
 use self::round::{Blow, Round};
 
 const HOWS: [&str; 4] = ["inner", "left", "full", "anti"];
-const GATES: [Gate; 4] = [Gate::Survey, Gate::Commit, Gate::Answer, Gate::Upload];
+const GATES: [Gate; 4] = [Gate::Inspection, Gate::Commit, Gate::Answer, Gate::Upload];
 const WORKERS: usize = 4;
 /// Most rounds replace a version, and some make a new table.
 const ROUNDS_PER_TABLE: usize = 3;

@@ -85,8 +85,8 @@ impl Round<'_> {
         })?;
 
         let mut cancels = Vec::new();
-        // What follows a survey takes milliseconds, so a fault may as well come just after it.
-        if gate == Gate::Survey && random.random() {
+        // What follows an inspection takes milliseconds, so a fault may as well come just after it.
+        if gate == Gate::Inspection && random.random() {
             s3.set_gate(None)?;
             sleep(Duration::from_micros(random.random_range(0..30_000)));
         }

@@ -111,7 +111,7 @@ fn a_server_that_dies_fails_the_join_and_is_named() {
 #[test]
 fn a_cancel_before_the_intent_wins_and_its_objects_are_removed() {
     let (lake, cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Survey, "--job-id j");
+    let join = lake.join_up_to(Gate::Inspection, "--job-id j");
     assert!(lake.segments() > 0);
     lake.shell.ok("cancel j");
     cluster.kill(cluster.leader().unwrap());
@@ -163,7 +163,7 @@ fn another_writer_that_takes_the_version_fails_the_join() {
 #[test]
 fn with_no_cluster_an_interruption_tidies_up_or_admits_its_doubt() {
     let lake = Lake::alone();
-    let join = lake.join_up_to(Gate::Survey, "--job-id a");
+    let join = lake.join_up_to(Gate::Inspection, "--job-id a");
     join.signal(libc::SIGINT);
     join.exits(1);
     assert_eq!(lake.s3.keys("out").unwrap(), [""; 0]);

@@ -17,9 +17,9 @@ pub async fn run_errand(node: &Arc<Node>, errand: Errand) -> Result<Answer, Faul
     Ok(Answer::Found(match errand {
         Errand::List(folder) => Finding::Listed(bucket(node, &folder).await?.list(&folder).await?),
         Errand::Describe(objects) => return Ok(describe(node, objects).await),
-        Errand::Survey { job, table } => {
-            let (next, stored) = bucket(node, &table).await?.survey(&table, job).await?;
-            Finding::Surveyed(next, stored)
+        Errand::Inspect { job, table } => {
+            let (next, stored) = bucket(node, &table).await?.inspect(&table, job).await?;
+            Finding::Inspected(next, stored)
         }
         Errand::Publish(publication) => {
             match bucket(node, &publication.table).await?.publish(&publication).await? {
