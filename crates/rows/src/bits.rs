@@ -71,6 +71,37 @@ pub fn pack(values: impl Iterator<Item = u64>, width: u32, count: usize, out: &m
     });
 }
 
+/// As [`pack`], but narrow values are stored several at a time.
+#[inline]
+pub fn pack_slice<T: Copy + Into<u64>>(values: &[T], width: u32, count: usize, out: &mut Vec<u8>) {
+    #[inline(always)]
+    fn put_groups<const N: usize>(
+        values: &[impl Copy + Into<u64>],
+        width: u32,
+        writer: &mut BitWriter<'_>,
+    ) {
+        let (groups, rest) = values.as_chunks::<N>();
+        for group in groups {
+            let joined =
+                group.iter().rev().fold(0, |joined, &value| joined << width | value.into());
+            writer.step(joined, N as u32 * width);
+        }
+        for &value in rest {
+            writer.step(value.into(), width);
+        }
+    }
+    write_bits(count * width as usize, out, |writer| match STEP_BITS.checked_div(width) {
+        None => {}
+        Some(4..) => put_groups::<4>(values, width, writer),
+        Some(2..) => put_groups::<2>(values, width, writer),
+        Some(_) => {
+            for &value in values {
+                writer.put(value.into(), width);
+            }
+        }
+    });
+}
+
 /// Appends `bits` bits, rounded up to a byte, for `write` to fill.
 #[inline(always)]
 pub fn write_bits(bits: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut BitWriter<'_>)) {

@@ -72,54 +72,38 @@ pub fn changes(words: &[u64]) -> usize {
     words.iter().zip(words.iter().skip(1)).filter(|(word, next)| word != next).count()
 }
 
-/// Maps `words` with `map`, which is shown only one of each stretch of equal words if that spares it
-/// many. A row that joins to several others makes such a stretch in each of its columns.
-pub fn map_stretches<T: Copy>(words: &[u64], map: impl FnOnce(&[u64]) -> Vec<T>) -> Vec<T> {
-    let stretches = changes(words) + 1;
-    if 2 * stretches > words.len() {
-        return map(words);
-    }
-    let (mut heads, mut stretch, mut previous) = (vec![0; stretches], 0, words[0]);
-    let note = |&word: &u64| {
-        stretch += u32::from(std::mem::replace(&mut previous, word) != word);
-        heads[stretch as usize] = word;
-        stretch
-    };
-    let numbers: Vec<u32> = words.iter().map(note).collect();
-    let mapped = map(&heads);
-    numbers.iter().map(|&stretch| mapped[stretch as usize]).collect()
-}
+/// Maps the places of strings. Rows that came from one dictionary entry, or from one row that has many
+/// partners, share a place, so remembering recent ones spares most of the hashing and copying.
+#[inline(always)]
+pub fn map_places(places: &[u64], mut map: impl FnMut(u64) -> u64) -> Vec<u64> {
+    const SLOTS_MAX: usize = 1024;
+    /// If so many places hardly repeat, no more are remembered.
+    const TRIAL: usize = 192;
 
-/// Remembers what some function gave for recent places. Rows that came from one value share its
-/// place, so this spares most of the hashing and copying of long strings.
-pub struct Memo(Vec<(u64, u64)>);
-
-impl Memo {
-    const SLOTS: usize = 256;
-
-    pub fn new() -> Memo {
-        Memo(Vec::new())
-    }
-
-    /// A short string is dealt with sooner than remembered.
-    #[inline(always)]
-    pub fn get(&mut self, place: u64, compute: impl FnOnce() -> u64) -> u64 {
-        if length_of(place) <= 2 * short::WINDOW_BYTES {
-            return compute();
+    let mut mapped = vec![0; places.len()];
+    let slots = (places.len() / 2).clamp(8, SLOTS_MAX).next_power_of_two();
+    // No place is all ones.
+    let mut recent = vec![(u64::MAX, 0); slots];
+    let (mut done, mut misses) = (0, 0);
+    for end in [TRIAL.min(places.len()), places.len()] {
+        if misses > TRIAL - TRIAL / 8 {
+            break;
         }
-        self.recall(place, compute)
-    }
-
-    #[inline(never)]
-    fn recall(&mut self, place: u64, compute: impl FnOnce() -> u64) -> u64 {
-        // No long string has the place zero.
-        self.0.resize(Memo::SLOTS, (0, 0));
-        let slot = &mut self.0[(place.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize];
-        if slot.0 != place {
-            *slot = (place, compute());
+        for (out, &place) in mapped[done..end].iter_mut().zip(&places[done..end]) {
+            let slot = &mut recent
+                [(place.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 54) as usize & (slots - 1)];
+            if slot.0 != place {
+                *slot = (place, map(place));
+                misses += 1;
+            }
+            *out = slot.1;
         }
-        slot.1
+        done = end;
     }
+    for (out, &place) in mapped[done..].iter_mut().zip(&places[done..]) {
+        *out = map(place);
+    }
+    mapped
 }
 
 impl Values {
@@ -146,8 +130,16 @@ impl Values {
     /// Appends the string at `at` in `data`.
     #[inline(always)]
     pub fn push_string(&mut self, data: &[u8], at: u64) {
-        self.words.push(place(self.data.len(), length_of(at)));
+        let copy = self.store(data, at);
+        self.words.push(copy);
+    }
+
+    /// Copies the bytes of the string at `at` in `data`, and returns their place here.
+    #[inline(always)]
+    pub fn store(&mut self, data: &[u8], at: u64) -> u64 {
+        let copy = place(self.data.len(), length_of(at));
         short::append(data, at, &mut self.data);
+        copy
     }
 
     /// Appends the value that `word` stands for in `source`.

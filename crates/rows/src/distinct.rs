@@ -1,7 +1,6 @@
 //! Numbers distinct values in the order of their first appearance.
 
-use crate::column::{Kind, Memo, Values, map_stretches, reserve};
-use crate::hash::mix;
+use crate::column::{Kind, Values, map_places, reserve};
 use crate::short::{self, PADDING};
 
 /// A smaller table is kept much emptier, since collisions cost more than its memory.
@@ -57,7 +56,10 @@ impl Numbering {
     /// The number of `word` among `distinct`, to which it is added if it is new.
     #[inline(always)]
     pub fn number_word(&mut self, word: u64, distinct: &mut Vec<u64>) -> u32 {
-        let (number, new) = self.number(mix(word), |number| distinct[number] == word);
+        let (number, new) = self
+            .number((word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93), |number| {
+                distinct[number] == word
+            });
         if new {
             distinct.push(word);
         }
@@ -132,36 +134,29 @@ impl Distinct {
     /// The number of each of `words`, which are values in `source`.
     pub fn number_all(&mut self, source: &Values, words: &[u64]) -> Vec<u32> {
         let Distinct { values: ours, numbering } = self;
-        map_stretches(words, |words| {
+        if source.kind != Kind::Bytes {
             let mut numbers = vec![0; words.len()];
-            if source.kind != Kind::Bytes {
-                for (number, &word) in numbers.iter_mut().zip(words) {
-                    *number = numbering.number_word(word, &mut ours.words);
+            for (number, &word) in numbers.iter_mut().zip(words) {
+                *number = numbering.number_word(word, &mut ours.words);
+            }
+            return numbers;
+        }
+        let numbers = map_places(
+            words,
+            #[inline(always)]
+            |place| {
+                let equal = |it| short::equal(&ours.data, ours.words[it], &source.data, place);
+                let (number, new) = numbering.number(short::hash(&source.data, place), equal);
+                if new {
+                    ours.data.truncate(ours.data.len().saturating_sub(PADDING.len()));
+                    ours.push_string(&source.data, place);
+                    reserve(&mut ours.data, PADDING.len());
+                    ours.data.extend_from_slice(&PADDING);
                 }
-                return numbers;
-            }
-            let mut memo = Memo::new();
-            for (number, &place) in numbers.iter_mut().zip(words) {
-                *number = memo.get(
-                    place,
-                    #[inline(always)]
-                    || {
-                        let equal =
-                            |it| short::equal(&ours.data, ours.words[it], &source.data, place);
-                        let (number, new) =
-                            numbering.number(short::hash(&source.data, place), equal);
-                        if new {
-                            ours.data.truncate(ours.data.len().saturating_sub(PADDING.len()));
-                            ours.push_string(&source.data, place);
-                            reserve(&mut ours.data, PADDING.len());
-                            ours.data.extend_from_slice(&PADDING);
-                        }
-                        number.into()
-                    },
-                ) as u32;
-            }
-            numbers
-        })
+                number.into()
+            },
+        );
+        numbers.iter().map(|&number| number as u32).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {

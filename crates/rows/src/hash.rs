@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::column::{Column, Kind, Memo};
+use crate::column::{Column, Kind, map_places};
 use crate::short;
 
 /// Scrambles a word, one to one.
@@ -34,15 +34,16 @@ pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
         |hash: u64, word: u64| (hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29);
     let mut hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
     for Column { values, nulls } in columns {
-        let pairs = hashes.iter_mut().zip(&values.words[rows.clone()]);
+        let (mut words, of_strings) = (&values.words[rows.clone()], &mut Vec::new());
         if values.kind == Kind::Bytes {
-            let mut memo = Memo::new();
-            for (hash, &word) in pairs {
-                *hash = step(*hash, memo.get(word, || short::hash(&values.data, word)));
-            }
-        } else {
-            pairs.for_each(|(hash, &word)| *hash = step(*hash, word));
+            *of_strings = map_places(
+                words,
+                #[inline(always)]
+                |place| short::hash(&values.data, place),
+            );
+            words = of_strings;
         }
+        hashes.iter_mut().zip(words).for_each(|(hash, &word)| *hash = step(*hash, word));
         let nulls = &nulls[rows.clone()];
         if nulls.iter().fold(false, |any, &null| any | null) {
             let pairs = hashes.iter_mut().zip(nulls);

@@ -10,7 +10,7 @@ use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Label};
 use crate::column::{Batch, SLOT_BYTES, reserve};
 use crate::hash::row_hashes;
 use crate::overdraft::{self, Account};
-use crate::run::Run;
+use crate::run::{Decoder, Run};
 use crate::{KeyFilter, Shape};
 
 const READ_BYTES: u64 = 128 << 10;
@@ -226,7 +226,7 @@ impl Merge {
     fn encode(&self, Gathered { mut rows, mut cells }: Gathered) -> (Vec<Block>, Tally) {
         cells.sort_by_key(|cell| cell.partition);
         let kinds = self.shape.kinds(self.side, self.content);
-        let (mut batch, mut blocks) = (Batch::new(kinds), Vec::new());
+        let (mut decoder, mut blocks) = (Decoder::new(kinds), Vec::new());
         let mut encoder = ENCODER.take().unwrap_or_default();
         let mut dropped = Tally::default();
         let mut emit = |label, batch: &Batch, rows| match self.sift(batch, rows, &mut dropped) {
@@ -238,31 +238,30 @@ impl Merge {
         for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
             let label =
                 Label { side: self.side, content: self.content, partition: cells[0].partition };
-            let mut batch_bytes = 0;
-            let run = &self.runs[cells[0].run as usize].run;
+            let run = &self.runs[cells[cells.len() / 2].run as usize].run;
             let bytes: u64 = cells.iter().map(|cell| cell.rows.len() as u64).sum();
-            let rows_expected = (bytes * run.rows() / run.bytes()) as usize * 9 / 8 + 4;
-            batch.reserve(rows_expected.min(BLOCK_BYTES_MAX / (SLOT_BYTES * kinds.len()) / 2));
+            let rows_max = BLOCK_BYTES_MAX / (SLOT_BYTES * kinds.len()) / 2;
+            let rows_expected =
+                ((bytes * run.rows() / run.bytes()) as usize * 9 / 8 + 4).min(rows_max);
+            decoder.expect(rows_expected, &run.codec);
             for cell in cells {
                 let codec = &self.runs[cell.run as usize].run.codec;
-                let mut at = cell.rows.start as usize;
-                while at < cell.rows.end as usize {
-                    let (next, string_bytes) = codec.decode(&rows, at, &mut batch.columns);
-                    let row_bytes = SLOT_BYTES * kinds.len() + string_bytes;
-                    if batch_bytes > 0 && batch_bytes + row_bytes > BLOCK_BYTES_MAX {
-                        let before = batch.rows() - 1;
-                        emit(label, &batch, before);
-                        batch.advance(before, 0);
-                        batch_bytes = 0;
-                    }
-                    (at, batch_bytes) = (next, batch_bytes + row_bytes);
+                let mut unread = cell.rows.start as usize..cell.rows.end as usize;
+                while !decoder.decode(codec, &rows, &mut unread) {
+                    let batch = decoder.batch();
+                    let before = batch.rows() - 1;
+                    emit(label, batch, before);
+                    decoder.advance(before, 0);
+                    decoder.expect(rows_expected, &run.codec);
                 }
             }
             if Some(label.partition) == last_partition {
                 rows = Vec::new();
             }
-            emit(label, &batch, batch.rows());
-            batch.advance(batch.rows(), BLOCK_BYTES_MAX / 2);
+            let batch = decoder.batch();
+            let count = batch.rows();
+            emit(label, batch, count);
+            decoder.advance(count, BLOCK_BYTES_MAX / 2);
         }
         ENCODER.set(Some(encoder));
         (blocks, dropped)

@@ -63,13 +63,13 @@ pub struct Decimals {
 }
 
 impl Decimals {
-    const PLACES_MAX: u8 = 12;
     const SAMPLE: usize = 32;
 
     pub fn new(kind: Kind, places: u8) -> Option<Decimals> {
-        let factor = || 10u64.pow(places.into()) as f64;
+        const FACTORS: [f64; 13] =
+            [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12];
         let single = kind == Kind::Float;
-        (places <= Self::PLACES_MAX).then(|| Decimals { places, single, factor: factor() })
+        FACTORS.get(usize::from(places)).map(|&factor| Decimals { places, single, factor })
     }
 
     /// The fewest places that suit the most of `words`, if they suit three quarters.
@@ -84,7 +84,9 @@ impl Decimals {
                 (digits as i64).unsigned_abs() < digits_max
                     && decimals.float(digits).abs_diff(word) <= error_max
             };
-            let hits = sample.clone().filter(suits).count();
+            let misses_max = sample.len() - best_hits;
+            let hits =
+                sample.len() - sample.clone().filter(|it| !suits(it)).take(misses_max).count();
             if hits > best_hits {
                 (best, best_hits) = (Some(decimals), hits);
             }

@@ -90,7 +90,12 @@ pub fn scan(
 
     let Keep { partitions: keep, content } = keep.into();
     let keep = keep.intersect(Span::new(0, partitioning.partitions));
-    let mut builder = RunBuilder::new(keep, (memory_bytes / 3072).clamp(2 << 10, 64 << 10));
+    let mut builder = RunBuilder::new(
+        shape,
+        (split.id.side, content),
+        keep,
+        (memory_bytes / 2048).clamp(3 << 10, 64 << 10),
+    );
     let mut router = Router::new(shape, partitioning, split.id);
     let mut partition_bytes = vec![0u64; partitioning.partitions as usize];
     let mut run_bytes = 0;

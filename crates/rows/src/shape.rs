@@ -11,6 +11,7 @@ use crate::block::Content;
 use crate::column::Kind;
 use crate::layout::{self, Origin};
 use crate::output::Habits;
+use crate::run::LatestDictionaries;
 use crate::schema::{self, Field, Leaf, Operand, SchemaError, Unjoinable};
 
 /// A join checked against its tables' schemas. Cheap to clone.
@@ -27,7 +28,9 @@ struct Parts {
     result: Vec<Field>,
     result_leaves: Vec<(Option<Side>, usize)>,
     result_schema: Schema,
+    /// What this process has learnt of the data so far. Only sizes and speed depend on it.
     habits: Habits,
+    dictionaries: LatestDictionaries,
 }
 
 /// A side's predicate, and the columns that it reads.
@@ -138,6 +141,7 @@ impl Shape {
             result_leaves,
             result_schema,
             habits: Habits::default(),
+            dictionaries: LatestDictionaries::default(),
         })))
     }
 
@@ -183,6 +187,10 @@ impl Shape {
             Content::Rows => &self.0.kinds[side],
             Content::Keys => &self.0.kinds[side][..self.0.keys],
         }
+    }
+
+    pub(crate) fn dictionaries(&self) -> &LatestDictionaries {
+        &self.0.dictionaries
     }
 
     pub(crate) fn habits(&self) -> &Habits {

@@ -56,6 +56,28 @@ pub fn equal(data: &[u8], place: u64, other_data: &[u8], other_place: u64) -> bo
         }
 }
 
+/// How many bytes two strings of one buffer begin alike.
+#[inline(always)]
+pub fn shared_prefix(data: &[u8], place: u64, other_place: u64) -> usize {
+    match (window(data, place), window(data, other_place)) {
+        (Some(ours), Some(theirs)) => {
+            let (ours, theirs) = (words(ours), words(theirs));
+            let alike = |later: u32, at: usize| match (ours[at] ^ theirs[at]).trailing_zeros() {
+                64 => 64 + later,
+                bits => bits,
+            };
+            let bytes = (0..4).rev().fold(0, alike) as usize / 8;
+            bytes.min(length_of(place)).min(length_of(other_place))
+        }
+        _ if place == other_place => length_of(place),
+        _ => string(data, place)
+            .iter()
+            .zip(string(data, other_place))
+            .take_while(|(a, b)| a == b)
+            .count(),
+    }
+}
+
 /// Depends on the string alone.
 #[inline(always)]
 pub fn hash(data: &[u8], place: u64) -> u64 {
@@ -142,6 +164,9 @@ mod tests {
             let (their_data, their_at) = lay(&theirs, &surroundings[1]);
             prop_assert_eq!(equal(&data, at, &their_data, their_at), ours == theirs);
             prop_assert_eq!(hash(&data, at) == hash(&their_data, their_at), ours == theirs);
+            let alike = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count();
+            let (all, after) = ([&*data, &their_data].concat(), their_at + place(data.len(), 0));
+            prop_assert_eq!(shared_prefix(&all, at, after), alike);
             let mut both = Vec::new();
             append(&data, at, &mut both);
             append(&their_data, their_at, &mut both);

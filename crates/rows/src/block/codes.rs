@@ -5,7 +5,7 @@
 //! all numbers are packed at one width.
 
 use crate::bits::{
-    Cursor, STEP_BITS, bits_at, load, mask, pack, put_varint, unpack, width, write_bits,
+    Cursor, STEP_BITS, bits_at, load, mask, pack, pack_slice, put_varint, unpack, width, write_bits,
 };
 
 const CODE_BITS_MAX: u32 = 11;
@@ -15,14 +15,14 @@ const SYMBOLS: usize = 256;
 const HUFFMAN: u8 = 65;
 const LEADING_BITS_MAX: u32 = 6;
 
-/// Fewer numbers than this cannot pay for a table.
-const HUFFMAN_COUNT_MIN: usize = 24;
+/// Fewer numbers than this hardly pay for a table.
+const HUFFMAN_COUNT_MIN: usize = 48;
 
 pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
     let widest = width(numbers.iter().fold(0, |all, number| all | number));
     if widest < 2 || numbers.len() < HUFFMAN_COUNT_MIN || !write_huffman(numbers, widest, out) {
         out.push(widest as u8);
-        pack(numbers.iter().copied(), widest, numbers.len(), out);
+        pack_slice(numbers, widest, numbers.len(), out);
     }
 }
 

@@ -12,6 +12,12 @@ pub fn write(kind: Kind, words: &[u64], out: &mut Vec<u8>) {
     let (first, second): (Vec<u64>, Vec<u64>) = match Decimals::of(kind, words) {
         Some(decimals) => {
             out.push(decimals.places);
+            let own: Vec<u64> = words.iter().map(|&word| decimals.digits(word)).collect();
+            let exact = |all, (&digits, &word)| all & (decimals.float(digits) == word);
+            if own.iter().zip(words).fold(true, exact) {
+                numbers::write(&own, out);
+                return numbers::write_constant(0, out);
+            }
             // A float that is no such decimal borrows its neighbour's digits, to keep their range narrow.
             let mut digits = 0;
             let split = |&word: &u64| {

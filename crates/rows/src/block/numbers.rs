@@ -2,8 +2,8 @@
 
 use super::codes;
 use crate::bits::{Cursor, mask, put_varint, unzigzag, width, zigzag};
+use crate::column::changes;
 use crate::distinct::Numbering;
-
 use crate::scale::Divisor;
 
 const CONSTANT: u8 = 0;
@@ -20,10 +20,17 @@ const REPEATS: u8 = 5;
 
 const DEPTH_MAX: u32 = 3;
 const SAMPLE: usize = 64;
+const REPEATS_BITS_MIN: f32 = 160.0;
 
 /// `numbers` are in two's complement, and there is at least one.
 pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
     write_at(numbers, 0, out);
+}
+
+/// As [`write`], for any count of one number.
+pub fn write_constant(number: u64, out: &mut Vec<u8>) {
+    out.push(CONSTANT);
+    put_varint(zigzag(number), out);
 }
 
 pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
@@ -32,12 +39,12 @@ pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
 
 /// Zero for a value that is new, and otherwise one more than its number in order of appearance.
 /// Frequent values tend to appear early, so they get small codes without any sorting.
-pub fn references(numbers: &[u32]) -> Vec<u64> {
+pub fn references(numbers: &[u64]) -> Vec<u64> {
     let mut seen = 0;
-    let refer = |&number: &u32| {
+    let refer = |&number: &u64| {
         let new = number == seen;
-        seen += u32::from(new);
-        if new { 0 } else { u64::from(number) + 1 }
+        seen = seen.max(number + 1);
+        if new { 0 } else { number + 1 }
     };
     numbers.iter().map(refer).collect()
 }
@@ -58,16 +65,13 @@ pub fn resolve(
 }
 
 fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
-    let (mut least, mut most, mut previous, mut runs) = (i64::MAX, i64::MIN, !numbers[0], 0);
-    for &number in numbers {
-        (least, most) = (least.min(number as i64), most.max(number as i64));
-        runs += usize::from(std::mem::replace(&mut previous, number) != number);
-    }
-    let least = least as u64;
+    let runs = changes(numbers) + 1;
     if runs == 1 {
-        out.push(CONSTANT);
-        return put_varint(zigzag(least), out);
+        return write_constant(numbers[0], out);
     }
+    let widen = |(least, most): (i64, i64), &it: &u64| (least.min(it as i64), most.max(it as i64));
+    let (least, most) = numbers.iter().fold((i64::MAX, i64::MIN), widen);
+    let least = least as u64;
     let divisor = Divisor::of(numbers.iter().map(|number| number.wrapping_sub(least)));
     let offset = |number: u64| divisor.divide(number.wrapping_sub(least));
     let range_bits = width(offset(most as u64));
@@ -80,6 +84,8 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
     if depth < DEPTH_MAX
         && bits > 5.0
         && range_bits > 7
+        && count * bits > REPEATS_BITS_MIN
+        && may_repeat(numbers)
         && write_repeats(numbers, bits, range_bits, out)
     {
         return;
@@ -87,27 +93,26 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
     out.push(form);
     put_varint(zigzag(least), out);
     put_varint(divisor.value, out);
-    let mut coded: Vec<u64> = match divisor.value {
-        1 => numbers.iter().map(|number| number.wrapping_sub(least)).collect(),
-        _ => numbers.iter().map(|&number| offset(number)).collect(),
-    };
+    let steps =
+        numbers.array_windows().map(|&[before, after]| offset(after).wrapping_sub(offset(before)));
     if form != OFFSETS {
         out.push(range_bits as u8);
-        put_varint(coded[0], out);
-        let (steps, range) =
-            (coded.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])), mask(range_bits));
-        coded = if form == STEPS {
-            steps.map(zigzag).collect()
-        } else {
-            steps.map(|step| step & range).collect()
-        };
+        put_varint(offset(numbers[0]), out);
     }
+    let range = mask(range_bits);
+    let coded: Vec<u64> = match form {
+        OFFSETS if divisor.value == 1 => numbers.iter().map(|it| it.wrapping_sub(least)).collect(),
+        OFFSETS => numbers.iter().map(|&number| offset(number)).collect(),
+        STEPS => steps.map(zigzag).collect(),
+        _ => steps.map(|step| step & range).collect(),
+    };
     codes::write(&coded, out);
 }
 
 /// The best of the plain forms, and about how many bits it takes for each number.
 fn choose_form(numbers: &[u64], offset: impl Fn(u64) -> u64, range_bits: u32) -> (u8, f32) {
-    let pairs = numbers.windows(2).step_by((numbers.len() / SAMPLE) | 1);
+    let pairs =
+        numbers.windows(2).step_by((numbers.len() / SAMPLE).max(numbers.len().min(48) / 16) | 1);
     let (count, mut sums, mut widths) = (pairs.len() as f32, [0; 3], [0u64; 3]);
     for pair in pairs {
         let step = offset(pair[1]).wrapping_sub(offset(pair[0]));
@@ -143,12 +148,27 @@ fn write_runs(numbers: &[u64], runs: usize, depth: u32, out: &mut Vec<u8>) {
     write_at(&values, depth + 1, out);
 }
 
+/// Spares most short sequences a hash table. Long ones are left to the trial that begins one.
+fn may_repeat(numbers: &[u64]) -> bool {
+    if numbers.len() > 128 {
+        return true;
+    }
+    let (mut seen, mut repeats) = ([0u64; 32], 0);
+    for number in numbers {
+        let bit = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 53) as usize;
+        repeats += seen[bit / 64] >> (bit % 64) & 1;
+        seen[bit / 64] |= 1 << (bit % 64);
+    }
+    repeats as usize > numbers.len() / 8
+}
+
 fn write_repeats(numbers: &[u64], bits: f32, range_bits: u32, out: &mut Vec<u8>) -> bool {
     const TRIAL: usize = 256;
     let mut numbering = Numbering::with_capacity(numbers.len().min(2 * TRIAL));
-    let (mut distinct, mut numbered) = (Vec::new(), Vec::with_capacity(numbers.len()));
+    let mut distinct = Vec::with_capacity(numbers.len().min(TRIAL));
+    let mut numbered = Vec::with_capacity(numbers.len());
     for &value in numbers {
-        numbered.push(numbering.number_word(value, &mut distinct));
+        numbered.push(numbering.number_word(value, &mut distinct).into());
         let dense = width(distinct.len() as u64) + 1 >= range_bits;
         if dense || (numbered.len() == TRIAL && distinct.len() > TRIAL - TRIAL / 32) {
             return false;
@@ -184,7 +204,10 @@ fn read_at(input: &mut Cursor<'_>, count: usize, depth: u32) -> Option<Vec<u64>>
                     offsets
                 }
             };
-            offsets.iter_mut().for_each(|it| *it = it.wrapping_mul(divisor).wrapping_add(least));
+            if divisor != 1 {
+                offsets.iter_mut().for_each(|it| *it = it.wrapping_mul(divisor));
+            }
+            offsets.iter_mut().for_each(|it| *it = it.wrapping_add(least));
             Some(offsets)
         }
         RUNS if depth < DEPTH_MAX => {

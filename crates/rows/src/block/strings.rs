@@ -10,14 +10,14 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::numbers::{self, references, resolve};
 use super::pattern::{self, LENGTH_MAX, Pattern};
 use crate::bits::{Cursor, mask, put_varint};
-use crate::column::{Values, length_of, place, reserve, start_of};
+use crate::column::{Values, length_of, map_places, place, reserve, start_of};
 use crate::distinct::Numbering;
 use crate::short;
 
 const ZSTD_LEVEL: i32 = 1;
 
-/// Shorter text cannot pay for a zstd frame.
-const ZSTD_BYTES_MIN: usize = 48;
+/// Shorter text gains a few bytes from zstd, and takes longer than the rest of a small block.
+const ZSTD_BYTES_MIN: usize = 160;
 
 /// No zstd frame expands by more than this.
 const ZSTD_RATIO_MAX: usize = 1 << 15;
@@ -38,19 +38,12 @@ pub fn compressor() -> Compressor<'static> {
 
 /// Writes the strings of `values` at `places`, of which there is at least one.
 pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
-    let mut numbering = Numbering::with_capacity(places.len().min(TRIAL));
-    let mut distinct = Vec::with_capacity(places.len().min(TRIAL));
-    let (mut numbers, data) = (Vec::with_capacity(places.len()), values.data.as_slice());
-    for &place in places {
-        let equal = |number| short::equal(data, distinct[number], data, place);
-        let (number, new) = numbering.number(short::hash(data, place), equal);
-        if new {
-            distinct.push(place);
-        }
-        numbers.push(number);
-        if numbers.len() == TRIAL && distinct.len() >= TRIAL - TRIAL / 256 {
-            break;
-        }
+    let (trial, rest) = places.split_at(places.len().min(TRIAL));
+    let mut numbering = Numbering::with_capacity(trial.len());
+    let mut distinct = Vec::with_capacity(trial.len());
+    let mut numbers = number_all(&values.data, trial, &mut numbering, &mut distinct);
+    if !rest.is_empty() && distinct.len() < TRIAL - TRIAL / 256 {
+        numbers.extend(number_all(&values.data, rest, &mut numbering, &mut distinct));
     }
     let repeats =
         numbers.len() == places.len() && places.len() - distinct.len() > places.len() / 64;
@@ -59,6 +52,26 @@ pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &m
         numbers::write(&references(&numbers), out);
     }
     write_each(values, if repeats { &distinct } else { places }, zstd, out);
+}
+
+fn number_all(
+    data: &[u8],
+    places: &[u64],
+    numbering: &mut Numbering,
+    distinct: &mut Vec<u64>,
+) -> Vec<u64> {
+    map_places(
+        places,
+        #[inline(always)]
+        |place| {
+            let equal = |number| short::equal(data, distinct[number], data, place);
+            let (number, new) = numbering.number(short::hash(data, place), equal);
+            if new {
+                distinct.push(place);
+            }
+            number.into()
+        },
+    )
 }
 
 /// Appends the strings to `data` and returns their places. They may take up to `room_bytes`.

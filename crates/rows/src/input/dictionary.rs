@@ -77,7 +77,9 @@ impl Dictionary {
         bytes_max: usize,
         out: &mut Values,
     ) -> Result<usize> {
-        if indexes.iter().max().is_some_and(|&index| index as usize >= self.len) {
+        if !indexes.is_empty()
+            && indexes.iter().fold(0, |most, &it| it.max(most)) as usize >= self.len
+        {
             return Err(corrupt("an index lies outside its dictionary"));
         }
         if let Keeping::Held { values, are_short, .. } = &self.keeping
@@ -85,7 +87,8 @@ impl Dictionary {
         {
             let shift = if values.data.is_empty() { 0 } else { place(out.data.len(), 0) };
             out.data.extend_from_slice(&values.data);
-            out.words.extend(indexes.iter().map(|&index| values.words[index as usize] + shift));
+            let words = values.words.as_slice();
+            out.words.extend(indexes.iter().map(|&index| words[index as usize] + shift));
             return Ok(indexes.len());
         }
         for (done, &index) in indexes.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use super::source::Source;
 use super::{Result, corrupt};
-use crate::bits::{bits_at, load};
+use crate::bits::{load, mask};
 
 /// Packed numbers are taken from the page this many at a time.
 const GROUP: usize = 512;
@@ -43,7 +43,11 @@ impl Hybrid {
             } else if !self.unread.is_empty() {
                 let step = self.unread.start..self.unread.end.min(self.unread.start + wanted);
                 self.unread.start = step.end;
-                out.extend(step.map(|at| bits_at(&self.packed, at * width as usize, width) as u32));
+                let (packed, mask) = (self.packed.as_slice(), mask(width) as u32);
+                out.extend(
+                    step.map(|at| at * width as usize)
+                        .map(|bit| (load(packed, bit / 8) >> (bit % 8)) as u32 & mask),
+                );
             } else if self.packed_left > 0 {
                 self.take_group(source)?;
             } else {

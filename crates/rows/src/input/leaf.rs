@@ -70,14 +70,14 @@ impl LeafReader {
             && self.has_levels(rows - out.len(), decompressor)?
         {
             let start = out.len();
-            let levels = self.levels[1][self.next..].iter().take(rows - start);
-            out.nulls.extend(levels.map(|&level| level != self.defined));
-            let present = out.nulls[start..].iter().filter(|&&null| !null).count();
+            let (levels, defined) = (&self.levels[1][self.next..], self.defined);
+            let levels = &levels[..levels.len().min(rows - start)];
+            out.nulls.extend(levels.iter().map(|&level| level != defined));
+            let present =
+                levels.iter().map(|&level| u32::from(level == defined)).sum::<u32>() as usize;
             let read = self.read_values(present, bytes_max, &mut out.values)?;
-            if let Some(unread) = (start..out.len())
-                .filter(|_| read < present)
-                .filter(|&row| !out.nulls[row])
-                .nth(read)
+            if read < present
+                && let Some(unread) = (start..out.len()).filter(|&row| !out.nulls[row]).nth(read)
             {
                 out.nulls.truncate(unread);
             }

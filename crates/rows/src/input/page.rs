@@ -95,7 +95,7 @@ impl Pages {
                 Some((hybrid, source)) => hybrid.read(source, count, out)?,
                 None => out.resize(count, 0),
             }
-            if out.iter().fold(0, |highest, &level| level.max(highest)) > max {
+            if max > 0 && out.iter().fold(false, |any, &level| any | (level > max)) {
                 return Err(corrupt("a page has a level that its column lacks"));
             }
         }

@@ -16,9 +16,7 @@ use super::pages::{Body, Compressor, Pages};
 use super::{Sink, Source, encode, unwritable};
 use crate::JoinError;
 use crate::bits::Cursor;
-use crate::column::{
-    Column, Kind, Memo, SLOT_BYTES, Values, length_of, map_stretches, place, reserve,
-};
+use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, map_places, place, reserve};
 use crate::distinct::Distinct;
 use crate::schema::{Field, Leaf, Physical};
 use crate::short;
@@ -177,9 +175,15 @@ impl<'a> ChunkWriter<'a> {
             self.definitions.resize(self.definitions.len() + rows.len(), 1);
         }
         if values.kind == Kind::Bytes {
-            let copies = map_stretches(&words[start..], |places| {
-                copy_strings(values, places, &mut self.staged.data)
-            });
+            let data = &mut self.staged.data;
+            let copies = map_places(
+                &words[start..],
+                #[inline(always)]
+                |string| {
+                    short::append(&values.data, string, data);
+                    place(data.len() - length_of(string), length_of(string))
+                },
+            );
             words[start..].copy_from_slice(&copies);
             let mut lengths = words[start..].iter().map(|&word| length_of(word));
             self.string_bytes += lengths.clone().sum::<usize>();
@@ -373,20 +377,4 @@ impl<'a> ChunkWriter<'a> {
         let Pages { encodings, entries, raw_bytes, .. } = pages;
         Ok(Chunk { encodings, entries, raw_bytes, start, data_start, end: sink.position() })
     }
-}
-
-/// Appends the strings at `places` to `data`, and returns their places there.
-fn copy_strings(values: &Values, places: &[u64], data: &mut Vec<u8>) -> Vec<u64> {
-    let (mut copies, mut memo) = (vec![0; places.len()], Memo::new());
-    for (copy, &string) in copies.iter_mut().zip(places) {
-        *copy = memo.get(
-            string,
-            #[inline(always)]
-            || {
-                short::append(&values.data, string, data);
-                place(data.len() - length_of(string), length_of(string))
-            },
-        );
-    }
-    copies
 }

@@ -3,7 +3,7 @@
 use parquet::basic::Encoding;
 
 use super::pages::Body;
-use crate::bits::{mask, pack, put_varint, width, zigzag};
+use crate::bits::{mask, pack, pack_slice, put_varint, width, zigzag};
 use crate::column::{Values, length_of, place, start_of};
 use crate::schema::Physical;
 use crate::short::{self, WINDOW_BYTES};
@@ -46,10 +46,10 @@ pub fn values(
         (Encoding::PLAIN, _) => out.extend(words.iter().flat_map(|word| word.to_le_bytes())),
         (Encoding::DELTA_BINARY_PACKED, _) => delta(words, if narrow { 32 } else { 64 }, out),
         (Encoding::BYTE_STREAM_SPLIT, _) => {
-            for lane in 0..if narrow { 4 } else { 8 } {
-                body.seam();
-                body.bytes.extend(words.iter().map(|word| (word >> (8 * lane)) as u8));
-            }
+            let (start, lanes) = (out.len(), if narrow { 4 } else { 8 });
+            out.resize(start + lanes * words.len(), 0);
+            split_lanes(words, lanes, &mut out[start..]);
+            (0..lanes).for_each(|lane| body.seam_at(start + lane * words.len()));
         }
         (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
             delta(&lengths(), 32, out);
@@ -58,11 +58,10 @@ pub fn values(
             words.iter().for_each(|word| append(word, &mut body.bytes));
         }
         (Encoding::DELTA_BYTE_ARRAY, _) => {
-            let mut previous: &[u8] = &[];
+            let previous = [0].into_iter().chain(words.iter().copied());
             let share =
-                |string| shared_prefix(std::mem::replace(&mut previous, string), string) as u64;
-            let prefixes: Vec<u64> =
-                words.iter().map(|&word| values.bytes(word)).map(share).collect();
+                |(previous, &word)| short::shared_prefix(&values.data, previous, word) as u64;
+            let prefixes: Vec<u64> = previous.zip(words).map(share).collect();
             let suffixes: Vec<u64> =
                 lengths().iter().zip(&prefixes).map(|(all, head)| all - head).collect();
             delta(&prefixes, 32, out);
@@ -74,6 +73,28 @@ pub fn values(
             }
         }
         _ => unreachable!("{encoding} is never chosen for {physical:?}"),
+    }
+}
+
+/// Byte `n` of each word goes to lane `n`. Eight words are turned over at a time, as a square of bytes.
+fn split_lanes(words: &[u64], lanes: usize, out: &mut [u8]) {
+    let (squares, rest) = words.as_chunks::<8>();
+    for (index, mut square) in squares.iter().copied().enumerate() {
+        for (span, mask) in
+            [(1, 0x00ff_00ff_00ff_00ff), (2, 0x0000_ffff_0000_ffff), (4, 0xffff_ffff)]
+        {
+            for row in (0..8).filter(|row| row & span == 0) {
+                let swapped = (square[row] >> (8 * span) ^ square[row + span]) & mask;
+                square[row] ^= swapped << (8 * span);
+                square[row + span] ^= swapped;
+            }
+        }
+        for (lane, bytes) in square.iter().enumerate().take(lanes) {
+            out[lane * words.len() + 8 * index..][..8].copy_from_slice(&bytes.to_le_bytes());
+        }
+    }
+    for (at, word) in (8 * squares.len()..).zip(rest) {
+        (0..lanes).for_each(|lane| out[lane * words.len() + at] = (word >> (8 * lane)) as u8);
     }
 }
 
@@ -105,7 +126,7 @@ pub fn hybrid<T: Copy + Eq + Into<u64>>(
         if !numbers.is_empty() {
             let groups = numbers.len().div_ceil(8);
             put_varint((groups as u64) << 1 | 1, out);
-            pack(numbers.iter().map(|&number| number.into()), width, 8 * groups, out);
+            pack_slice(numbers, width, 8 * groups, out);
         }
     };
     let (mut packed_start, mut at) = (0, 0);
@@ -147,14 +168,7 @@ fn delta(numbers: &[u64], bits: u32, out: &mut Vec<u8>) {
         for (index, steps) in steps.chunks(DELTA_MINIBLOCK).enumerate() {
             let width = width(steps.iter().fold(0, |all, step| all | step));
             out[widths + index] = width as u8;
-            pack(steps.iter().copied(), width, DELTA_MINIBLOCK, out);
+            pack_slice(steps, width, DELTA_MINIBLOCK, out);
         }
     }
-}
-
-fn shared_prefix(ours: &[u8], theirs: &[u8]) -> usize {
-    if std::ptr::eq(ours, theirs) {
-        return ours.len();
-    }
-    ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count()
 }

@@ -84,3 +84,23 @@ impl Habits {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_habit_serves_like_chunks_until_it_wears_out_or_fails() {
+        let (habits, habit) = (Habits::default(), Habit::Direct(Encoding::PLAIN));
+        let varied = Occasion::of(0, &Vec::from_iter(0..1000), false);
+        habits.learn(varied, habit, 4.0);
+        assert!(habits.recall(Occasion::of(0, &[7; 1000], false)).is_none());
+        assert_eq!(std::iter::from_fn(|| habits.recall(varied)).count(), USES as usize);
+
+        habits.learn(varied, habit, 4.0);
+        habits.check(varied, 4.1);
+        assert!(habits.recall(varied).is_some());
+        habits.check(varied, 6.0);
+        assert!(habits.recall(varied).is_none());
+    }
+}

@@ -12,6 +12,9 @@ const ZSTD_LEVEL: i32 = 1;
 /// Bounds the context's own copy of its input.
 const WINDOW_LOG: u32 = 18;
 
+/// Shorter matches are mostly chance. They take time, and cost more than their bytes would.
+const MATCH_BYTES_MIN: u32 = 7;
+
 /// A shorter section cannot pay for a Huffman table of its own.
 const SECTION_BYTES_MIN: usize = 200;
 
@@ -25,8 +28,12 @@ pub struct Body {
 
 impl Body {
     pub fn seam(&mut self) {
-        if self.bytes.len() - self.seams.last().unwrap_or(&0) >= SECTION_BYTES_MIN {
-            self.seams.push(self.bytes.len());
+        self.seam_at(self.bytes.len());
+    }
+
+    pub fn seam_at(&mut self, at: usize) {
+        if at - self.seams.last().unwrap_or(&0) >= SECTION_BYTES_MIN {
+            self.seams.push(at);
         }
     }
 }
@@ -36,9 +43,11 @@ pub struct Compressor(CCtx<'static>);
 impl Compressor {
     pub fn new() -> Compressor {
         let mut context = CCtx::create();
-        for parameter in
-            [CParameter::CompressionLevel(ZSTD_LEVEL), CParameter::WindowLog(WINDOW_LOG)]
-        {
+        for parameter in [
+            CParameter::CompressionLevel(ZSTD_LEVEL),
+            CParameter::WindowLog(WINDOW_LOG),
+            CParameter::MinMatch(MATCH_BYTES_MIN),
+        ] {
             context.set_parameter(parameter).expect("the parameter is valid");
         }
         Compressor(context)

@@ -1,12 +1,13 @@
 //! Collects encoded rows as they come, and sorts them into a run.
 
-use lazyjoin_model::Span;
+use lazyjoin_model::{Side, Span};
 
 use super::codec::Encoder;
 use super::{CHECKSUM_BYTES, Granule, LONG_ROW_BYTES, Run, checksum};
 use crate::bits::put_varint;
 use crate::column::{Batch, reserve};
 use crate::input::BATCH_ROWS_MAX;
+use crate::{Content, Shape};
 
 /// A merge reads whole granules for what may be a few rows, and the index has an entry for each.
 const GRANULE_BYTES_MIN: usize = 1 << 10;
@@ -24,12 +25,16 @@ const CELL_BYTES_MAX: usize = 10;
 /// encoded this many times its own size.
 const CODEC_USE_MIN: usize = 256;
 
-pub struct RunBuilder {
+pub struct RunBuilder<'a> {
     keep: Span,
+    shape: &'a Shape,
+    of: (Side, Content),
     dictionary_bytes_max: usize,
     encoder: Option<Encoder>,
     /// The bytes of the earlier runs that `encoder` has served.
     served_bytes: usize,
+    /// What its codec takes, with the dictionaries if they are its own.
+    codec_bytes: usize,
     /// Rows up to the last of `bounds`, and then anything. It serves one run after another.
     encoded: Vec<u8>,
     partitions: Vec<u32>,
@@ -37,11 +42,19 @@ pub struct RunBuilder {
     bounds: Vec<u32>,
 }
 
-impl RunBuilder {
-    pub fn new(keep: Span, dictionary_bytes_max: usize) -> RunBuilder {
+impl<'a> RunBuilder<'a> {
+    pub fn new(
+        shape: &'a Shape,
+        of: (Side, Content),
+        keep: Span,
+        dictionary_bytes_max: usize,
+    ) -> RunBuilder<'a> {
         let (encoded, partitions) = (Vec::new(), Vec::new());
         RunBuilder {
             keep,
+            shape,
+            of,
+            codec_bytes: 0,
             dictionary_bytes_max,
             encoder: None,
             served_bytes: 0,
@@ -58,8 +71,14 @@ impl RunBuilder {
         partitions: &[Option<u32>],
         mut note: impl FnMut(u32, usize),
     ) {
-        let encoder =
-            self.encoder.get_or_insert_with(|| Encoder::learn(batch, self.dictionary_bytes_max));
+        let encoder = self.encoder.get_or_insert_with(|| {
+            let (dictionaries, are_new) =
+                self.shape.dictionaries().suited_to(self.of, batch, self.dictionary_bytes_max);
+            let own_bytes = if are_new { dictionaries.memory_bytes() } else { 0 };
+            let encoder = Encoder::learn(batch, dictionaries);
+            self.codec_bytes = encoder.codec.memory_bytes() + own_bytes;
+            encoder
+        });
         reserve(&mut self.partitions, partitions.len());
         reserve(&mut self.bounds, partitions.len());
         let mut end = self.bounds[self.partitions.len()] as usize;
@@ -143,11 +162,11 @@ impl RunBuilder {
 
         let encoder = self.encoder.take().expect("rows were encoded");
         let (codec, served_bytes) = (encoder.codec.clone(), self.served_bytes + bytes.len());
-        let codec_bytes = if self.served_bytes == 0 { codec.memory_bytes() } else { 0 };
+        let codec_bytes = if self.served_bytes == 0 { self.codec_bytes } else { 0 };
         self.partitions.clear();
         self.bounds.truncate(1);
         self.served_bytes = 0;
-        if served_bytes < CODEC_USE_MIN * codec.memory_bytes() {
+        if served_bytes < CODEC_USE_MIN * self.codec_bytes {
             (self.encoder, self.served_bytes) = (Some(encoder), served_bytes);
         }
         Some((

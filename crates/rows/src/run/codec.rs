@@ -6,21 +6,21 @@
 //! | 1         | eight bytes follow         | the first in the dictionary, and so on   |
 //! | higher    | its distance from a base   | past the dictionary: so many bytes follow|
 //!
-//! Bases and dictionaries are learnt from the first rows. Later rows that suit them badly only take
+//! Bases and dictionaries are learnt from early rows. Later rows that suit them badly only take
 //! more room. A code's length is in the low bits of its first byte, so it is read without a loop.
 
 use std::borrow::Cow;
-use std::cmp::Reverse;
 use std::sync::Arc;
 
-use crate::bits::{load, unzigzag, zigzag};
-use crate::column::{Batch, Column, Kind, Values, length_of, place, reserve, start_of};
+use super::dictionaries::{Dictionaries, Entries};
+use crate::bits::{unzigzag, zigzag};
+use crate::column::{Batch, Column, Kind, length_of, map_places, place, reserve};
 use crate::distinct::Distinct;
 use crate::scale::{Decimals, Divisor};
 use crate::short::{self, WINDOW_BYTES};
 
-const NULL: u64 = 0;
-const VERBATIM: u64 = 1;
+pub const NULL: u64 = 0;
+pub const VERBATIM: u64 = 1;
 const CODE_BITS_MAX: u32 = 56;
 
 /// The bytes of a code, by the position of its highest bit.
@@ -33,26 +33,19 @@ const CODE_BYTES: [u8; 64] = {
     bytes
 };
 
-/// What a dictionary entry takes, besides its bytes.
-const ENTRY_BYTES: usize = 4;
-
 #[derive(Debug)]
 pub struct Codec {
-    columns: Box<[ColumnCodec]>,
+    pub(super) columns: Box<[ColumnCodec]>,
 }
 
 #[derive(Debug)]
-enum ColumnCodec {
+pub enum ColumnCodec {
     Numbers(Frame),
-    /// Entry `n` lies between bounds `n` and `n + 1`.
-    Strings {
-        bounds: Box<[u32]>,
-        entries: Box<[u8]>,
-    },
+    Strings(Arc<Entries>),
 }
 
 #[derive(Debug)]
-struct Frame {
+pub struct Frame {
     decimals: Option<Decimals>,
     base: u64,
     divisor: Divisor,
@@ -61,22 +54,16 @@ struct Frame {
 /// A codec, and the tables that only encoding needs.
 pub struct Encoder {
     pub codec: Arc<Codec>,
-    dictionaries: Vec<Distinct>,
+    dictionaries: Arc<Dictionaries>,
 }
 
 impl Encoder {
-    pub fn learn(sample: &Batch, dictionary_bytes_max: usize) -> Encoder {
-        let dictionaries = choose_entries(sample, dictionary_bytes_max);
-        let learn = |(column, dictionary): (&Column, &Distinct)| match column.values.kind {
-            Kind::Bytes => {
-                let ends =
-                    dictionary.values.words.iter().map(|&it| (start_of(it) + length_of(it)) as u32);
-                let entries = dictionary.values.data.as_slice().into();
-                ColumnCodec::Strings { bounds: [0].into_iter().chain(ends).collect(), entries }
-            }
+    pub fn learn(sample: &Batch, dictionaries: Arc<Dictionaries>) -> Encoder {
+        let learn = |(column, entries): (&Column, &Arc<Entries>)| match column.values.kind {
+            Kind::Bytes => ColumnCodec::Strings(entries.clone()),
             _ => ColumnCodec::Numbers(Frame::learn(column)),
         };
-        let columns = sample.columns.iter().zip(&dictionaries).map(learn).collect();
+        let columns = sample.columns.iter().zip(&dictionaries.entries).map(learn).collect();
         Encoder { codec: Arc::new(Codec { columns }), dictionaries }
     }
 
@@ -89,7 +76,7 @@ impl Encoder {
         (out, mut at): (&mut Vec<u8>, usize),
         mut admit: impl FnMut(usize, usize) -> bool,
     ) {
-        let columns = batch.columns.iter().zip(&self.codec.columns).zip(&self.dictionaries);
+        let columns = batch.columns.iter().zip(&self.codec.columns).zip(&self.dictionaries.tables);
         let columns: Vec<_> = columns
             .map(|((column, codec), dictionary)| Coded::of(column, rows, codec, dictionary))
             .collect();
@@ -137,17 +124,18 @@ impl<'a> Coded<'a> {
         let words = &values.words[..rows];
         let mut codes: Vec<u64> = match codec {
             ColumnCodec::Numbers(frame) => frame.codes(words),
-            ColumnCodec::Strings { .. } if known == 0 => {
+            ColumnCodec::Strings(_) if known == 0 => {
                 words.iter().map(|&word| 1 + length_of(word) as u64).collect()
             }
-            ColumnCodec::Strings { .. } => {
-                let mut codes = vec![NULL; rows];
-                for (code, &word) in codes.iter_mut().zip(words) {
-                    let entry = if word == 0 { None } else { dictionary.find(values, word) };
-                    *code = 1 + entry.map_or(known + length_of(word) as u64, u64::from);
-                }
-                codes
-            }
+            ColumnCodec::Strings(_) => map_places(
+                words,
+                #[inline(always)]
+                |place| {
+                    1 + dictionary
+                        .find(values, place)
+                        .map_or(known + length_of(place) as u64, u64::from)
+                },
+            ),
         };
         if column.has_nulls() {
             let pairs = codes.iter_mut().zip(&column.nulls);
@@ -174,66 +162,9 @@ impl<'a> Coded<'a> {
 }
 
 impl Codec {
-    /// Appends the row at `at` to `out`, which may take only the leading columns. Returns where the
-    /// next row starts, and how many bytes of strings were appended.
-    #[inline]
-    pub fn decode(&self, bytes: &[u8], mut at: usize, out: &mut [Column]) -> (usize, usize) {
-        let mut appended = 0;
-        let mut out = out.iter_mut();
-        for codec in &self.columns {
-            let stored = load(bytes, at);
-            let length = stored.trailing_zeros() + 1;
-            let code = stored << (64 - 8 * length) >> (64 - 7 * length);
-            at += length as usize;
-            let column = out.next();
-            match codec {
-                ColumnCodec::Numbers(frame) => {
-                    let word = match code {
-                        NULL => 0,
-                        VERBATIM => {
-                            at += 8;
-                            load(bytes, at - 8)
-                        }
-                        _ => frame.word(code),
-                    };
-                    if let Some(column) = column {
-                        column.values.words.push(word);
-                        column.nulls.push(code == NULL);
-                    }
-                }
-                ColumnCodec::Strings { bounds, entries } => {
-                    let code = code as usize;
-                    let (data, string) = match code.checked_sub(bounds.len()) {
-                        Some(length) => {
-                            at += length;
-                            (bytes, place(at - length, length))
-                        }
-                        None => {
-                            let start = bounds[code.max(1) - 1] as usize;
-                            (&**entries, place(start, bounds[code] as usize - start))
-                        }
-                    };
-                    match column {
-                        Some(column) if code == 0 => column.push_null(),
-                        Some(column) => {
-                            column.values.push_string(data, string);
-                            column.nulls.push(false);
-                            appended += length_of(string);
-                        }
-                        None => {}
-                    }
-                }
-            }
-        }
-        (at, appended)
-    }
-
+    /// Apart from its dictionaries.
     pub fn memory_bytes(&self) -> usize {
-        let held = |codec: &ColumnCodec| match codec {
-            ColumnCodec::Numbers(_) => 0,
-            ColumnCodec::Strings { bounds, entries } => ENTRY_BYTES * bounds.len() + entries.len(),
-        };
-        size_of_val(&*self.columns) + self.columns.iter().map(held).sum::<usize>()
+        size_of_val(&*self.columns)
     }
 }
 
@@ -274,42 +205,8 @@ impl Frame {
     }
 
     #[inline]
-    fn word(&self, code: u64) -> u64 {
+    pub fn word(&self, code: u64) -> u64 {
         let number = unzigzag(code - 2).wrapping_mul(self.divisor.value).wrapping_add(self.base);
         self.decimals.map_or(number, |decimals| decimals.float(number))
     }
-}
-
-/// Gives the room to the strings that repeat most, whichever columns they are in.
-fn choose_entries(sample: &Batch, mut room_bytes: usize) -> Vec<Distinct> {
-    let mut candidates = Vec::new();
-    for (position, column) in sample.columns.iter().enumerate() {
-        if column.values.kind != Kind::Bytes {
-            continue;
-        }
-        let short = |&word: &u64| (1..room_bytes / 8).contains(&length_of(word));
-        let words: Vec<u64> = column.present().filter(short).collect();
-        let mut distinct = Distinct::new(Kind::Bytes, words.len());
-        let numbers = distinct.number_all(&column.values, &words);
-        let mut counts = vec![(0, 0); distinct.len()];
-        for (&number, &word) in numbers.iter().zip(&words) {
-            counts[number as usize] = (counts[number as usize].0 + 1, word);
-        }
-        counts.retain(|&(count, _)| count > 1);
-        // A dictionary that mostly misses is not worth a look-up for every row.
-        if 8 * counts.iter().map(|&(count, _)| count).sum::<usize>() >= words.len() {
-            candidates.extend(counts.iter().map(|&(count, word)| (Reverse(count), position, word)));
-        }
-    }
-    candidates.sort_unstable();
-
-    let mut chosen: Vec<_> = sample.columns.iter().map(|_| Distinct::new(Kind::Bytes, 0)).collect();
-    for (_, position, word) in candidates {
-        let values: &Values = &sample.columns[position].values;
-        if let Some(left) = room_bytes.checked_sub(length_of(word) + ENTRY_BYTES) {
-            chosen[position].number_all(values, &[word]);
-            room_bytes = left;
-        }
-    }
-    chosen
 }

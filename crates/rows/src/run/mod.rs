@@ -12,6 +12,8 @@
 
 mod builder;
 mod codec;
+mod decoder;
+mod dictionaries;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::bits::Cursor;
 pub(crate) use builder::RunBuilder;
 use codec::Codec;
+pub(crate) use decoder::Decoder;
+pub(crate) use dictionaries::Latest as LatestDictionaries;
 
 const CHECKSUM_BYTES: usize = 8;
 const LONG_ROW_BYTES: usize = 128 << 10;
@@ -35,7 +39,7 @@ pub struct Run {
     granules: Box<[Granule]>,
     last_partition: u32,
     pub(crate) codec: Arc<Codec>,
-    /// Zero if the codec is that of the run before.
+    /// Only what it does not share with an earlier run.
     codec_bytes: usize,
 }
 
