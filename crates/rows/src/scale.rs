@@ -10,6 +10,8 @@ pub struct Divisor {
 }
 
 impl Divisor {
+    pub const ONE: Divisor = Divisor { value: 1, inverse_of_odd_part: 1 };
+
     /// The greatest common divisor, or 1 if there is nothing but zeros.
     pub fn of(numbers: impl Iterator<Item = u64>) -> Divisor {
         let (mut divisor, mut quotient_max) = (None::<Divisor>, 0);
@@ -29,7 +31,7 @@ impl Divisor {
                 }
             }
         }
-        divisor.unwrap_or(Divisor::new(1))
+        divisor.unwrap_or(Divisor::ONE)
     }
 
     fn new(value: u64) -> Divisor {

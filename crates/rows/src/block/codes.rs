@@ -16,7 +16,7 @@ const HUFFMAN: u8 = 65;
 const LEADING_BITS_MAX: u32 = 6;
 
 /// Fewer numbers than this hardly pay for a table.
-const HUFFMAN_COUNT_MIN: usize = 48;
+pub const HUFFMAN_COUNT_MIN: usize = 48;
 
 pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
     let widest = width(numbers.iter().fold(0, |all, number| all | number));

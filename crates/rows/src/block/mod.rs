@@ -1,8 +1,8 @@
 //! A block: some rows of one partition of one side, column by column.
 //!
 //! ```text
-//!   block   = rows, column*, checksum
-//!   column  = how many are null, which (unless none or all), the other values
+//!   block   = rows, a bit for each column that has nulls, column*, checksum
+//!   column  = if it has nulls, how many and which (unless all); the other values
 //! ```
 //!
 //! Whatever can be put as numbers goes through [`numbers`], whose tables take a few bytes, so that
@@ -75,12 +75,17 @@ impl Encoder {
 
     /// Encodes the first `rows` rows.
     pub fn encode(&mut self, label: Label, batch: &Batch, rows: usize) -> Block {
-        let mut out = Vec::with_capacity(4 * rows * batch.columns.len());
+        let mut out = Vec::with_capacity((5 * rows + 16) * batch.columns.len());
         put_varint(rows as u64, &mut out);
-        for column in &batch.columns {
+        let flags = out.len();
+        out.resize(flags + batch.columns.len().div_ceil(8), 0);
+        for (position, column) in batch.columns.iter().enumerate() {
             let nulls = &column.nulls[..rows];
             let null_count = nulls.iter().filter(|&&null| null).count();
-            put_varint(null_count as u64, &mut out);
+            if null_count > 0 {
+                out[flags + position / 8] |= 1 << (position % 8);
+                put_varint(null_count as u64, &mut out);
+            }
             let present: Vec<u64>;
             let words = match null_count {
                 0 => &column.values.words[..rows],
@@ -121,8 +126,11 @@ impl Decoder {
         let mut room_bytes =
             if rows == 1 { ROW_BYTES_MAX } else { BLOCK_BYTES_MAX - rows * row_bytes };
 
-        for column in &mut out.columns {
-            let (start, null_count) = (column.len(), input.count(rows)?);
+        let flags = input.take(out.columns.len().div_ceil(8))?;
+        for (position, column) in out.columns.iter_mut().enumerate() {
+            let has_nulls = flags[position / 8] >> (position % 8) & 1 == 1;
+            let (start, null_count) =
+                (column.len(), if has_nulls { input.count(rows)? } else { 0 });
             reserve(&mut column.nulls, rows);
             reserve(&mut column.values.words, rows);
             if null_count == 0 || null_count == rows {

@@ -1,7 +1,7 @@
 //! Turns a sequence of integers into small [`codes`], by whichever regularity it shows.
 
 use super::codes;
-use crate::bits::{Cursor, mask, put_varint, unzigzag, width, zigzag};
+use crate::bits::{Cursor, mask, pack, pack_slice, put_varint, unpack, unzigzag, width, zigzag};
 use crate::column::changes;
 use crate::distinct::Numbering;
 use crate::scale::Divisor;
@@ -18,6 +18,15 @@ const RUNS: u8 = 4;
 /// [`references`], and then each distinct number once.
 const REPEATS: u8 = 5;
 
+/// The forms from here on have a width or a value added to them, since the headers of a block of a
+/// few rows would otherwise rival its values. This one is the numbers themselves, packed.
+const PACKED: u8 = 6;
+/// The least, and the distances from it, packed.
+const PACKED_OFFSETS: u8 = PACKED + 65;
+const SMALL_CONSTANT: u8 = PACKED_OFFSETS + 65;
+
+/// So few numbers are not examined for anything but their range.
+const FEW: usize = 8;
 const DEPTH_MAX: u32 = 3;
 const SAMPLE: usize = 64;
 const REPEATS_BITS_MIN: f32 = 160.0;
@@ -29,6 +38,9 @@ pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
 
 /// As [`write`], for any count of one number.
 pub fn write_constant(number: u64, out: &mut Vec<u8>) {
+    if number <= u64::from(u8::MAX - SMALL_CONSTANT) {
+        return out.push(SMALL_CONSTANT + number as u8);
+    }
     out.push(CONSTANT);
     put_varint(zigzag(number), out);
 }
@@ -73,9 +85,14 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
     let (least, most) = numbers.iter().fold((i64::MAX, i64::MIN), widen);
     let least = least as u64;
     let divisor = Divisor::of(numbers.iter().map(|number| number.wrapping_sub(least)));
+    let saved_bits = numbers.len() * divisor.value.ilog2() as usize;
+    let divisor = if saved_bits > 16 + varint_bits(divisor.value) { divisor } else { Divisor::ONE };
     let offset = |number: u64| divisor.divide(number.wrapping_sub(least));
     let range_bits = width(offset(most as u64));
-    let (form, bits) = choose_form(numbers, offset, range_bits);
+    let (form, bits) = match numbers.len() {
+        ..=FEW => (OFFSETS, range_bits as f32),
+        _ => choose_form(numbers, offset, range_bits),
+    };
 
     let count = numbers.len() as f32;
     if depth < DEPTH_MAX && runs as f32 * (bits + 4.0) + 48.0 < count * bits {
@@ -89,6 +106,9 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
         && write_repeats(numbers, bits, range_bits, out)
     {
         return;
+    }
+    if form == OFFSETS && divisor.value == 1 && numbers.len() < codes::HUFFMAN_COUNT_MIN {
+        return write_packed(numbers, least, most as u64, out);
     }
     out.push(form);
     put_varint(zigzag(least), out);
@@ -107,6 +127,28 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
         _ => steps.map(|step| step & range).collect(),
     };
     codes::write(&coded, out);
+}
+
+fn write_packed(numbers: &[u64], least: u64, most: u64, out: &mut Vec<u8>) {
+    let (count, whole_bits, range_bits) =
+        (numbers.len(), width(least | most), width(most.wrapping_sub(least)));
+    if count * whole_bits.saturating_sub(range_bits) as usize <= varint_bits(zigzag(least)) {
+        out.push(PACKED + whole_bits as u8);
+        return pack_slice(numbers, whole_bits, count, out);
+    }
+    out.push(PACKED_OFFSETS + range_bits as u8);
+    put_varint(zigzag(least), out);
+    pack(numbers.iter().map(|number| number.wrapping_sub(least)), range_bits, count, out);
+}
+
+fn read_packed(input: &mut Cursor<'_>, count: usize, least: u64, width: u8) -> Option<Vec<u64>> {
+    let bytes = input.0;
+    input.take((count * usize::from(width)).div_ceil(8))?;
+    Some(unpack(bytes, width.into(), count).map(|offset| offset.wrapping_add(least)).collect())
+}
+
+fn varint_bits(value: u64) -> usize {
+    8 * width(value | 1).div_ceil(7) as usize
 }
 
 /// The best of the plain forms, and about how many bits it takes for each number.
@@ -223,6 +265,12 @@ fn read_at(input: &mut Cursor<'_>, count: usize, depth: u32) -> Option<Vec<u64>>
         REPEATS if depth < DEPTH_MAX => {
             resolve(codes::read(input, count)?, |distinct| read_at(input, distinct, DEPTH_MAX))
         }
-        _ => None,
+        form @ PACKED..PACKED_OFFSETS => read_packed(input, count, 0, form - PACKED),
+        form @ PACKED_OFFSETS..SMALL_CONSTANT => {
+            let least = unzigzag(input.varint()?);
+            read_packed(input, count, least, form - PACKED_OFFSETS)
+        }
+        form @ SMALL_CONSTANT.. => Some(vec![(form - SMALL_CONSTANT).into(); count]),
+        RUNS | REPEATS => None,
     }
 }

@@ -64,7 +64,7 @@ impl Pattern {
     /// `strings` all have one length, of at most [`LENGTH_MAX`]. `None` if they look like free text.
     pub fn of(strings: &[&[u8]]) -> Option<Pattern> {
         let first = strings[0];
-        let (mut members, mut differences) = (vec![0xffu8; first.len()], vec![0u8; first.len()]);
+        let (mut members, mut differences) = ([0xffu8; LENGTH_MAX], [0u8; LENGTH_MAX]);
         for string in strings {
             let positions = members.iter_mut().zip(&mut differences).zip(string.iter().zip(first));
             for ((members, difference), (&letter, &first)) in positions {
@@ -76,7 +76,8 @@ impl Pattern {
             0 => FIXED,
             _ => members.trailing_zeros() as usize,
         };
-        let alphabets: Vec<usize> = members.into_iter().zip(differences).map(alphabet).collect();
+        let alphabets: Vec<usize> =
+            members.into_iter().zip(differences).take(first.len()).map(alphabet).collect();
         let varying = alphabets.iter().filter(|&&alphabet| alphabet != FIXED);
         let bits: f32 = varying.map(|&alphabet| (base(alphabet) as f32).log2()).sum();
         (bits <= BITS_MAX * first.len() as f32).then_some(Pattern(alphabets))

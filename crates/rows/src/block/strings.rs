@@ -4,6 +4,8 @@
 //!   strings = whether any repeat, references if so, lengths, which lengths have a pattern,
 //!             a pattern for each of those, the other strings end to end under zstd
 //! ```
+//!
+//! What so few strings, or so little text, cannot have is left out.
 
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -38,6 +40,9 @@ pub fn compressor() -> Compressor<'static> {
 
 /// Writes the strings of `values` at `places`, of which there is at least one.
 pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
+    if places.len() == 1 {
+        return write_each(values, places, zstd, out);
+    }
     let (trial, rest) = places.split_at(places.len().min(TRIAL));
     let mut numbering = Numbering::with_capacity(trial.len());
     let mut distinct = Vec::with_capacity(trial.len());
@@ -82,7 +87,7 @@ pub fn read(
     zstd: &mut Decompressor<'_>,
     data: &mut Vec<u8>,
 ) -> Option<Vec<u64>> {
-    let places = match input.byte()? {
+    let places = match if count == 1 { 0 } else { input.byte()? } {
         0 => read_each(input, count, *room_bytes, zstd, data)?,
         _ => resolve(numbers::read(input, count)?, |count| {
             read_each(input, count, *room_bytes, zstd, data)
@@ -127,7 +132,7 @@ fn write_each(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &
     };
     let patterns: Vec<_> =
         Patterned(if may_have_patterns { seen } else { 0 }).lengths().filter_map(find).collect();
-    out.push(patterns.len() as u8);
+    out.extend((places.len() >= PATTERN_COUNT_MIN).then_some(patterns.len() as u8));
     out.extend(patterns.iter().map(|&(length, ..)| length as u8));
     patterns.iter().for_each(|(_, pattern, alike)| pattern.write(alike, out));
 
@@ -142,19 +147,16 @@ fn write_each(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &
     write_text(&text, zstd, out);
 }
 
-/// The size of the frame, or zero if the text follows as it is.
+/// Short text as it is. Otherwise the size of the frame, or zero if the text follows as it is.
 fn write_text(text: &[u8], zstd: &mut Compressor<'_>, out: &mut Vec<u8>) {
-    if text.is_empty() {
-        return;
+    if text.len() < ZSTD_BYTES_MIN {
+        return out.extend_from_slice(text);
     }
     let start = out.len();
     reserve(out, zstd::zstd_safe::compress_bound(text.len()) + 64);
-    let mut frame_bytes = 0;
-    if text.len() >= ZSTD_BYTES_MIN {
-        let mut end = std::io::Cursor::new(&mut *out);
-        end.set_position(start as u64);
-        frame_bytes = zstd.compress_to_buffer(text, &mut end).expect("zstd has room for any text");
-    }
+    let mut end = std::io::Cursor::new(&mut *out);
+    end.set_position(start as u64);
+    let frame_bytes = zstd.compress_to_buffer(text, &mut end).expect("zstd has room for any text");
     if !(1..text.len()).contains(&frame_bytes) {
         out.truncate(start);
         out.push(0);
@@ -177,7 +179,8 @@ fn read_each(
     if total > room_bytes.min(count * LENGTH_MAX + input.0.len() * ZSTD_RATIO_MAX) {
         return None;
     }
-    let patterns = input.count(PATTERN_LENGTHS_MAX as usize)?;
+    let patterns =
+        if count < PATTERN_COUNT_MIN { 0 } else { input.count(PATTERN_LENGTHS_MAX as usize)? };
     let patterned =
         Patterned(input.take(patterns)?.iter().fold(0, |all, length| all | 1 << (length % 64)));
 
@@ -202,13 +205,11 @@ fn read_each(
         pattern::read(input, length, &starts, data)?;
     }
     let text = &mut data[text];
-    if !text.is_empty() {
-        match input.count(usize::MAX)? {
-            0 => text.copy_from_slice(input.take(text.len())?),
-            frame => {
-                let written = zstd.decompress_to_buffer(input.take(frame)?, text).ok()?;
-                (written == text.len()).then_some(())?;
-            }
+    match if text.len() < ZSTD_BYTES_MIN { 0 } else { input.count(usize::MAX)? } {
+        0 => text.copy_from_slice(input.take(text.len())?),
+        frame => {
+            let written = zstd.decompress_to_buffer(input.take(frame)?, text).ok()?;
+            (written == text.len()).then_some(())?;
         }
     }
     Some(places)
