@@ -7,6 +7,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Coverage: one box for every kind of join](coverage.md)
 - [Blocks are made when they are asked for](merge-at-send-time.md)
 - [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
+- [Predicates, selections and hive-style folders](predicates.md)
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)
 - [Leaving popular rows where they are](homes.md)

@@ -69,7 +69,7 @@ fn plan_text(forecast: &Forecast) -> String {
     };
     let expected = match (forecast.time, &forecast.pace) {
         (Some(expected), Some(pace)) => format!(
-            "at least {}, on links that carry {} in all, as measured {}",
+            "about {}, on links that carry {} in all, as measured {}",
             time(expected),
             rate(pace.bytes_per_second),
             pace.job.as_ref().map_or("just now".into(), |job| format!("by job {job}")),

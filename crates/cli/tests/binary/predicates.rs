@@ -1,7 +1,10 @@
 //! `--left-where` and `--right-where`: what they mean, what they refuse, and what they spare.
 
 use std::fs;
+use std::sync::Arc;
 use std::thread;
+
+use arrow_array::Float64Array;
 
 use crate::harness::{JOIN, Shell, cluster};
 use crate::samples::{self, numbers, texts};
@@ -130,4 +133,13 @@ fn columns_and_row_groups_that_are_not_needed_are_not_read() {
         let tables = "'sound.parquet' JOIN 'parcels/*.parquet' USING (id)";
         shell.check_sql("out", &format!("SELECT {select} FROM {tables} WHERE {predicate}"));
     }
+}
+
+#[test]
+fn a_nan_is_found_though_statistics_leave_it_out() {
+    let shell = Shell::empty();
+    let ratios = Arc::new(Float64Array::from(vec![1.0, f64::NAN, 2.0]));
+    samples::write(&shell.path("t.parquet"), [("id", numbers(0..3)), ("ratio", ratios)]);
+    shell.ok("join t.parquet t.parquet --on id --how semi --into out --left-where `ratio > 5`");
+    shell.check_sql("out", "SELECT 1::BIGINT AS id, 'NaN'::DOUBLE AS ratio");
 }

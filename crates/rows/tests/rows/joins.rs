@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
 use lazyjoin_model::{Cover, How, JoinSpec, Side, Sides, Span, Tally};
-use lazyjoin_rows::{JoinError, Shape};
+use lazyjoin_rows::{JoinError, Shape, sample, survey};
 use parquet::file::properties::WriterProperties;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::pipeline::{Job, batch, lines, parquet, parquet_with, read};
+use crate::pipeline::{Job, allowance, batch, lines, parquet, parquet_with, read};
 
 /// Two key columns and a payload.
 type Row = (Option<i32>, Option<String>, Option<i32>);
@@ -177,6 +177,22 @@ fn rows_that_fail_a_predicate_are_dropped_alike_whatever_the_memory() {
     job.memory_bytes = 300_000;
     assert_eq!(outcome(&job), roomy);
     assert_eq!((roomy.0.shipped.rows, roomy.0.dropped_rows), (50_750, 149_250));
+}
+
+#[test]
+fn a_plan_is_told_only_of_the_rows_that_pass() {
+    let keys = (0..9000).map(|row| Some(if row % 3 == 0 { 5 } else { -1 }));
+    let job =
+        Job::new(&keyed("l", keys), &keyed("r", None.into_iter()), &["key"], How::Left).unwrap();
+    let mut spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], How::Left);
+    (spec.predicates.left, spec.select) = (Some("key > 0".into()), vec!["key".into()]);
+    let (shape, split) = (Shape::new(&job.schemas, &spec).unwrap(), job.split(Side::Left, 0));
+
+    let sampled = sample(&shape, 1, split, (9000, 9), allowance(job.memory_bytes)).unwrap();
+    assert_eq!((sampled.rows, sampled.repeated.len()), (3000, 1));
+    let surveyed = survey(&shape, split, 1000, allowance(job.memory_bytes)).unwrap();
+    assert!((2990..3010).contains(&surveyed.rows), "{surveyed:?}");
+    assert!((1..surveyed.stored_bytes).contains(&surveyed.column_bytes), "{surveyed:?}");
 }
 
 #[test]
