@@ -24,7 +24,7 @@ That is 235 MB of Parquet a second, about twice a 1 Gbps link. The larger pipe w
 The command won on other grounds. Python and the shell cannot disagree about what exit code 3 means. A new flag
 is one line in Python. There is no Rust runtime in a process that Airflow forks, and a crash of the decoder is an
 exception. And the wheel holds the command, so one `pip install` is the whole installation. The cost is that it
-builds the whole engine: 3 min 49 s with eight jobs, 18 minutes of processor time.
+builds the whole engine: 3 min 49 s with eight jobs and 18 minutes of processor time, before S3 was added.
 
 The plan was for `./test` to run that install with the debug profile, and reuse what it had built. It still
 compiled 24 crates again, for 11 minutes of processor time. So `./test` runs the package against the command that it
