@@ -82,6 +82,11 @@ impl Attach {
         }
     }
 
+    /// Whether the table may come to name this worker as a holder.
+    pub fn may_name(&self, worker: WorkerId, cluster: &Cluster) -> bool {
+        self.answered.contains(&worker) || cluster.fleet.state(worker) != WorkerState::Down
+    }
+
     fn obstacle(&self, awaited: &[WorkerId], down: &[WorkerId], cluster: &Cluster) -> String {
         if let Some(&worker) = awaited.first() {
             return format!("{} has not listed its files", cluster.address(worker));

@@ -146,8 +146,11 @@ impl Leader {
     /// An attach or a load may yet name the worker as a holder, so each is waited for.
     fn job_in_the_way(&self, worker: WorkerId) -> Option<String> {
         let job = self.cluster.catalog().jobs().all_running().iter().find(|job| {
-            let run = self.runs.get(&job.id);
-            job.join.is_none() || run.is_some_and(|run| self.is_needed_by(run, worker))
+            match self.runs.get(&job.id) {
+                // It may itself be waiting for a dead worker to be retired.
+                Some(Run::Attach(attach)) => attach.may_name(worker, &self.cluster),
+                run => job.join.is_none() || run.is_some_and(|it| self.is_needed_by(it, worker)),
+            }
         })?;
         Some(format!("job `{}` still needs it", job.request.name))
     }

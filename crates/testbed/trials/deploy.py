@@ -50,7 +50,7 @@ class Site(ExitStack):
         environment = {name: self.localise(value, host) for name, value in environment.items()}
         keys = Path(environment["LAZYJOIN_KEYS"])
         keys.mkdir(parents=True, exist_ok=True)
-        for name in ["ca.crt", f"{role}.crt", f"{role}.key"]:
+        for name in ["ca.crt", f"{role}.crt", f"{role}.key", *(["page.token"] if role == "node" else [])]:
             shutil.copy(self.home / "keys" / name, keys)
         process = subprocess.Popen([self.binary, *(self.localise(it, host) for it in arguments)], env=environment)
         self.callback(process.wait)

@@ -46,8 +46,6 @@ fn a_dead_worker_retires_once_its_copies_are_made_again() {
         assert!(contents(&cluster.data_dir(worker)) == contents(&shell.path("scans")));
     }
     shell.ok(&retire(&cluster, LEAVER));
-    samples::write_tables(&cluster.input_dir(1));
-    assert!(!shell.ok("attach parcels parcels").stdout.contains("is down"));
 }
 
 #[test]
@@ -64,6 +62,17 @@ fn a_damaged_copy_does_not_stand_in_for_a_retiring_one() {
     cluster.start_node(Node::Worker(1)).unwrap();
     shell.ok(&retire(&cluster, LEAVER));
     assert!(contents(&cluster.data_dir(Node::Worker(1))) == contents(&shell.path("scans")));
+}
+
+#[test]
+fn retiring_a_dead_worker_frees_an_attach_that_waits_for_it() {
+    let (cluster, shell) = cluster(3);
+    samples::write_tables(&cluster.input_dir(1));
+    cluster.kill(LEAVER);
+    let mut attach = shell.spawn("attach scans scans --job-id j --patience 1h");
+    attach.until(|_| shell.command("job j").output().unwrap().status.success());
+    shell.ok(&retire(&cluster, LEAVER));
+    attach.exits(0);
 }
 
 #[test]
