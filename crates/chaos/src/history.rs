@@ -167,6 +167,7 @@ pub struct Folder {
     /// What DuckDB read, or why it could not.
     pub digest: Result<Digest, String>,
     /// The fewest workers' disks on which any one of the files was found, where the run looked.
+    /// A copy in which the run has flipped bits counts as found.
     pub copies_min: Option<usize>,
 }
 
@@ -180,6 +181,9 @@ pub struct Fault {
     pub workers: Vec<usize>,
     pub coordinators: Vec<usize>,
     pub damage: Damage,
+    /// The files in which bits were flipped, from their node's folder.
+    #[serde(default)]
+    pub flipped: Vec<PathBuf>,
     /// When too little certainly survived for a join to start and finish.
     pub fatal: Option<Span>,
 }

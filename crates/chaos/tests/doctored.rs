@@ -98,6 +98,7 @@ fn fault(time: Time, workers: &[usize], coordinators: &[usize], damage: Damage) 
         workers,
         coordinators,
         damage,
+        flipped: Vec::new(),
         fatal,
     })
 }
@@ -226,13 +227,21 @@ fn a_result_survives_any_one_machine() {
     let (running, one_copy) =
         (|| job((7, 8), "first", "running"), || export_with((20, 21), 0, folder(FIRST, 1)));
     judge([before_commit(Damage::Stored), running(), one_copy()], &[TwoCopies]);
-    judge([before_commit(Damage::Silent), running(), one_copy()], &[]);
+    judge([before_commit(Damage::Silent), running(), one_copy()], &[TwoCopies]);
     judge([before_commit(Damage::Silent), running(), failed()], &[Readable]);
     judge([down((30, 110), &[1]), failed()], &[Readable]);
     judge([down((30, 110), &[1, 2]), failed()], &[]);
     judge([wiped(Damage::Stored), down((30, 110), &[1]), failed()], &[]);
     judge([wiped(Damage::Stored), repaired(), down((30, 110), &[1]), failed()], &[Readable]);
-    judge([wiped(Damage::Silent), repaired(), down((30, 110), &[1]), failed()], &[]);
+    let flipped = |path: &str| {
+        let Entry::Fault(fault) = wiped(Damage::Silent) else { unreachable!() };
+        let flip = Entry::Fault(Fault { flipped: vec![path.into()], ..fault });
+        [flip, tables((22, 23), &[("t", "v")]), down((30, 110), &[1]), failed()]
+    };
+    judge(flipped("data/store/v/0.parquet"), &[]);
+    judge(flipped("data/scratch/draft-0"), &[]);
+    judge(flipped("data/store/i/0.parquet"), &[Readable]);
+    judge(flipped("data/scratch/0"), &[Readable]);
     judge([fault((2, 3), &[0, 1], &[], Damage::Stored), failed()], &[Readable]);
 }
 

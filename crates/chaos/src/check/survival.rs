@@ -5,8 +5,10 @@
 //! Every cluster has five workers or more, so two with room are then left as well.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use super::Record;
+use super::answers;
 use super::jobs::{self, Job};
 use crate::history::{Damage, Fault, Goal, Source, Span};
 
@@ -34,12 +36,27 @@ impl<'a> Survival<'a> {
     /// For how much of `span` a call that reads `tables` may have lacked something.
     pub fn lacking_ms(&self, tables: &[&str], span: Span) -> u64 {
         let mut outages = self.outages(|fault| &fault.workers);
-        outages.extend(tables.iter().flat_map(|table| self.damage(table, span)));
+        for table in tables {
+            outages.extend(self.damage(table, span, |fault| self.may_have_flipped(fault, table)));
+        }
         two_out_ms(&outages, span) + self.without_quorum_ms(span)
     }
 
-    pub fn is_damaged(&self, table: &str, span: Span) -> bool {
-        self.damage(table, span).iter().any(|(_, damaged)| damaged.overlaps(span))
+    /// Flips are left out, since the run knows which copies those hit.
+    pub fn has_lost_copies(&self, table: &str, span: Span) -> bool {
+        self.damage(table, span, |_| false).iter().any(|(_, damaged)| damaged.overlaps(span))
+    }
+
+    /// A stored file lies in a folder that is named after its table's version. A draft may become any table's.
+    fn may_have_flipped(&self, fault: &Fault, table: &str) -> bool {
+        let listed = || self.record.calls.iter().filter_map(|call| answers::tables(call)).flatten();
+        let is_anothers = |folder: &Path| {
+            listed().any(|(name, listed)| name != table && folder.ends_with(listed.version))
+        };
+        fault.flipped.iter().any(|path| match path.parent() {
+            Some(folder) if folder.starts_with("data/store") => !is_anothers(folder),
+            _ => path.to_string_lossy().contains("draft-"),
+        })
     }
 
     fn outages(&self, nodes: impl Fn(&Fault) -> &Vec<usize>) -> Vec<Outage> {
@@ -48,7 +65,7 @@ impl<'a> Survival<'a> {
     }
 
     /// When workers were without their copies of the version of `table` that a call in `span` may read.
-    fn damage(&self, table: &str, span: Span) -> Vec<Outage> {
+    fn damage(&self, table: &str, span: Span, is_flipped: impl Fn(&Fault) -> bool) -> Vec<Outage> {
         let versions =
             || self.jobs.iter().filter(|job| job.make.table == table && job.may_have_committed());
         let settled =
@@ -72,7 +89,8 @@ impl<'a> Survival<'a> {
             self.record.faults.iter().filter(|fault| fault.span.end_ms >= exposed_ms(fault))
         {
             let end_ms = match (fault.damage, attached) {
-                (Damage::Machine, true) | (Damage::Silent, false) => u64::MAX,
+                (Damage::Machine, true) => u64::MAX,
+                (Damage::Silent, false) if is_flipped(fault) => u64::MAX,
                 (Damage::Machine | Damage::Stored, false) => self.repaired_ms(fault.span.end_ms),
                 _ => continue,
             };

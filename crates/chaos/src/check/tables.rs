@@ -38,7 +38,7 @@ fn bad_export(record: &Record, survival: &Survival, call: &Call) -> Option<Viola
                 record.writes(table).filter_map(Call::make).flat_map(|make| &make.expected);
             if !answers.any(|expected| expected == digest) {
                 (Promise::ExactResult, format!("{digest:?} is not DuckDB's answer"))
-            } else if *copies_min == Some(1) && !survival.is_damaged(table, call.span) {
+            } else if *copies_min == Some(1) && !survival.has_lost_copies(table, call.span) {
                 (Promise::TwoCopies, "a file is on one disk only".into())
             } else {
                 return None;

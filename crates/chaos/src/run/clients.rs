@@ -56,6 +56,7 @@ impl Clients<'_> {
             Outlook::Wrecking => random.random_range(0..3),
             Outlook::Fatal => return Ok(Box::new(move || self.submit(&first))),
         };
+        // A result is exported before anything races to replace or drop it, or it would often go unread.
         Ok(match scenario {
             0 => Box::new(move || {
                 self.submit(&first)?;
@@ -75,14 +76,14 @@ impl Clients<'_> {
             }),
             3 => Box::new(move || {
                 self.submit(&first)?;
-                self.export_if_large(&table)?;
+                self.export(&table, Twist::None)?;
                 let read_often = || (0..3).try_for_each(|_| self.export(&table, Twist::None));
                 race(|| self.submit(&Make { replace: true, ..second }), later / 4, read_often)
             }),
             4 => Box::new(move || {
                 let cancel = || self.ask(Request::Cancel { job: first.job.clone() });
                 race(|| self.submit(&first), later, cancel)?;
-                self.export_if_large(&table)?;
+                self.export(&table, Twist::None)?;
                 if coin { self.submit(&first) } else { self.submit(&second) }
             }),
             5 => Box::new(move || {
@@ -91,7 +92,7 @@ impl Clients<'_> {
             }),
             6 => Box::new(move || {
                 self.submit(&first)?;
-                self.export_if_large(&table)?;
+                self.export(&table, Twist::None)?;
                 self.export(&table, Twist::KillAfter(soon * 3))?;
                 race(
                     || self.export(&table, Twist::None),
@@ -149,11 +150,6 @@ impl Clients<'_> {
         let patience_s =
             if self.outlook == Outlook::Wrecking { SHORT_PATIENCE_S } else { PATIENCE_S };
         self.stage.call_with(Request::Export { table: table.into(), patience_s }, twist).map(drop)
-    }
-
-    /// A large table's export would seldom win the race against what comes next, and it would go unread.
-    fn export_if_large(&self, table: &str) -> Result<()> {
-        if self.stage.scale == Scale::Small { Ok(()) } else { self.export(table, Twist::None) }
     }
 
     fn join(&self, table: &str, random: &mut StdRng) -> Result<Make> {

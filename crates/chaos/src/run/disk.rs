@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hasher};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -58,14 +58,41 @@ pub fn contents_under(dir: &Path) -> HashSet<u64> {
 
 /// Reads in pieces, since every megabyte that this process holds slows the start of each client and node.
 pub fn hash_file(path: &Path) -> io::Result<u64> {
-    let (mut file, mut hasher) = (File::open(path)?, DefaultHasher::new());
-    let mut piece = [0; 1 << 15];
+    hash_unflipped(&File::open(path)?, &[])
+}
+
+fn hash_unflipped(file: &File, flips: &[&Flip]) -> io::Result<u64> {
+    let (mut piece, mut start, mut hasher) = ([0; 1 << 15], 0, DefaultHasher::new());
     loop {
-        match file.read(&mut piece)? {
-            0 => return Ok(hasher.finish()),
-            bytes => hasher.write(&piece[..bytes]),
+        let bytes = file.read_at(&mut piece, start)?;
+        if bytes == 0 {
+            return Ok(hasher.finish());
         }
+        for flip in flips.iter().filter(|flip| (start..start + bytes as u64).contains(&flip.offset))
+        {
+            piece[(flip.offset - start) as usize] ^= flip.mask;
+        }
+        hasher.write(&piece[..bytes]);
+        start += bytes as u64;
     }
+}
+
+/// One flipped bit. Its file is kept open, and so is followed through any rename or deletion.
+pub struct Flip {
+    /// From the node's folder.
+    pub path: PathBuf,
+    pub offset: u64,
+    mask: u8,
+    inode: u64,
+    file: File,
+}
+
+/// The hashes that the files of these flips, all on one disk, would have without them.
+pub fn contents_unflipped(flips: &[Flip]) -> impl Iterator<Item = u64> {
+    flips.iter().filter_map(|flip| {
+        let of_file = Vec::from_iter(flips.iter().filter(|other| other.inode == flip.inode));
+        hash_unflipped(&flip.file, &of_file).ok()
+    })
 }
 
 impl Disk {
@@ -175,16 +202,18 @@ impl Disk {
     }
 
     /// Flips one bit of any file, and says where. Leaves its time of change alone, as a failing disk would.
-    pub fn flip(&self, random: &mut impl Rng) -> Option<String> {
+    pub fn flip(&self, random: &mut impl Rng) -> Option<Flip> {
         let mut files = self.files();
         files.retain(|(_, about)| about.len() > 0);
         let (path, about) = files.choose(random)?;
         let file = File::options().read(true).write(true).open(path).ok()?;
         let (offset, mut byte) = (random.random_range(0..about.len()), [0]);
         file.read_exact_at(&mut byte, offset).ok()?;
-        file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset).ok()?;
+        let mask = 1 << random.random_range(0..8);
+        file.write_all_at(&[byte[0] ^ mask], offset).ok()?;
         file.set_modified(about.modified().ok()?).ok()?;
-        Some(format!("{}@{offset}", path.strip_prefix(&self.0).ok()?.display()))
+        let (path, inode) = (path.strip_prefix(&self.0).ok()?.into(), file.metadata().ok()?.ino());
+        Some(Flip { path, offset, mask, inode, file })
     }
 
     fn set(&self, at: u64, value: i64) -> Result<()> {
@@ -237,6 +266,18 @@ mod tests {
         assert_eq!(disk.lose_power().unwrap(), 1);
         let names: Vec<_> = disk.files().into_iter().map(|(path, _)| path).collect();
         assert_eq!(names, [home.path().join("data/kept")]);
+    }
+
+    #[test]
+    fn a_flipped_file_is_known_by_its_true_content_wherever_it_goes() {
+        let (home, disk) = installed();
+        let path = home.path().join("data/draft");
+        fs::write(&path, [7; 100_000]).unwrap();
+        let whole = hash_file(&path).unwrap();
+        let flips = [(); 3].map(|()| disk.flip(&mut rand::rng()).unwrap());
+        assert_ne!(hash_file(&path).unwrap(), whole);
+        fs::remove_file(path).unwrap();
+        assert_eq!(Vec::from_iter(contents_unflipped(&flips)), [whole; 3]);
     }
 
     #[test]

@@ -80,6 +80,7 @@ impl Stage<'_> {
         *kept = kept.take().filter(|_| keep_longer).or(tables.last().cloned()).filter(|_| !spoiled);
         tables.retain(|table| Some(table) != kept.as_ref());
         self.drop_all(tables)?;
+        self.flips().clear();
         if spoiled || did(Damage::Machine) {
             self.wait_for_status(Goal::Up)?;
             self.stock_up(spoiled)?;
@@ -207,6 +208,7 @@ impl Stage<'_> {
             workers: vec![worker],
             coordinators: Vec::new(),
             damage: Damage::None,
+            flipped: Vec::new(),
             fatal: None,
         }));
         Ok(())

@@ -1,6 +1,6 @@
 //! One cluster with its history. Every client command goes through here, so none is left out of the record.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -14,7 +14,7 @@ use lazyjoin_testbed::network::{Links, Network};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use super::Options;
-use super::disk::{Disk, contents_under};
+use super::disk::{Disk, Flip, contents_under, contents_unflipped};
 use super::lookout::{LOG_FILTER, Lookout};
 use super::scale::Scale;
 use super::stock::{Pair, Stock};
@@ -37,6 +37,8 @@ pub struct Stage<'a> {
     /// Whether its joins have predicates and selections.
     pub narrows: bool,
     lookout: Mutex<Lookout>,
+    /// Those of this round.
+    flips: Mutex<BTreeMap<Node, Vec<Flip>>>,
     roster: Mutex<Roster>,
     history: Mutex<(File, Vec<Entry>)>,
     began: (Instant, u64),
@@ -96,6 +98,7 @@ impl<'a> Stage<'a> {
             scale,
             narrows: false,
             lookout: Mutex::default(),
+            flips: Mutex::default(),
             roster: Mutex::new(roster),
             history: Mutex::new((File::create(out.join("history.jsonl"))?, Vec::new())),
             began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64),
@@ -138,6 +141,18 @@ impl<'a> Stage<'a> {
 
     pub fn lookout(&self) -> MutexGuard<'_, Lookout> {
         self.lookout.lock().expect("no panic")
+    }
+
+    pub fn flips(&self) -> MutexGuard<'_, BTreeMap<Node, Vec<Flip>>> {
+        self.flips.lock().expect("no panic")
+    }
+
+    /// A copy that the run itself has spoiled was there, and so counts.
+    fn contents(&self, worker: Node) -> HashSet<u64> {
+        let mut contents = contents_under(&self.cluster.data_dir(worker));
+        contents
+            .extend(self.flips().get(&worker).into_iter().flat_map(|it| contents_unflipped(it)));
+        contents
     }
 
     pub fn roster(&self) -> MutexGuard<'_, Roster> {
@@ -224,8 +239,7 @@ impl<'a> Stage<'a> {
 
         // Reading may make the cluster notice a missing copy and mend it, so the disks are searched first.
         let searched = self.cluster.workers().filter(|_| twist == Twist::CountCopies);
-        let disks: Vec<_> =
-            searched.map(|worker| contents_under(&self.cluster.data_dir(worker))).collect();
+        let disks: Vec<_> = searched.map(|worker| self.contents(worker)).collect();
 
         let (start_ms, began) = (self.now_ms(), Instant::now());
         let mut client = self.cluster.spawn(&args)?;

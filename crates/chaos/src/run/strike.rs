@@ -1,5 +1,6 @@
 //! Inflicts one planned fault, heals it, and records both.
 
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -25,7 +26,8 @@ impl Stage<'_> {
     /// Calls `hold` once the fault is in force, and heals it when that returns.
     pub fn inflict(&self, strike: &Strike, hold: impl FnOnce()) -> Result<()> {
         let (start_ms, mut fatal) = (self.now_ms(), None);
-        let detail = self.act(strike, || {
+        let mut flipped = Vec::new();
+        let detail = self.act(strike, &mut flipped, || {
             let in_force_ms = self.now_ms();
             hold();
             fatal = strike.target.is_fatal().then(|| self.since(in_force_ms));
@@ -45,6 +47,7 @@ impl Stage<'_> {
             workers,
             coordinators,
             damage: strike.damage_to_workers(),
+            flipped,
             fatal,
         }));
         Ok(())
@@ -61,7 +64,12 @@ impl Stage<'_> {
     }
 
     /// Returns what there is to say about it.
-    fn act(&self, strike: &Strike, hold: impl FnOnce()) -> Result<String> {
+    fn act(
+        &self,
+        strike: &Strike,
+        flipped: &mut Vec<PathBuf>,
+        hold: impl FnOnce(),
+    ) -> Result<String> {
         let (cluster, victims, victim) = (&self.cluster, &strike.victims, strike.victims[0]);
         let (random, disk) = (&mut StdRng::seed_from_u64(strike.seed), self.disk(victim));
         let time = strike.hold.unwrap_or_default();
@@ -111,7 +119,14 @@ impl Stage<'_> {
             Act::FlipBits => {
                 let (began, mut flips) = (Instant::now(), Vec::new());
                 while began.elapsed() < time {
-                    flips.extend(disk.flip(random));
+                    // An export that searches the disks must not fall between a flip and its record.
+                    let mut known = self.flips();
+                    if let Some(flip) = disk.flip(random) {
+                        flips.push(format!("{}@{}", flip.path.display(), flip.offset));
+                        flipped.push(flip.path.clone());
+                        known.entry(victim).or_default().push(flip);
+                    }
+                    drop(known);
                     thread::sleep(Duration::from_millis(100));
                 }
                 // A coordinator may read its files only when it starts.
