@@ -4,6 +4,9 @@
 //! those itself, only the small table's rows cross the network. That is only a preference: the home
 //! of a worker that is slow, gone or behind is claimed by others like any cells.
 
+#[cfg(test)]
+mod tests;
+
 use lazyjoin_model::{Cover, Plan, Side, Span, WorkerId};
 use lazyjoin_protocol::client::Direction;
 

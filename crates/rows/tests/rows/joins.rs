@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
 use lazyjoin_model::{Cover, How, JoinSpec, Side, Sides, Span, Tally};
-use lazyjoin_rows::{JoinError, Shape, sample, survey};
+use lazyjoin_rows::{Content, JoinError, KeyFilter, Merge, Shape, StoredBlock, sample, survey};
 use parquet::file::properties::WriterProperties;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -122,6 +122,21 @@ fn a_filter_drops_nearly_all_rows_without_a_partner() {
     let job = Job::new(&left, &right, &["key"], How::Inner).unwrap();
     let (_, dropped) = job.filtered_intake(job.extent().whole(), Some(Side::Left)).unwrap();
     assert!((44_000..=45_000).contains(&dropped.left.rows), "{dropped:?}");
+}
+
+/// Its sender would otherwise be silent for as long, and be taken for dead.
+#[test]
+fn a_merge_returns_between_batches_even_if_its_filter_drops_every_row() {
+    let (left, right) = (keyed("l", (0..50_000).map(Some)), keyed("r", [None].into_iter()));
+    let job = Job::new(&left, &right, &["key"], How::Inner).unwrap();
+    let partitions = job.extent().whole().partitions;
+    let (scanned, runs) = job.scan(Side::Left, 0, partitions).unwrap();
+    let nothing = KeyFilter::of::<bytes::Bytes>(&job.shape, &[], 5).unwrap();
+    let mut merge = Merge::new(&job.shape, Side::Left, runs, partitions, Content::Rows)
+        .through(Some(nothing.into()));
+    assert!(merge.next(1000).unwrap().is_empty());
+    assert!((1..scanned.totals.shipped.rows).contains(&merge.take_dropped().rows));
+    assert!(!merge.is_done());
 }
 
 #[test]
