@@ -107,6 +107,7 @@ impl World {
             }
         }
         self.stage.facts.note_disturbance(now);
+        self.stage.facts.healed_at = now;
         self.sum_ailments();
     }
 

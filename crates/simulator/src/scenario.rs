@@ -30,6 +30,7 @@ const CALM_SECONDS: Range<f64> = 1.0..6.0;
 
 pub struct Scenario {
     pub seed: u64,
+    pub is_sluggish: bool,
     pub lag_max: Duration,
     pub hosts: Vec<HostSpec>,
     /// How many of the hosts are there from the start.
@@ -79,6 +80,7 @@ impl Scenario {
         };
         Scenario {
             seed: dealer.random.random(),
+            is_sluggish,
             lag_max: Duration::from_millis(dealer.pick(&[0, 20, 40, 120])),
             hosts: dealer.hosts(),
             founders,

@@ -27,6 +27,7 @@ pub struct World {
 impl World {
     pub fn new(scenario: Scenario, is_traced: bool) -> World {
         let mut stage = Stage::new(scenario.seed, scenario.lag_max, is_traced);
+        stage.facts.is_sluggish = scenario.is_sluggish;
         for spec in &scenario.hosts {
             note!(stage, "{spec:?}");
         }

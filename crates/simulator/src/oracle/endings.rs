@@ -50,7 +50,7 @@ impl World {
         }
     }
 
-    fn survives_enough(&self, job: &Job) -> bool {
+    pub(super) fn survives_enough(&self, job: &Job) -> bool {
         let healthy = || self.hosts.iter().filter(|host| host.is_healthy());
         self.has_room_for(job.redundancy)
             && self.input_files(job).all(|file| healthy().any(|host| self.can_supply(host, file)))

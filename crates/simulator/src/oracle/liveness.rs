@@ -39,6 +39,7 @@ impl World {
             (is_circling || idle > patience + UNLOGGED_PROGRESS_MAX)
                 .then(|| broken(Promise::Ends, format!("a client or a job of {names:?} {why}")))
                 .or_else(|| self.stuck_join())
+                .or_else(|| self.lateness())
         } else {
             let Some(unrest) = self.unrest() else { return self.quorum.is_steady() };
             (idle > SETTLING_MAX).then_some(unrest)
@@ -95,11 +96,11 @@ impl World {
         };
         let has = |host: &Host| host.gear.disk.file(location).is_some();
         let mut healthy = self.hosts.iter().filter(|host| host.is_healthy());
-        if let Some(host) = healthy.clone().find(|host| is_listed(host) && !has(host)) {
-            let number = host.gear.spec.number;
+        if let Some(host) = healthy.clone().find(|host| is_listed(host) != has(host)) {
+            let (number, how) = (host.gear.spec.number, if has(host) { "not" } else { "wrongly" });
             return Some(broken(
                 Promise::Repaired,
-                format!("h{number} is wrongly listed for {location}"),
+                format!("h{number} is {how} listed for {location}"),
             ));
         }
         let holders = self.hosts.iter().filter(|host| !host.gear.is_lost);

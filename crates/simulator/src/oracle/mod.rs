@@ -1,6 +1,7 @@
 //! Judges a run by what truly happened: what is on the disks, what the quorum logged, and what the
 //! clients were told. It never asks the leader, and does not use the ledger's arithmetic.
 
+mod deadline;
 mod endings;
 mod liveness;
 mod replies;
@@ -62,9 +63,13 @@ pub enum Effort {
 #[derive(Default)]
 pub struct Facts {
     pub has_seen_faults: bool,
+    pub is_sluggish: bool,
     pub has_lost_input: bool,
     /// When a fault last struck or healed, a term began, or a job began or ended.
     disturbed_at: Duration,
+    /// When a fault last struck or healed.
+    pub healed_at: Duration,
+    workload: deadline::Workload,
     pub leader_acted_at: Duration,
     pub corruptions: BTreeMap<JobId, u32>,
     retired: BTreeSet<Address>,
@@ -177,6 +182,11 @@ impl World {
         }
         if self.quorum.catalog.apply(command.clone()).is_err() {
             return;
+        }
+        if let Command::Submit { job, .. } | Command::Enter(job, Entry::Redo { .. }) = command
+            && let Some(job) = self.quorum.catalog.jobs().running(job).cloned()
+        {
+            self.note_workload(&job);
         }
         let (catalog, stage) = (&self.quorum.catalog, &mut self.stage);
         match &command {

@@ -228,11 +228,10 @@ impl Process {
             read[side].iter().map(|piece| of(piece, cover.partitions, brief)).sum()
         };
         let bytes = sum(Side::Left, Piece::bytes_in) + sum(Side::Right, Piece::bytes_in);
-        let bytes = (bytes * RESULT_BYTES_PER_BYTE) as u64;
         let hot_rows =
             sum(Side::Left, Piece::hot_weight_in) * sum(Side::Right, Piece::hot_weight_in);
         let hot_rows = if brief.spec.how.emits_pairs() { hot_rows as u64 } else { 0 };
-        let rows = bytes / BYTES_PER_ROW + hot_rows;
+        let rows = result_bytes(bytes, 0) / BYTES_PER_ROW + hot_rows;
         if rows > open.claim.result_rows_max {
             return Err(Fault::TooLarge { rows });
         }
@@ -252,12 +251,16 @@ impl Process {
             owns: Sides::from_fn(|side| brief.extent.owns(cover, side)),
             is_corrupt,
         };
-        let facts = data::facts(bytes + hot_rows * BYTES_PER_HOT_ROW, stage.random.random());
+        let facts = data::facts(result_bytes(bytes, hot_rows), stage.random.random());
         let content = Rc::new(Content { facts, skew: Skew::default(), origin: Some(origin) });
         stage.facts.note_written(id, content.clone(), stage.now);
         gear.disk.store.insert(id, File { content, is_synced: false, is_damaged: false });
         Ok(Written { facts, intake })
     }
+}
+
+pub fn result_bytes(input_bytes: f64, hot_rows: u64) -> u64 {
+    (input_bytes * RESULT_BYTES_PER_BYTE) as u64 + hot_rows * BYTES_PER_HOT_ROW
 }
 
 fn spoil(job: JobId, stage: &mut Stage) -> Tally {

@@ -25,6 +25,7 @@ use crate::host::{Gear, address};
 use crate::quorum::Quorum;
 use crate::session::{Report, Session};
 use crate::stage::Stage;
+pub use chores::result_bytes;
 use chores::{Chore, Task};
 use transfers::{COPIES_IN_FLIGHT, Transfer};
 
