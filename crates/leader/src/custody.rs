@@ -222,6 +222,9 @@ impl Custody {
             if version.and_then(|version| version.stored(segment)).is_none() {
                 self.sweep_soon(segment.job, worker, cluster);
             }
+        } else if matches!(result, Err(Fault::Disk(_) | Fault::DiskFull)) {
+            // The file may be there, and only its sync have failed.
+            self.sweep_soon(segment.job, worker, cluster);
         }
         self.repairs.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
         self.carry_out(steps, cluster);

@@ -159,6 +159,12 @@ impl Fleet {
         }
     }
 
+    /// The worker has finished something. One that fails only now and then may be the only one that
+    /// can do the rest, and must not come to spend nearly all of its time on the bench.
+    pub fn relent(&mut self, worker: WorkerId) {
+        self.workers[worker].bench /= 4;
+    }
+
     /// Tonight's slow links say nothing about tomorrow's.
     pub fn forget_rates(&mut self) {
         self.links = Links::default();

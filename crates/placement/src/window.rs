@@ -16,6 +16,9 @@ use crate::{Schedule, Step, View};
 pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
 const FRUITLESS_WINDOWS_MAX: u32 = 2;
+/// What narrowed the window may pass, such as another job's runs. So it is doubled again after this
+/// many windows have fitted, and after twice as many each time that proves wrong.
+const WIDENING_GAP_MIN: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
@@ -29,6 +32,10 @@ pub(crate) struct Window {
     scanned_to: u32,
     /// The ledger's segments when that last grew, and for how many windows they have not.
     fruit: (usize, u32),
+    /// The windows since the room last changed, and whether it then grew.
+    fitted: u32,
+    is_widened: bool,
+    widening_gap: u32,
 }
 
 impl Window {
@@ -40,11 +47,25 @@ impl Window {
             is_too_large: false,
             scanned_to: 0,
             fruit: (0, 0),
+            fitted: 0,
+            is_widened: false,
+            widening_gap: WIDENING_GAP_MIN,
         }
     }
 
     pub fn span(&self) -> Span {
         self.cover.partitions
+    }
+
+    fn note_fitted(&mut self, view: View) {
+        self.fitted += 1;
+        if let Some((room, most)) = self.room_bytes.zip(room_bytes(view))
+            && room < most
+            && self.fitted >= self.widening_gap
+            && self.fruit.1 <= FRUITLESS_WINDOWS_MAX
+        {
+            (self.room_bytes, self.fitted, self.is_widened) = (Some(most.min(2.0 * room)), 0, true);
+        }
     }
 
     pub fn clip(&self, cover: Cover) -> Cover {
@@ -60,6 +81,8 @@ impl Schedule {
         if !self.window.is_too_large && self.window.room_bytes.is_none_or(|room| bytes < 1.5 * room)
         {
             self.window.room_bytes = Some(bytes / 2.0);
+            self.window.widening_gap <<= u32::from(std::mem::take(&mut self.window.is_widened));
+            self.window.fitted = 0;
         }
         self.window.is_too_large =
             cover.partitions.len() > 1 || self.sizes.fit(cover, 0.0) != cover;
@@ -108,6 +131,9 @@ impl Schedule {
         }
         self.milestones += u64::from(was_too_large);
         self.window.cover = cover;
+        if !was_too_large {
+            self.window.note_fitted(view);
+        }
         if cover.partitions != span {
             self.senders.restart();
             out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(cover.partitions))));

@@ -53,10 +53,12 @@ impl Routes {
         }
     }
 
-    /// The best source that is not avoided, or else the first, where the split then waits.
+    /// The best source that is neither avoided nor suspect. The last resort is the first, where the split then waits.
     pub fn choose(&self, split: SplitId, reach: &Reach) -> Option<Route> {
         let (workers, kib) = &self.sources[split.side][split.index as usize];
-        let from = *workers.iter().find(|&&peer| !reach.avoids(peer)).or(workers.first())?;
+        let open = || workers.iter().filter(|&&peer| !reach.avoids(peer));
+        let sound = open().find(|&&peer| !reach.suspects(peer));
+        let from = *sound.or_else(|| open().next()).or(workers.first())?;
         Some(Route { from, kib: *kib })
     }
 

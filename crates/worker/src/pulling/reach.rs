@@ -14,6 +14,7 @@ const REPORTED_FOR: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// A refusal most often means that news of the sources is on its way. So many in a row do not.
 const REFUSALS_REPORTED: u32 = 5;
+const STRIKES_SUSPECT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -39,9 +40,15 @@ struct Trouble {
     avoided_until: Option<Instant>,
 }
 
+impl Trouble {
+    fn is_suspect(&self) -> bool {
+        self.is_reported && self.strikes >= STRIKES_SUSPECT
+    }
+}
+
 impl Reach {
     pub fn note(&mut self, peer: WorkerId, outcome: Outcome, now: Instant) {
-        let was_avoided = self.avoids(peer);
+        let before = (self.avoids(peer), self.suspects(peer));
         let earlier = self.troubles.remove(&peer).map_or(0, |trouble| trouble.strikes);
         if !matches!(outcome, Outcome::Whole { .. }) {
             let backoff = (BACKOFF_MIN * (1 << earlier.min(16))).min(BACKOFF_MAX);
@@ -49,7 +56,7 @@ impl Reach {
             let is_reported = outcome == Outcome::Broken || strikes >= REFUSALS_REPORTED;
             self.troubles.insert(peer, Trouble { strikes, at: now, is_reported, avoided_until });
         }
-        self.changed |= was_avoided != self.avoids(peer);
+        self.changed |= before != (self.avoids(peer), self.suspects(peer));
     }
 
     /// A pull from `peer` is starting.
@@ -63,7 +70,9 @@ impl Reach {
     pub fn expire(&mut self, now: Instant) {
         self.troubles.retain(|_, trouble| {
             self.changed |= trouble.avoided_until.take_if(|until| *until <= now).is_some();
-            trouble.avoided_until.is_some() || now - trouble.at < REMEMBERED_FOR
+            let is_kept = trouble.avoided_until.is_some() || now - trouble.at < REMEMBERED_FOR;
+            self.changed |= !is_kept && trouble.is_suspect();
+            is_kept
         });
     }
 
@@ -71,7 +80,13 @@ impl Reach {
         self.troubles.get(&peer).is_some_and(|trouble| trouble.avoided_until.is_some())
     }
 
-    /// Whether [`Reach::avoids`] has changed its mind about anyone since the last call.
+    /// Whether the peer has failed so often that only splits with no other source should try it.
+    /// Each try can hold up a claim for a whole time-out.
+    pub fn suspects(&self, peer: WorkerId) -> bool {
+        self.troubles.get(&peer).is_some_and(Trouble::is_suspect)
+    }
+
+    /// Whether it has changed its mind about anyone since the last call.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.changed)
     }

@@ -170,6 +170,25 @@ fn a_later_source_serves_only_while_the_first_is_avoided() {
 }
 
 #[test]
+fn a_source_that_keeps_failing_holds_up_no_more_claims_while_there_is_another() {
+    let mut script = Script::new(0, How::Inner, 1, 0);
+    script.source(Side::Left, 0, &[1, 2]);
+    for claim in 1..=2 {
+        script.claim(claim, MIB);
+        script.end(1, Outcome::Broken);
+        script.end(2, WHOLE);
+        script.wait(10_000 * MILLI);
+    }
+    script.claim(3, MIB);
+    script.end(2, WHOLE);
+    assert_eq!(script.fetched, [1, 2, 3]);
+
+    script.wait(60_000 * MILLI);
+    script.claim(4, MIB);
+    assert_eq!(script.peers(), [1], "it is forgiven in the end");
+}
+
+#[test]
 fn an_only_source_is_tried_ever_less_often_and_reported_if_it_keeps_refusing() {
     let mut script = Script::with_peers(1);
     script.claim(1, MIB);
