@@ -84,6 +84,8 @@ The simulator's oracle is judged from [its journal](simulator.md) alone.
 | Patience and the time limit run from the last new thing sent, joined, copied or covered | Weaker in time, and true to the documents, since resent bytes still do not count. There is no bound on a whole run any more, so a job that crawls passes. |
 | A failure is fair if one scan outlasts the patience and nothing new moved | **Weaker than the promise was.** Enough survives, and the join fails. The promise was narrowed to fit: the guarantees now say that patience must be longer than one scan or join. |
 
+All four that were weaker [have since been made strict](patience.md).
+
 The history has a fourth, "Accept that a load fails when an upload is truly lost" (`fb3fb4a`), which that journal does not explain. Promise 8 still demands that a load survive one lost worker.
 
 ### What went wrong in the run itself

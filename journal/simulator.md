@@ -70,13 +70,12 @@ kinds of fault landing in a join some 6,000 to 8,000 times. Seeds refer to the c
 - One scan can outlast a patience of 8 to 20 s. Such a failure is now fair if nothing new moved meanwhile.
 - The model once kept the blocks of an abandoned pull. The ledger's sums caught that.
 
+The first three were wrong calls: they hid defects. [They have been undone](patience.md).
+
 ### Known and open
 
-- Seed 219483 fails with a patience of 14 s, while one scan takes 15 s. The leader cannot see inside a scan.
-  That is the likely cause; three fixes did not cure it, and it was not traced again.
 - A hot partition whose big side is one split is still cut along the other side. One sender then sends the
   same rows ten times (seeds 269948 and 288735). It is right, but slow.
-- A join that is stuck, but has all of its input, does not fail while another join is gaining.
 - The simulated quorum never forgets, and never hands over the lead. The quorum has its own tests for that.
 
 ## The model check

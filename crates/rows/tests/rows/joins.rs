@@ -131,7 +131,7 @@ fn a_merge_returns_between_batches_even_if_its_filter_drops_every_row() {
     let job = Job::new(&left, &right, &["key"], How::Inner).unwrap();
     let partitions = job.extent().whole().partitions;
     let (scanned, runs) = job.scan(Side::Left, 0, partitions).unwrap();
-    let nothing = KeyFilter::of::<bytes::Bytes>(&job.shape, &[], 5).unwrap();
+    let nothing = KeyFilter::of(&job.shape, &Vec::<StoredBlock<bytes::Bytes>>::new(), 5).unwrap();
     let mut merge = Merge::new(&job.shape, Side::Left, runs, partitions, Content::Rows)
         .through(Some(nothing.into()));
     assert!(merge.next(1000).unwrap().is_empty());

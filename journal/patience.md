@@ -1,0 +1,76 @@
+# Patience, and the checks that were restored
+
+The [second audit](chaos.md#the-earlier-corrections-reviewed) found four checks that had been weakened where the system should have been mended.
+All runs here were on a busy machine (load 60 to 170 on 32 cores).
+
+## A scan or a join that outlasts the patience
+
+The leader could not see inside either, so the job failed although enough survived.
+
+Now `rows` counts a *step* wherever it already looked for a cancellation: a batch read, a block decoded, 1,024 rows written. Heartbeats carry the counts.
+A fraction was not used, since a join does not know how many rows it will write.
+
+- Each piece of work has a high-water mark. Only steps beyond it count, and only once the attempt has been beyond it for a fifth of the patience.
+  A doomed attempt passes the mark now and then by chance.
+- A scan's mark is for one holder, since steps compare only on one worker. A join's mark is for its cells, whatever the claim.
+- The marks start afresh when the ledger gains. A long join that is lost, with nothing else left to do, can still fail the job if getting back to its mark takes longer than the patience.
+
+Seeds from 1,000,000,000 on are *sluggish*: processors run at 2 to 20% of a link, most patiences are 8 to 20 s, and threads may hang. The other seeds are drawn as before.
+
+| Try | Sluggish seeds that failed |
+|---|---|
+| Steps and marks alone | 47 of 1,500 |
+| Work with no step for 15 s is moved | 7 of 1,500 |
+| The oracle tells scans of different windows apart | 1 of 5,000 |
+| A join that advances is not raced until some join has ended | 0 of 3,000 |
+
+30 of the first 47 were failures although enough survived. A hung join was moved only after four times the longest join, which can be longer than the patience.
+The second row also lets the oracle's marks start afresh when the ledger gains, as the leader's do.
+
+`cli/tests/binary/patience.rs` throttles the compute threads of real workers. Both of its slow joins failed with the old binary, and pass now.
+
+Seed 219483 passes. But it also passed just before this change: placement had changed what it does. It proves nothing either way.
+
+## Patience is for one job
+
+A join with all of its input used to wait for as long as any other join gained. Now workers say which jobs wait there for a thread, a pull or a turn to copy,
+behind another job. Only such a wait, or scratch that is full, lets a job borrow the others' progress. The oracle times each job by itself.
+Sharing each resource fairly among jobs would need no such report. It was not tried, since it changes the order of pulls in every join.
+
+## A bound on the whole run
+
+There are two. The old one is back: no job runs after 1,500 s. Sluggish seeds get the second bound on top of that.
+The second runs from the last fault. It allows each job its patience and 30 s, and three times what the slowest link and one thread need for all the input and the result.
+It is not applied while a join depends on a worker whose fault never heals. The median seed was allowed about 500 s, mostly patience, so it is a loose bound.
+
+Of the first 25,000 seeds, six ran past 1,500 s. They were real defects.
+
+| Seed | Ran for | Cause | Cure |
+|---|---|---|---|
+| 8363, 19577, 2213, 17225 | 2,310 s to over 5,138 s | A sender's data port was cut for good. Each claim tried it first, and waited 20 s. | After two failures, another source is preferred for a minute. |
+| 15542, 15662 | 3,566 s, 1,705 s | Another job's runs narrowed the window. It stayed narrow, for 394 and 351 windows. | It doubles again after four that fit. |
+| 2069, 26600 | 1,382 s, 1,302 s | A disk failed half of its calls. Its worker sat out 8 s after each. | A success shortens the next bench. They now take 234 s and 321 s. |
+
+Seed 18815 took 1.01 times the second bound. Its join was redone after a wrong sum, so a redo now counts as a second workload. That seed also shows two wastes that remain.
+A hot partition whose big side is one split is sent again for each piece. And a slow worker's home claims are given and taken back on every tick.
+
+## Copies that nobody lists
+
+The oracle again demands that a healthy worker is listed for exactly the copies that it has. 5 of 25,000 seeds failed. In the one that was traced, a repair had written
+its file and then failed to sync it. Such a worker is now asked for an inventory, and the copy is listed. Nothing new is deleted.
+
+## Flipped bits in the chaos run
+
+Any flip excused every single copy of every table. Now the run keeps each flipped file open, and works out its hash without the flips. Only that copy counts as having been there.
+A failed read is excused by a flip only in a draft, or in a stored file that is not known to be another table's.
+
+Small results are now exported before a client races to replace or drop them, as large ones were. The races are the same, and begin one export later.
+
+## An attach while a worker is down
+
+It went ahead with a warning, and a file that only that worker had was left out. To refuse always would stop a cluster with one dead worker from attaching at all.
+Now, with *n* workers down, some file must be seen *n* + 1 times. And the copies that other files lack must be no more than *n* workers could have,
+at twice the files of the fullest one. Otherwise it waits, and fails with their names. `--allow-absent-workers` overrides that.
+
+This is evidence and not proof. One odd file with a single copy, on the dead worker, cannot be seen, so the warning stays. Two workers that mirror each other need the flag when one is down.
+The oracle used to accept any file that was left out with a warning. Now it does so only after a fault has wiped some machine's input.
