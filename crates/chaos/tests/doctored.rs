@@ -236,9 +236,9 @@ fn a_result_survives_any_one_machine() {
     let flipped = |path: &str| {
         let Entry::Fault(fault) = wiped(Damage::Silent) else { unreachable!() };
         let flip = Entry::Fault(Fault { flipped: vec![path.into()], ..fault });
-        [flip, tables((22, 23), &[("t", "v")]), down((30, 110), &[1]), failed()]
+        [flip, tables((22, 23), &[("t", "a")]), down((30, 110), &[1]), failed()]
     };
-    judge(flipped("data/store/v/0.parquet"), &[]);
+    judge(flipped("data/store/a/0.parquet"), &[]);
     judge(flipped("data/scratch/draft-0"), &[]);
     judge(flipped("data/store/i/0.parquet"), &[Readable]);
     judge(flipped("data/scratch/0"), &[Readable]);

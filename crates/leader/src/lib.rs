@@ -39,7 +39,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_placement::Fleet;
 use lazyjoin_protocol::client::{Reply, Request, WorkerState};
-use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, JobEvent, Order};
+use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -304,11 +304,7 @@ impl Leader {
 
     fn event(&mut self, worker: WorkerId, event: Event) {
         let cluster = &mut self.cluster;
-        if let Event::Copied(_, Ok(()))
-        | Event::Job(_, JobEvent::Scanned(_) | JobEvent::Written(..)) = event
-        {
-            cluster.fleet.relent(worker);
-        }
+        cluster.fleet.note_outcome(worker, &event);
         match event {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);

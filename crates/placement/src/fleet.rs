@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Direction, WorkerState};
-use lazyjoin_protocol::session::{Capacity, Computation, Heartbeat};
+use lazyjoin_protocol::session::{Capacity, Computation, Event, Heartbeat, JobEvent};
 
 use crate::ByWorker;
 use crate::links::{Links, rank};
@@ -54,6 +55,8 @@ struct Worker {
     received_at: Duration,
     unreachable: Vec<WorkerId>,
     vain_wait: Option<VainWait>,
+    /// Since it last stored anything. Its scans may still succeed, in memory.
+    is_disk_full: bool,
     bench: Duration,
     benched_until: Duration,
     last_fault: Option<String>,
@@ -159,10 +162,21 @@ impl Fleet {
         }
     }
 
-    /// The worker has finished something. One that fails only now and then may be the only one that
+    /// A success shortens the next bench. A worker that fails only now and then may be the only one that
     /// can do the rest, and must not come to spend nearly all of its time on the bench.
-    pub fn relent(&mut self, worker: WorkerId) {
-        self.workers[worker].bench /= 4;
+    pub fn note_outcome(&mut self, worker: WorkerId, event: &Event) {
+        let worker = &mut self.workers[worker];
+        match event {
+            Event::Copied(_, Err(Fault::DiskFull))
+            | Event::Job(_, JobEvent::ClaimFailed(_, Fault::DiskFull)) => {
+                worker.is_disk_full = true
+            }
+            Event::Copied(_, Ok(())) | Event::Job(_, JobEvent::Written(..)) => {
+                (worker.bench, worker.is_disk_full) = (worker.bench / 4, false);
+            }
+            Event::Job(_, JobEvent::Scanned(_)) if !worker.is_disk_full => worker.bench /= 4,
+            _ => {}
+        }
     }
 
     /// Tonight's slow links say nothing about tomorrow's.

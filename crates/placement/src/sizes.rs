@@ -14,6 +14,8 @@ use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
 
+/// A hot partition is not cut so finely that all its pieces cost more than this many times the whole.
+const GRID_REPEATS_MAX: f64 = 4.0;
 /// A claim may yield this many times the rows of an ordinary one before it must be cut.
 const RESULT_ROWS_SLACK: f64 = 4.0 * REPEAT_DISCOUNT;
 /// A result that is many times its input repeats that input, and so packs this much tighter.
@@ -219,11 +221,21 @@ impl Sizes {
     fn shrink(&self, mut cover: Cover, bytes: f64) -> Cover {
         // Cutting repeats the other side, which is only worth it well above an even partition.
         let even = self.bytes(self.shuffled()) / f64::from(self.kinds[0].len().max(1));
+        let whole = Cover { partitions: cover.partitions, ..self.extent.whole() };
+        let per_pair = |it: Cover| {
+            let splits = Side::BOTH.map(|side| self.extent.splits_read(it, side).len().max(1));
+            self.cost(it) / (f64::from(splits[0]) * f64::from(splits[1]))
+        };
+        let is_suspect = self.hot[&cover.partitions.start].yield_per_pair.is_some();
         while self.cost(cover) > 1.5 * bytes.max(2.0 * even)
             && let Some(half) = self.halve(cover)
         {
             // If what is left is a side that cannot be cut, more cuts would only repeat it.
             if self.cost(half) > 0.9 * self.cost(cover) && self.is_mostly_uncuttable(half) {
+                break;
+            }
+            // With both sides hot, a fine grid sends each row to dozens of claims.
+            if !is_suspect && per_pair(half) > GRID_REPEATS_MAX * per_pair(whole) {
                 break;
             }
             cover = half;

@@ -36,6 +36,8 @@ pub(crate) struct Window {
     fitted: u32,
     is_widened: bool,
     widening_gap: u32,
+    /// To narrow is a milestone, so a job that gains nothing must not widen again.
+    segments_at_widening: usize,
 }
 
 impl Window {
@@ -49,6 +51,7 @@ impl Window {
             fruit: (0, 0),
             fitted: 0,
             is_widened: false,
+            segments_at_widening: 0,
             widening_gap: WIDENING_GAP_MIN,
         }
     }
@@ -62,8 +65,9 @@ impl Window {
         if let Some((room, most)) = self.room_bytes.zip(room_bytes(view))
             && room < most
             && self.fitted >= self.widening_gap
-            && self.fruit.1 <= FRUITLESS_WINDOWS_MAX
+            && view.ledger.segments().len() > self.segments_at_widening
         {
+            self.segments_at_widening = view.ledger.segments().len();
             (self.room_bytes, self.fitted, self.is_widened) = (Some(most.min(2.0 * room)), 0, true);
         }
     }
