@@ -54,6 +54,13 @@ Of the first 25,000 seeds, six ran past 1,500 s. They were real defects.
 Seed 18815 took 1.01 times the second bound. Its join was redone after a wrong sum, so a redo now counts as a second workload. That seed also shows two wastes that remain.
 A hot partition whose big side is one split is sent again for each piece. And a slow worker's home claims are given and taken back on every tick.
 
+The first run of 100,000 seeds with those cures had four failures.
+
+| Seed | Cause | Cure |
+|---|---|---|
+| 583, 53587, 57003 | Made by the cures. A worker with a full disk scanned in memory, so it was never benched for long, and took every claim. And the job neither ended nor failed, most likely since each widening and narrowing counted as progress. | A scan does not speak for a full disk. A window widens only if the ledger has gained since it last did. |
+| 36890 | Both sides of a key were hot. Its partition was cut into thousands of single pairs of splits, each of which repeated its rows. | A grid may cost at most four times the whole partition, unless a claim has proved too large. |
+
 ## Copies that nobody lists
 
 The oracle again demands that a healthy worker is listed for exactly the copies that it has. 5 of 25,000 seeds failed. In the one that was traced, a repair had written
@@ -65,6 +72,8 @@ Any flip excused every single copy of every table. Now the run keeps each flippe
 A failed read is excused by a flip only in a draft, or in a stored file that is not known to be another table's.
 
 Small results are now exported before a client races to replace or drop them, as large ones were. The races are the same, and begin one export later.
+A short run (`--seed 3 --joins 20 --large-joins 0 --rounds 2 --fault FlipBits:Worker`) had no violation, and exported 26 of its 31 committed joins.
+That is no better than the 759 of 870 before, and too few to judge by. A result that a rival join replaces at once is still not read.
 
 ## An attach while a worker is down
 
