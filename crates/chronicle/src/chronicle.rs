@@ -62,7 +62,7 @@ pub struct Worker {
 pub struct Link {
     pub condition: Condition,
     pub bytes: u64,
-    /// What it can carry, as last measured.
+    /// What it can carry, as measured over the last few looks.
     pub bytes_per_second: Option<u64>,
     /// For how long it was slow, and its mean rate in that time.
     pub slow_millis: u64,

@@ -5,22 +5,19 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Incarnation, JobId, KIB, Timestamp, Traffic, WorkerId};
+use lazyjoin_model::{Incarnation, JobId, Timestamp, WorkerId};
 
 use crate::latch::Latch;
-use crate::{Cell, Chronicle, Column, Condition, Kind, Link, pace};
+use crate::{Chronicle, Column, Condition, Kind, Look, Sighting, pace};
 
 const LOOK_GAP_MIN: Duration = Duration::from_millis(500);
 const LOOK_GAP_PER_WORKER: Duration = Duration::from_millis(2);
 /// How many looks in a row it takes to believe each thing, or its opposite.
 const LOOKS_FOR_ABSENT: u32 = 2;
-const LOOKS_FOR_CRAWLING: u32 = 3;
-const LOOKS_FOR_RECOVERED: u32 = 4;
-/// The rate of a healthy link often dips for a few looks, though seldom to a crawl.
-const LOOKS_FOR_SLOW: u32 = 12;
-const CRAWLING_BELOW: f64 = 0.25;
 const LOOKS_FOR_LATE: u32 = 4;
 const LOOKS_FOR_STALLED: u32 = 16;
+/// A forecast is often this much too long, so no warning is given that it alone would explain.
+const FORECAST_SLACK: f64 = 1.25;
 /// Workers take a moment to find a new leader, and it takes longer to measure their links again.
 const LOOKS_TO_SETTLE: u32 = 6;
 /// A change of leader loses at most this part of the history so far, within these limits.
@@ -43,36 +40,6 @@ pub struct Chronicler {
     moves: u64,
     hot_partitions: usize,
     late: Latch,
-}
-
-/// The join and its cluster at one moment.
-#[derive(Clone, Debug, Default)]
-pub struct Look {
-    /// From 0 to 1.
-    pub fraction: f64,
-    /// By the bytes that are left and the links' rates.
-    pub time_left: Option<Duration>,
-    /// Since this leader's schedule began.
-    pub moves: u64,
-    pub traffic: Traffic,
-    pub typical_bytes_per_second: Option<u64>,
-    /// For each partition that is too large for one claim, its part of the input.
-    pub hot_partitions: Vec<f64>,
-    /// By worker id. Absent for one that is not heard from.
-    pub workers: Vec<Option<Sighting>>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Sighting {
-    pub incarnation: Incarnation,
-    pub inbound: Gauge,
-    pub outbound: Gauge,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Gauge {
-    pub bytes_per_second: Option<u64>,
-    pub is_slow: bool,
 }
 
 /// What is remembered of a worker between looks. Each pair is inbound, then outbound.
@@ -239,7 +206,7 @@ impl Chronicler {
                 link.crawl(gauges[way], column.seen_millis);
                 column.slow_links += 1;
             }
-            link.bytes_per_second = gauges[way].bytes_per_second.or(link.bytes_per_second);
+            link.measure(gauges[way]);
             link.carry(fresh_bytes[way]);
         }
     }
@@ -265,7 +232,9 @@ impl Chronicler {
         column.expected_millis = left.map(|left| self.millis(now + left));
 
         let Some(deadline) = self.deadline else { return };
-        let seems_late = now > deadline || left.map_or(self.is_late(), |it| now + it > deadline);
+        let slack = if self.is_late() { 1.0 } else { FORECAST_SLACK };
+        let is_too_long = |left: Duration| now + left.div_f64(slack) > deadline;
+        let seems_late = now > deadline || left.map_or(self.is_late(), is_too_long);
         if let Some(is_late) = self.late.see(seems_late, LOOKS_FOR_LATE) {
             self.note(now, if is_late { Kind::Late } else { Kind::OnTime }, None, "");
         }
@@ -289,35 +258,6 @@ impl Chronicler {
     fn millis(&self, now: Timestamp) -> u64 {
         let so_far = self.chronicle.last_column().map_or(0, |last| last.at_millis);
         so_far.max(now.since(self.chronicle.started_at).as_millis() as u64)
-    }
-}
-
-impl Gauge {
-    fn looks_to_believe(self, typical: Option<u64>) -> u32 {
-        let is_crawling = |(rate, typical)| (rate as f64) < CRAWLING_BELOW * typical as f64;
-        match (self.is_slow, self.bytes_per_second.zip(typical).is_some_and(is_crawling)) {
-            (true, true) => LOOKS_FOR_CRAWLING,
-            (true, false) => LOOKS_FOR_SLOW,
-            (false, _) => LOOKS_FOR_RECOVERED,
-        }
-    }
-}
-
-impl Link {
-    fn crawl(&mut self, gauge: Gauge, millis: u64) {
-        self.slow_millis += millis;
-        if let Some(rate) = gauge.bytes_per_second.filter(|_| gauge.is_slow) {
-            let (mean, weight) =
-                (self.slow_bytes_per_second as f64, millis as f64 / self.slow_millis as f64);
-            self.slow_bytes_per_second = (mean + (rate as f64 - mean) * weight) as u64;
-        }
-    }
-
-    fn carry(&mut self, bytes: u64) {
-        let kib = (self.bytes + bytes) / KIB - self.bytes / KIB;
-        self.bytes += bytes;
-        let cell = self.strip.last_mut().expect("every link has a cell in the last column");
-        *cell = cell.then(Cell { kib, condition: self.condition });
     }
 }
 

@@ -9,9 +9,11 @@ mod chronicle;
 mod chronicler;
 mod incident;
 mod latch;
+mod look;
 mod pace;
 
 pub use annals::Annals;
 pub use chronicle::{Cell, Chronicle, Column, Condition, Link, Worker};
-pub use chronicler::{Chronicler, Gauge, Look, Sighting};
+pub use chronicler::Chronicler;
 pub use incident::{Incident, Incidents, Kind};
+pub use look::{Gauge, Look, Sighting};

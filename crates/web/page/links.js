@@ -94,7 +94,7 @@ function describeLink(worker, way, story) {
   const link = worker[way.name];
   return present([
     `${worker.address} ${way.name}`,
-    `last measured at ${rate(link.bytes_per_second)}; usual ${rate(story.typical)}`,
+    `lately measured at ${rate(link.bytes_per_second)}; usual ${rate(story.typical)}`,
     `carried ${size(link.bytes)}, or ${way.share(link)}; even is ${way.share({ bytes: way.total / story.workers.length })}`,
     link.slow_millis > 0 && `slow for ${span(link.slow_millis)}, at ${rate(link.slow_bytes_per_second)}`,
     worker.absent_millis > 0 && `lost for ${span(worker.absent_millis)}`,

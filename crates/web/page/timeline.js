@@ -69,7 +69,7 @@ function flags({ gist, time, start }, { x, width, bottom }) {
     const isBeyond = x(at) > width, left = Math.min(x(Math.max(at, start)), width), isCramped = left < GUTTER + 130;
     const isApart = rank === 0 || Math.min(x(known[0][2]), width) - left > 140;
     return svg(`g.${tone}`, { "pointer-events": "none" },
-      !isBeyond && svg("line.line.thin", { x1: left, x2: left, y1: TOP - 18, y2: name === "Deadline" ? bottom : TOP + 4, opacity: 0.8 }),
+      !isBeyond && svg("line.line.thin", { x1: left, x2: left, y1: isApart ? TOP - 18 : TOP, y2: name === "Deadline" ? bottom : TOP + PROGRESS_HEIGHT, opacity: 0.8 }),
       svg("text.flag", { x: left + (isCramped ? 6 : -6), y: isApart ? TOP - 8 : TOP + PROGRESS_HEIGHT - 8, "text-anchor": isCramped ? "start" : "end" },
         `${name} ${time(at)}${isBeyond ? " →" : ""}`));
   });
