@@ -40,6 +40,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 ## Using it
 
 - [Reading a table from Python](readers.md)
+- [Seeing a join: the history, the forecast and the page](seeing.md)
 - [Draining and retiring workers](departures.md)
 - [Replacing a coordinator](replacing-a-coordinator.md)
 - [The bandwidth cap](bandwidth-cap.md)

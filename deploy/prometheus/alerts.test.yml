@@ -1,17 +1,12 @@
 # promtool test rules alerts.test.yml
 rule_files: [alerts.yml]
 tests:
-  - name: only a running join that will end after its deadline is late
+  - name: a late join is one alert, though the leader changes
     interval: 1m
     input_series:
-      - { series: 'lazyjoin_join_running{table="late"}', values: 1x10 }
-      - { series: 'lazyjoin_join_end_timestamp_seconds{table="late"}', values: 9000x10 }
-      - { series: 'lazyjoin_join_deadline_timestamp_seconds{table="late"}', values: 7200x10 }
-      - { series: 'lazyjoin_join_running{table="early"}', values: 1x10 }
-      - { series: 'lazyjoin_join_end_timestamp_seconds{table="early"}', values: 6000x10 }
-      - { series: 'lazyjoin_join_deadline_timestamp_seconds{table="early"}', values: 7200x10 }
-      - { series: 'lazyjoin_join_running{table="ended"}', values: 0x10 }
-      - { series: 'lazyjoin_join_deadline_timestamp_seconds{table="ended"}', values: 60x10 }
+      - { series: 'lazyjoin_join_late{table="late", instance="a"}', values: 0x7 1 stale }
+      - { series: 'lazyjoin_join_late{table="late", instance="b"}', values: _x9 1 1 }
+      - { series: 'lazyjoin_join_late{table="early", instance="b"}', values: 0x10 }
     alert_rule_test:
       - alertname: LazyjoinJoinLate
         eval_time: 10m

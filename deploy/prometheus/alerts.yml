@@ -4,13 +4,8 @@ groups:
   - name: lazyjoin
     rules:
       - alert: LazyjoinJoinLate
-        expr: |
-          max by (table) (
-            (lazyjoin_join_end_timestamp_seconds - lazyjoin_join_deadline_timestamp_seconds > 0
-              or time() - lazyjoin_join_deadline_timestamp_seconds > 0)
-            and lazyjoin_join_running == 1
-          )
-        for: 5m
+        expr: max by (table) (lazyjoin_join_late) == 1
+        for: 2m
         labels: { severity: page }
         annotations:
           summary: The join into {{ $labels.table }} will miss its deadline. The page says why.

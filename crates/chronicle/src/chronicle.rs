@@ -21,6 +21,8 @@ const ABRIDGED_INCIDENTS_MAX: usize = 8;
 pub struct Chronicle {
     pub started_at: Timestamp,
     pub ended_at: Option<Timestamp>,
+    /// Whether it is expected to miss its deadline, by more than the forecast's usual error.
+    pub is_late: bool,
     pub column_millis: u64,
     pub columns: Vec<Column>,
     /// By worker id. An abridged chronicle has none.

@@ -18,6 +18,8 @@ const LOOKS_FOR_LATE: u32 = 4;
 const LOOKS_FOR_STALLED: u32 = 16;
 /// A forecast is often this much too long, so no warning is given that it alone would explain.
 const FORECAST_SLACK: f64 = 1.25;
+/// The scan keeps links from filling, so they seem slower than they will be.
+const FORECAST_SLACK_WHILE_SCANNING: f64 = 2.0;
 /// Workers take a moment to find a new leader, and it takes longer to measure their links again.
 const LOOKS_TO_SETTLE: u32 = 6;
 /// A change of leader loses at most this part of the history so far, within these limits.
@@ -71,7 +73,7 @@ impl Chronicler {
             job,
             deadline,
             traces: traces.collect(),
-            late: Latch::new(deadline.is_some() && chronicle.expected_at() > deadline),
+            late: Latch::new(chronicle.is_late),
             chronicle,
             looked_at: now,
             has_looked: false,
@@ -91,7 +93,6 @@ impl Chronicler {
         &self.chronicle
     }
 
-    /// Whether the join is expected to miss its deadline.
     pub fn is_late(&self) -> bool {
         self.late.is_on
     }
@@ -152,9 +153,10 @@ impl Chronicler {
             self.record(worker, *sighting, &mut column);
         }
         self.note_hot_keys(now, &look.hot_partitions);
-        self.foresee(now, look.time_left, &mut column);
+        self.foresee(now, look, &mut column);
 
         let chronicle = &mut self.chronicle;
+        chronicle.is_late = self.late.is_on;
         chronicle.traffic = look.traffic;
         chronicle.typical_bytes_per_second =
             look.typical_bytes_per_second.or(chronicle.typical_bytes_per_second);
@@ -223,16 +225,20 @@ impl Chronicler {
         }
     }
 
-    fn foresee(&mut self, now: Timestamp, by_links: Option<Duration>, column: &mut Column) {
+    fn foresee(&mut self, now: Timestamp, look: &Look, column: &mut Column) {
         let before = self.chronicle.last_column().map_or(0, |last| last.done_per_million);
         let has_gained = column.done_per_million > before;
         self.looks_without_gain = if has_gained { 0 } else { self.looks_without_gain + 1 };
-        let by_links = by_links.filter(|_| !self.is_stalled());
+        let by_links = look.time_left.filter(|_| !self.is_stalled());
         let left = pace::time_left(&self.chronicle.columns, column, by_links);
         column.expected_millis = left.map(|left| self.millis(now + left));
 
         let Some(deadline) = self.deadline else { return };
-        let slack = if self.is_late() { 1.0 } else { FORECAST_SLACK };
+        let slack = match (self.is_late(), look.is_scanning) {
+            (true, _) => 1.0,
+            (false, true) => FORECAST_SLACK_WHILE_SCANNING,
+            (false, false) => FORECAST_SLACK,
+        };
         let is_too_long = |left: Duration| now + left.div_f64(slack) > deadline;
         let seems_late = now > deadline || left.map_or(self.is_late(), is_too_long);
         if let Some(is_late) = self.late.see(seems_late, LOOKS_FOR_LATE) {

@@ -19,6 +19,7 @@ const RATE_MEMORY_LOOKS: f64 = 6.0;
 pub struct Look {
     /// From 0 to 1.
     pub fraction: f64,
+    pub is_scanning: bool,
     /// By the bytes that are left and the links' rates.
     pub time_left: Option<Duration>,
     /// Since this leader's schedule began.

@@ -12,14 +12,18 @@ const RECENT_PART: f64 = 0.25;
 const RECENT_MILLIS_MIN: u64 = 2000;
 /// Until this much is done, the links are still filling, and the pace says too little.
 const TELLING_PER_MILLION: u32 = 100_000;
+/// Until this much is done, or this much time has passed, any forecast is a wild one.
+const BEGUN_PER_MILLION: u32 = 30_000;
+const BEGUN_MILLIS: u64 = 300_000;
 
-/// `earlier` are the columns so far. Absent until some link has been measured.
+/// `earlier` are the columns so far. Absent while it is too early to tell.
 pub(crate) fn time_left(
     earlier: &[Column],
     now: &Column,
     by_links: Option<Duration>,
 ) -> Option<Duration> {
-    Some(by_links?.max(by_pace(earlier, now).unwrap_or_default()))
+    let has_begun = now.done_per_million >= BEGUN_PER_MILLION || now.at_millis >= BEGUN_MILLIS;
+    has_begun.then_some(by_links?.max(by_pace(earlier, now).unwrap_or_default()))
 }
 
 fn by_pace(earlier: &[Column], now: &Column) -> Option<Duration> {

@@ -140,6 +140,19 @@ fn the_forecast_follows_the_pace_when_the_links_promise_too_much() {
 }
 
 #[test]
+fn a_forecast_made_during_the_scan_is_doubted() {
+    let mut night = Night::new(4, 100);
+    (night.look.is_scanning, night.look.time_left) = (true, Some(Duration::from_secs(150)));
+    night.run(2, 0.01);
+    assert_eq!(night.seconds_left(), None);
+    night.run(10, 0.01);
+    assert_eq!((night.seconds_left(), night.chronicler.is_late()), (Some(150), false));
+    night.look.is_scanning = false;
+    night.run(5, 0.01);
+    assert_eq!(night.kinds(), [Kind::Late]);
+}
+
+#[test]
 fn a_new_leader_carries_on_though_its_clock_is_behind_and_its_workers_are_late() {
     let mut night = Night::new(4, 1000);
     night.look.workers[2] = sighting(0.1);

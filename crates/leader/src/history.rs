@@ -6,7 +6,7 @@ use lazyjoin_catalog::Command;
 use lazyjoin_chronicle::{Chronicle, Chronicler, Gauge, Kind, Look, Sighting};
 use lazyjoin_model::{JobId, Roster, Timestamp, WorkerId};
 use lazyjoin_placement::{Fleet, View};
-use lazyjoin_protocol::client::{Direction, Progress};
+use lazyjoin_protocol::client::{Direction, Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
 
 use crate::Cluster;
@@ -75,6 +75,7 @@ impl Join {
         let progress = self.schedule.progress(view);
         Look {
             fraction: progress.fraction.into(),
+            is_scanning: progress.phase == Phase::Scanning,
             time_left: progress.time_left,
             hot_partitions: self.schedule.hot_partitions(view),
             ..self.look_at_cluster(view.fleet, view.roster)

@@ -81,6 +81,7 @@ impl Leader {
         let end = |it: &Chronicle| {
             it.ended_at.unwrap_or(it.started_at + Duration::from_millis(last.at_millis))
         };
+        let is_overdue = job.request.deadline.is_some_and(|at| at < self.cluster.timestamp());
         Some(Gist {
             name: job.request.name.clone(),
             tables: request.tables.clone(),
@@ -94,6 +95,7 @@ impl Leader {
                 chronicle.map_or(0.0, |it| it.fraction() as f32)
             },
             deadline: job.request.deadline,
+            is_late: outcome.is_none() && (is_overdue || chronicle.is_some_and(|it| it.is_late)),
             started_at: chronicle.map(|it| it.started_at),
             expected_at: chronicle.and_then(Chronicle::expected_at).filter(|_| outcome.is_none()),
             ended_at: outcome.and(chronicle).map(end),

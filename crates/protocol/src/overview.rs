@@ -29,6 +29,8 @@ pub struct Gist {
     pub state: JoinState,
     pub fraction: f32,
     pub deadline: Option<Timestamp>,
+    /// Whether it has yet to end, and has missed its deadline or is clearly going to.
+    pub is_late: bool,
     pub started_at: Option<Timestamp>,
     pub expected_at: Option<Timestamp>,
     pub ended_at: Option<Timestamp>,

@@ -31,7 +31,7 @@ function readStory({ now, workers: roster, story }) {
 }
 
 // The answer to "will it finish in time?", with its tone.
-function standing({ state, deadline, expected_at, ended_at }, now) {
+function standing({ state, deadline, is_late, expected_at, ended_at }, now) {
   const isAfterDeadline = (at) => deadline != null && at > deadline;
   if (state === "failed") return ["Failed", "bad"];
   if (state === "cancelled") return ["Cancelled", "quiet"];
@@ -40,7 +40,8 @@ function standing({ state, deadline, expected_at, ended_at }, now) {
   if (isAfterDeadline(now)) return ["Late", "bad"];
   if (state === "waiting") return ["Waiting", "quiet"];
   if (deadline == null || expected_at == null) return ["Running", "fine"];
-  return isAfterDeadline(expected_at) ? ["Running late", "bad"] : ["On time", "good"];
+  if (!isAfterDeadline(expected_at)) return ["On time", "good"];
+  return is_late ? ["Running late", "bad"] : ["At risk", "slow"];
 }
 
 // Once the join has ended, a link is shown as it mostly was.

@@ -22,7 +22,7 @@ function drawVerdict(story, overview) {
 const be = (subjects, isNow) => (isNow ? ["is", "are"] : ["was", "were"])[Number(subjects !== 1)];
 const done = (gist) => `${Math.floor(100 * gist.fraction)}%`;
 
-function outlook({ gist, time, isRunning }, now) {
+function outlook({ gist, time, isRunning, phase }, now) {
   const { state, deadline, expected_at, ended_at } = gist;
   const against = (at) => deadline == null ? "" :
     `, ${span(Math.abs(deadline - at))} ${at > deadline ? "after" : "before"} its deadline of ${time(deadline)}`;
@@ -32,8 +32,9 @@ function outlook({ gist, time, isRunning }, now) {
   if (!isRunning) return `On ${day(ended_at)} at ${time(ended_at)}. Nothing was published.`;
   if (state === "waiting") return `It starts when an earlier join ends.${due}`;
   if (state === "stalled") return `It is getting no further.${due}`;
-  if (expected_at == null) return `No link has been measured yet.${due}`;
-  return `Expected at ${time(expected_at)}${against(expected_at)}.`;
+  if (expected_at == null) return `It is too early to tell when it will end.${due}`;
+  const caveat = phase === "scanning" ? " Until the scan ends, that errs on the late side." : "";
+  return `Expected at ${time(expected_at)}${against(expected_at)}.${caveat}`;
 }
 
 // Pairs of a tone and a sentence, the gravest first.

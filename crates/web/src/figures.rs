@@ -58,6 +58,7 @@ fn describe_joins(scrape: &mut Scrape, overview: &Overview) {
         matches!(gist.state, JoinState::Waiting | JoinState::Running | JoinState::Stalled)
     };
     gauge("join_running", "Whether it has yet to end", &|it| Some(is_running(it).into()));
+    gauge("join_late", "Whether it is missing its deadline", &|it| Some(it.is_late.into()));
     gauge("join_stalled", "Whether it is getting no further", &|it| is(it, JoinState::Stalled));
     gauge("join_failed", "Whether it has failed", &|it| is(it, JoinState::Failed));
     gauge("join_progress_ratio", "How much of it is done", &|it| Some(it.fraction.into()));

@@ -117,6 +117,7 @@ fn night(days_ago: u64, random: &mut StdRng) -> Gist {
         state: JoinState::Committed,
         fraction: 1.0,
         deadline: Some(started_at + ALLOWED),
+        is_late: false,
         started_at: Some(started_at),
         expected_at: None,
         ended_at: Some(started_at + length),

@@ -1,0 +1,87 @@
+# Seeing a join: the history, the forecast and the page
+
+The question at four in the morning is "will it finish in time, and if not, why?". All figures here
+were taken on a busy machine, in a build with little optimisation.
+
+## Where the history lives
+
+It must outlive the job and the leader, and must not grow with the job's length or with the years.
+
+- *In the leader's memory only* loses the very night on which a leader dies.
+- *In a file on each coordinator* needs its own replication and its own repair.
+- *Every sample in the quorum's log* is 2,000 rates every two seconds at 1,000 workers.
+
+So the leader keeps it in memory, and now and then logs a compact copy that replaces the last. Time is cut
+into at most 96 columns, which are paired when they run out. Every link keeps its totals, but only the 24 most
+troubled workers keep a strip over time. The gap between copies is a sixteenth of the join's age, and at
+most three minutes. A change of leader loses that much, and the page shows it as a gap.
+
+For two hours on 1,000 workers, with 143 links flapping throughout (`chronicle/tests/nights.rs`):
+
+| | |
+|---|---|
+| one compact copy | 48 kB |
+| logged during the night | 63 copies, 3.1 MB |
+| the quorum's state after 1,000 such nights | 1.7 MB |
+
+In the projection, with the real leader, keeping the history took 0.3% of a core at 1,000 workers and 0.2% at 400.
+Two thirds of that is adding up flows. To build what the page asks for took about 1.5 ms at 1,000 workers.
+
+## The forecast
+
+Placement already divides the bytes that are left by what the links carry. On 20 real workers under `lazy`
+that is good once the scan is over: at 16 s of a 30.5 s join it gave 13.6 s more. It failed in three ways.
+
+**It knew of nothing but links.** The forecast is now the longer of that figure and the pace over the last
+quarter of the join. Work that is lost does not count against the pace.
+
+**Under `even`, both were blind.** With one link at a fifth, the join reached 95% in 32 s and ended at 123 s.
+It was called on time for a 45 s deadline until about 40 s. The pace can only see a crawl once it has begun. Now
+a crawling link's whole fixed share is counted, and the next run (128 s) was forecast at 140 s after 7 s. That
+figure wanders with the link's estimate, between 88 and 215 s.
+
+**It runs long during the scan,** because links that are not yet full seem slow. A projected calm night of
+16 TB on 400 workers ended at 660 s:
+
+| Done | 4% | 12% | 20% | 31% | 54% | 86% |
+|---|---|---|---|---|---|---|
+| Forecast end, s | 1263 | 1128 | 988 | 674 | 658 | 649 |
+
+At 1,000 workers the forecast at 1% was 17,405 s, for a join of 140 s. On 20 real workers, three joins that met
+their deadline had each been warned of missing it. We did not find a sound way to correct the early figure, so
+it is doubted instead. There is none before 3%. A warning needs the forecast to be late even at half the
+time left during the scan, and at four fifths after it. In between, the page says "At risk".
+
+## What counts as a slow link
+
+Placement calls a link slow below 65% of the usual rate, and is quick to do so, since a mistake costs it little.
+The first page believed that after three looks, and a calm night showed four slow links out of 20. Now a link
+below a quarter is believed after three looks, and any other after twelve. The last estimate alone also showed
+12.3 Mbit/s on a link of 5, so the page shows a running mean.
+
+## The page
+
+A row of cells for each link is clear at 20 workers. A thousand such rows would not be, so a large cluster gets a
+map of tiles in rack order, where a bad rack is a streak, and a table with the troubled first.
+
+The page gets its data through the ordinary client. That one choice makes every coordinator serve it, carries it
+through a change of leader, and makes `--report` the same code with the data built in. Data becomes text nodes
+only, under a policy that allows no other script.
+
+Looking at real nights found what no test had asked. A new leader reported 100% done until its first review, on
+the command line too. Two labels ran into each other when the finish was near the deadline.
+
+## The port
+
+It is hyper on the node's own threads: an idle worker had 4 threads with `--http` and 4 without. A framework's
+accept loop takes every connection, so this one is our own. It takes one each millisecond, into a lobby of 128
+that evicts the oldest, as the cluster's port does. Without the token, the page is a form of under 2 kB.
+
+| Eight threads flooding a worker | Its CPU, of one core | Descriptors | `/healthz` meanwhile, median and worst |
+|---|---|---|---|
+| idle connections | 2% | 140 | 0.6 ms, 137 ms |
+| random bytes | 10% | 14 | 9 ms, 17 ms |
+| `/metrics` | 14% | 14 | 9 ms, 19 ms |
+
+No health check failed. A flood of well over 1,000 connections a second would fill the kernel's queue and delay
+them, so keep the port from such strangers if a failed check restarts the node.
