@@ -25,7 +25,7 @@ For two hours on 1,000 workers, with 143 links flapping throughout (`chronicle/t
 | the quorum's state after 1,000 such nights | 1.7 MB |
 
 In the projection, with the real leader, keeping the history took 0.3% of a core at 1,000 workers and 0.2% at 400.
-Two thirds of that is adding up flows. To build what the page asks for took about 1.5 ms at 1,000 workers.
+That is 1.5% of the leader's work at 400. About two thirds of it is adding up flows. To build what the page asks for took about 1.5 ms at 1,000 workers.
 
 ## The forecast
 
@@ -69,7 +69,8 @@ through a change of leader, and makes `--report` the same code with the data bui
 only, under a policy that allows no other script.
 
 Looking at real nights found what no test had asked. A new leader reported 100% done until its first review, on
-the command line too. Two labels ran into each other when the finish was near the deadline.
+the command line too. Two labels ran into each other when the finish was near the deadline. The real
+leader's projected night on 1,000 workers buried the verdict under one warning for each worker.
 
 ## The port
 

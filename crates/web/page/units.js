@@ -31,8 +31,8 @@ function clock(at, withSeconds) {
 
 const day = (at) => new Date(at).toLocaleDateString("en-GB", { dateStyle: "medium" });
 
-// The first few names, and how many more there are.
+// A few names, or else the first and how many more there are.
 function someOf(names, others = 0) {
-  const more = Math.max(names.length - 3, 0) + others;
-  return names.slice(0, 3).join(", ") + (more > 0 ? ` and ${number(more)} more` : "");
+  const total = names.length + others;
+  return total <= 3 ? names.join(", ") : `${names[0]} and ${number(total - 1)} more`;
 }

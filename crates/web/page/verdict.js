@@ -1,5 +1,7 @@
 // The top of the page: will the join finish in time, and if not, why?
 
+const WARNINGS_SHOWN = 3;
+
 function drawVerdict(story, overview) {
   const { gist } = story, [headline, tone] = standing(gist, overview.now);
   document.title = `${headline}${story.isRunning ? ` ${done(gist)}` : ""} · ${gist.name}`;
@@ -43,17 +45,28 @@ function reasons(story, { joins, now }) {
   const rivals = joins.filter((join) => join.state === "running" && join.name !== gist.name);
   const wasted = traffic.resent_bytes / (traffic.shuffled_bytes + traffic.copied_bytes);
   const hot = story.chronicle.incidents.kept.findLast((incident) => incident.kind === "hot_keys");
-  const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
   return [
     ...story.obstacles.map((obstacle) => ["bad", sentence(obstacle)]),
     lostWorkers(story),
     ...WAYS.map((way) => slowLinks(story, way)),
-    ...story.warnings.filter((it) => !it.endsWith("its deadline")).slice(0, 4).map((it) => ["slow", sentence(it)]),
+    ...warnings(story).map((text) => ["slow", text]),
     isRunning && rivals.length > 0 && ["slow", `The links also carry ${someOf(rivals.map((it) => it.name))}.`],
     wasted > 0.05 && ["slow", `${percent(wasted)} of the traffic was thrown away and sent again.`],
     hot && ["hot", `Hot keys: ${hot.detail}. That work is cut across workers.`],
     linkUse(story, gist.deadline != null && Math.max(gist.expected_at, gist.ended_at ?? now) > gist.deadline),
   ].filter(Boolean);
+}
+
+// A text that does not begin with a word begins with an address or a path, which keeps its case.
+const beginsWithWord = (text) => /^[a-z]+ /.test(text);
+const sentence = (text) => `${beginsWithWord(text) ? text[0].toUpperCase() : text[0]}${text.slice(1)}.`;
+
+// Those about the whole join come before those about one worker, of which there may be many.
+function warnings(story) {
+  const all = story.warnings.filter((text) => !text.endsWith("its deadline"));
+  all.sort((a, b) => beginsWithWord(b) - beginsWithWord(a));
+  const shown = view.allWarnings ? all : all.slice(0, WARNINGS_SHOWN);
+  return present([shown.map(sentence), shown.length < all.length && more("allWarnings", count(all.length, "warning"))]);
 }
 
 function lostWorkers({ workers, isRunning }) {
@@ -69,12 +82,12 @@ function slowLinks({ workers, typical, isRunning, gist, start, end }, way) {
   slow.sort((a, b) => a[way].slow_bytes_per_second - b[way].slow_bytes_per_second);
   const speed = `${rate(slow[0][way].slow_bytes_per_second)} of the usual ${rate(typical)}`;
   const who = slow.length === 1
-    ? `${slow[0].address} ${be(1, isRunning)} slow ${way}, at ${speed}. It has`
-    : `${number(slow.length)} links ${be(2, isRunning)} slow ${way}${inOneRack(slow)}. The worst, ${slow[0].address}, ${be(1, isRunning)} at ${speed}. They have`;
+    ? `${slow[0].address} ${be(1, isRunning)} slow ${way}, at ${speed}. Its`
+    : `${number(slow.length)} links ${be(2, isRunning)} slow ${way}${inOneRack(slow)}. The worst, ${slow[0].address}, ${be(1, isRunning)} at ${speed}. Their`;
   const bytes = (workers) => sum(workers.map((worker) => worker[way].bytes));
   const share = percent(bytes(slow) / (bytes(workers) || 1), 1), even = percent(slow.length / workers.length, 1);
   const cure = gist.placement === "lazy" ? "" : " Only lazy placement moves work off a slow link.";
-  return ["slow", `${who} carried ${share} of the bytes; an even share is ${even}.${cure}`];
+  return ["slow", `${who} share is ${share}, where ${even} is even.${cure}`];
 }
 
 // Many slow links in one rack point to its switch.

@@ -72,10 +72,35 @@ fn it_follows_a_bad_night_through_a_lost_worker_and_a_lost_leader() {
         browser.sees("#cluster", &["saved"]);
         browser.sees("#verdict h1", &["Committed"]);
         browser.evaluate("document.querySelector('#incidents button')?.click()");
-        browser.sees("#incidents li", &["Slow inbound", &slow]);
+        browser.sees("#incidents li", &["Slow inbound"]);
         browser.sees("#incidents li", &["Worker lost", &lost]);
         browser.inspect("report");
     });
+}
+
+#[test]
+fn it_says_why_a_join_has_stalled_or_failed() {
+    let cluster = Cluster::start(ClusterSpec { http: true, ..spec(2) }).unwrap();
+    let shell = Shell::new().on(&cluster);
+    shell.load_samples();
+    let token = fs::read_to_string(cluster.keys_dir().join("page.token")).unwrap();
+    let mut browser = Browser::start();
+    let address = cluster.http_address(Node::Coordinator(0));
+    browser.open(&format!("http://{address}/#token={}", token.trim()));
+
+    cluster.kill(Node::Worker(1));
+    let lost = cluster.address(Node::Worker(1)).to_string();
+    let patient = shell.spawn(&format!("{JOIN} --job-id patient --patience 1h --deadline 1h"));
+    browser.sees("#verdict h1", &["Stalled"]);
+    browser.sees("#why li", &["not heard from", &lost]);
+    browser.inspect("stalled");
+    shell.ok("cancel patient");
+    patient.exits(1);
+    browser.sees("#verdict h1", &["Cancelled"]);
+
+    shell.fails(&format!("{JOIN} --patience 1s"), 1, &[&lost]);
+    browser.sees("#verdict", &["Failed", "Nothing was published", &lost]);
+    browser.inspect("failed");
 }
 
 #[test]
