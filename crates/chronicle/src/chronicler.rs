@@ -227,7 +227,7 @@ impl Chronicler {
 
     fn foresee(&mut self, now: Timestamp, look: &Look, column: &mut Column) {
         let before = self.chronicle.last_column().map_or(0, |last| last.done_per_million);
-        let has_gained = column.done_per_million > before;
+        let has_gained = column.done_per_million > before || look.is_computing;
         self.looks_without_gain = if has_gained { 0 } else { self.looks_without_gain + 1 };
         let by_links = look.time_left.filter(|_| !self.is_stalled());
         let left = pace::time_left(&self.chronicle.columns, column, by_links);

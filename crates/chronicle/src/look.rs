@@ -20,6 +20,8 @@ pub struct Look {
     /// From 0 to 1.
     pub fraction: f64,
     pub is_scanning: bool,
+    /// Whether some scan or join is getting further, which `fraction` shows only when that ends.
+    pub is_computing: bool,
     /// By the bytes that are left and the links' rates.
     pub time_left: Option<Duration>,
     /// Since this leader's schedule began.

@@ -134,6 +134,10 @@ fn the_forecast_follows_the_pace_when_the_links_promise_too_much() {
     night.run(50, 0.001);
     assert!(night.seconds_left().unwrap().abs_diff(450) < 5 && night.chronicler.is_late());
 
+    night.look.is_computing = true;
+    night.run(20, 0.0);
+    assert!(!night.chronicler.is_stalled());
+    night.look.is_computing = false;
     night.run(20, 0.0);
     assert!(night.chronicler.is_stalled() && night.chronicler.is_late());
     assert_eq!(night.seconds_left(), None);

@@ -1,6 +1,7 @@
 //! Keeps the chronicle of each running join, and holds its forecast against its deadline.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lazyjoin_catalog::Command;
 use lazyjoin_chronicle::{Chronicle, Chronicler, Gauge, Kind, Look, Sighting};
@@ -11,6 +12,9 @@ use lazyjoin_protocol::session::Heartbeat;
 
 use crate::Cluster;
 use crate::join::Join;
+
+/// Longer than any gap between heartbeats.
+const MARK_FRESH_FOR: Duration = Duration::from_secs(3);
 
 impl Cluster {
     pub(crate) fn timestamp(&self) -> Timestamp {
@@ -76,6 +80,10 @@ impl Join {
         Look {
             fraction: progress.fraction.into(),
             is_scanning: progress.phase == Phase::Scanning,
+            is_computing: self
+                .evidence
+                .marked_at
+                .is_some_and(|at| view.fleet.now() < at + MARK_FRESH_FOR),
             time_left: progress.time_left,
             hot_partitions: self.schedule.hot_partitions(view),
             ..self.look_at_cluster(view.fleet, view.roster)

@@ -20,7 +20,7 @@ pub(crate) struct Evidence {
     headway: Headway,
     marks: Marks,
     /// When a scan or a join last set a mark, which may yet turn out to be progress.
-    marked_at: Option<Duration>,
+    pub marked_at: Option<Duration>,
     /// At each, the count of steps starts afresh, through no fault of anyone.
     milestones: u64,
     queued_since: BTreeMap<WorkerId, Duration>,
