@@ -24,7 +24,14 @@ On 20 workers with `--bandwidth 16Mbit`, 205 MB came from versitygw and 172 MB w
 
 That is 1.39 and 1.19 times as long, far from the 1.05 that is possible. Much of the loss is in the scan, which ended at
 10.1 and 9.4 s and not at 7.2 and 7.0 s. The slow worker finished no scan. Link rates are
-judged by traffic between workers alone, so nothing sees a slow download. A link that is slow only outbound was not measured.
+judged by traffic between workers alone, so nothing sees a slow download.
+
+With only one worker's uploads at a tenth, through a proxy, the join took 18.1 and 18.3 s against 15.2. That worker received 2.8 MiB of blocks
+where others had 9 or 10, though no rate showed it to be slow. With a wrong key on one worker, it took 16.2 s. That worker scanned nothing, but
+kept being given claims, and 9.6 MB were sent again.
+
+An upload or a download that makes no step for 15 s is taken for a hung thread, and its work is offered to others. A part is 5 MiB, so
+uplinks of a few Mbit/s would all look hung.
 
 ## Two commit points
 
@@ -66,4 +73,17 @@ message are passed on. The test server echoes the token on purpose, and the test
 Faults at random times would almost never hit the few milliseconds of a commit. So the test server holds a request at a chosen step, and
 the faults strike then: kills, pauses and wipes of the leader, kills and pauses of workers, cancels, outages, throttling and another writer.
 
-CHAOS
+| Run | Joins | Committed | Of those, after a refused cancel | Cancelled | Lost to another writer | Violations |
+|---|---|---|---|---|---|---|
+| `chaos delta --seed 2 --clusters 8 --rounds 18` | 288 | 239 | 16 | 38 | 11 | 0 |
+| `chaos delta --seed 3 --clusters 10 --rounds 18` | 360 | 303 | 16 | 46 | 11 | 0 |
+
+It found no bug, so two were planted. Accepting a cancel after the intent gave 9 violations in four rounds, and disowning one's own write
+gave 7. The second also showed what is at stake: the job that "failed" had its segments tidied away from under a published version.
+
+The simulator and the model check know nothing of S3. In particular, no test shows that the write waits for the witnesses.
+
+## A wrong guess
+
+A plain `http://` endpoint was assumed to need no certificates. The HTTP client loads them anyway, and would not start where there are
+none, as in a bare container. The tests now run without any.

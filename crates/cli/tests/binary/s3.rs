@@ -86,6 +86,15 @@ fn tables_in_s3_mix_with_the_clusters_own() {
     shell.check_table("kept", "left");
     shell.ok("join scans parcels --on id --how right --into s3://lake/deep/er/out");
     lake.check_delta("deep/er/out", 0, "right");
+
+    // More objects than one worker is asked to describe.
+    for row in 0..150 {
+        let columns = [("id", numbers(row..row + 100)), ("depot", texts(row..row + 100))];
+        samples::write(&shell.path(&format!("scans/more/{row}.parquet")), columns);
+    }
+    lake.s3.put(&shell.path("scans"), "scans").unwrap();
+    shell.ok(JOIN);
+    lake.check_delta("out", 0, "inner");
 }
 
 #[test]
