@@ -10,6 +10,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Predicates, selections and hive-style folders](predicates.md)
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)
+- [CPU for each row](cpu.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)
 - [Whole partitions, or a streamed big side](streaming-the-big-side.md)

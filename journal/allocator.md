@@ -38,3 +38,7 @@ No glibc setting gave the memory back after a job. At 64MiB a worker still held 
 thread looks twice a second, and calls `malloc_trim` if the process is idle, or within 24 MiB of its bound. Six seconds
 after the join, workers then held 20 MiB (64MiB, 2 threads), 24 MiB (256MiB, 4 threads) and 27 to 28 MiB (32 threads).
 A worker that has had no job holds 13 MiB.
+
+## Since
+
+Buffers from 64 KiB no longer come from glibc, which now has at most ten arenas and trims from 1 MiB. See [cpu.md](cpu.md).

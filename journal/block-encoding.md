@@ -80,7 +80,8 @@ The profile is flat. On TPC-H zstd takes 30%, and nothing of ours more than 4%.
 
 - **A wrong guess.** Copying, comparing and hashing short strings looked bound by mispredicted branches on
   their length. Handling each as a masked window of 32 bytes was 6% *slower* on both data sets. With every
-  hardware thread busy, the count of instructions seems to be what matters. It was thrown away.
+  hardware thread busy, the count of instructions seems to be what matters. It was thrown away, and came back
+  later behind the cache below ([cpu.md](cpu.md)).
 - **What worked.** Rows from one dictionary entry share its bytes, and a small cache keyed by their place
   skips hashing and copying them again. With some tighter loops, that saved 13% on TPC-H and 6% on Zipf.
 - Building for `x86-64-v3` with one codegen unit saves 5-6% more. It is not the default.
