@@ -61,6 +61,14 @@ The first run of 100,000 seeds with those cures had four failures.
 | 583, 53587, 57003 | Made by the cures. A worker with a full disk scanned in memory, so it was never benched for long, and took every claim. And the job neither ended nor failed, most likely since each widening and narrowing counted as progress. | A scan does not speak for a full disk. A window widens only if the ledger has gained since it last did. |
 | 36890 | Both sides of a key were hot. Its partition was cut into thousands of single pairs of splits, each of which repeated its rows. | A grid may cost at most four times the whole partition, unless a claim has proved too large. |
 
+The second run of 100,000 had one failure. In seed 49424 a job that could not succeed outlived its patience. A new mark put off the failure for a fifth of the patience,
+and its doomed joins seem to have set one often enough. Now it does so for 2 s, and that seed passes. After this change only seeds 0 to 2,999, the first 300 sluggish ones,
+and a run from seed 3,000 were repeated (20000 seeds, 205.7 simulated hours, 0 failed). The model check passes, with 956,361 states.
+
+**One sluggish seed of 1,500 still fails.** Seed 1000001149 exceeds the second bound of 1,023 s. Its scratch needs at least seven windows, and each scan takes 140 s.
+The bound has no term for the scans that short scratch forces. But the job also scans once more for one partition that it left behind, and once for a widening that fails.
+The bound was left as it is.
+
 ## Copies that nobody lists
 
 The oracle again demands that a healthy worker is listed for exactly the copies that it has. 5 of 25,000 seeds failed. In the one that was traced, a repair had written

@@ -15,6 +15,10 @@ use crate::join::Join;
 use crate::marks::Marks;
 use crate::watch::Headway;
 
+/// Two heartbeats at the slowest pace. Any longer, and doomed attempts that each set a mark and end
+/// could put off the failure between them.
+const PROMISING_FOR: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct Evidence {
     headway: Headway,
@@ -69,7 +73,7 @@ impl Join {
             self.advance(at, cluster);
         }
         let is_promising = self.evidence.headway.is_record(steps)
-            || self.evidence.marked_at.is_some_and(|at| now < at + spell);
+            || self.evidence.marked_at.is_some_and(|at| now < at + spell.min(PROMISING_FOR));
         if self.watch.has_expired(cluster) && !is_promising {
             let view = cluster.view(self.job).expect("it is running");
             let mut obstacles = self.schedule.obstacles(view);
