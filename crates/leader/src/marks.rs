@@ -7,13 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, SegmentId, SplitId, WorkerId};
+use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct Marks {
     /// Steps compare only on one worker, and a split has few holders.
     scans: BTreeMap<(SplitId, WorkerId), Mark>,
-    joins: BTreeMap<SegmentId, (Cover, Mark)>,
+    /// By first partition, so that a new claim is held against its neighbours only.
+    joins: BTreeMap<u32, BTreeMap<SegmentId, (Cover, Mark)>>,
+    partitions_max: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -32,11 +34,15 @@ impl Marks {
     /// A new claim inherits the marks of all that had any of its cells.
     pub fn of_join(&mut self, claim: SegmentId, cover: Cover) -> &mut Mark {
         let mut first = Mark::default();
-        if !self.joins.contains_key(&claim) {
-            let earlier = self.joins.values().filter(|(other, _)| other.overlaps(cover));
+        let Span { start, end } = cover.partitions;
+        if !self.joins.get(&start).is_some_and(|claims| claims.contains_key(&claim)) {
+            let near = self.joins.range(start.saturating_sub(self.partitions_max)..end);
+            let near = near.flat_map(|(_, claims)| claims.values());
+            let earlier = near.filter(|(other, _)| other.overlaps(cover));
             first.steps_max = earlier.map(|(_, mark)| mark.steps_max).max().unwrap_or(0);
+            self.partitions_max = self.partitions_max.max(cover.partitions.len());
         }
-        &mut self.joins.entry(claim).or_insert((cover, first)).1
+        &mut self.joins.entry(start).or_default().entry(claim).or_insert((cover, first)).1
     }
 }
 
@@ -55,7 +61,7 @@ impl Mark {
 
 #[cfg(test)]
 mod tests {
-    use lazyjoin_model::{JobId, Sides, Span};
+    use lazyjoin_model::{JobId, Sides};
 
     use super::*;
 

@@ -27,6 +27,10 @@ use crate::upkeep::Upkeep;
 use crate::window::Window;
 use crate::{ByWorker, Copies, Shares, Step, View};
 
+/// A join with many splits and a long way to go gains nothing from a review at every tick.
+const REVIEW_GAP_PER_SPLIT_SECONDS: f64 = 30e-6;
+const REVIEW_GAP_PART: f64 = 1.0 / 400.0;
+
 #[derive(Clone, Debug)]
 pub struct Schedule {
     pub(crate) job: JobId,
@@ -52,6 +56,7 @@ pub struct Schedule {
     /// Until the first review, workers are only saying what they hold.
     pub(crate) is_started: bool,
     announced_at: Duration,
+    review_due_at: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -105,11 +110,19 @@ impl Schedule {
             named_sharing: 0,
             is_started: false,
             announced_at: Duration::ZERO,
+            review_due_at: Duration::ZERO,
         }
     }
 
     /// Looks at everything afresh. It is due with each of the fleet's ticks.
     pub fn review(&mut self, view: View, out: &mut Vec<Step>) {
+        if view.fleet.now() < self.review_due_at {
+            return;
+        }
+        let splits = view.ledger.extent().splits;
+        let gap_seconds = (f64::from(splits.left + splits.right) * REVIEW_GAP_PER_SPLIT_SECONDS)
+            .min(self.outlook.seconds_left.max(0.0) * REVIEW_GAP_PART);
+        self.review_due_at = view.fleet.now() + Duration::from_secs_f64(gap_seconds);
         self.is_started = true;
         self.shares.review(view.fleet);
         self.slide_window(view, out);
@@ -133,6 +146,7 @@ impl Schedule {
         view: View,
         out: &mut Vec<Step>,
     ) {
+        self.review_due_at = Duration::ZERO;
         self.senders.forget(worker);
         self.copies.forget(worker);
         self.upkeep.trust(worker);
