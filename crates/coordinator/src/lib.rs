@@ -2,11 +2,13 @@
 //! decision. It never sees a row.
 
 mod clients;
+mod lane;
 mod probe;
 mod sessions;
 mod term;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use lazyjoin_catalog::{Batch, Catalog};
 use lazyjoin_model::{Address, Seating};
@@ -17,6 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::lane::Lane;
 pub use crate::probe::Probe;
 use crate::term::Term;
 
@@ -42,11 +45,14 @@ pub enum StartError {
     Listen(#[from] WireError),
     #[error(transparent)]
     Quorum(#[from] lazyjoin_quorum::StartError),
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] std::io::Error),
 }
 
 pub struct Coordinator {
     listener: Listener,
     node: Node,
+    leader_lane: Lane,
 }
 
 /// What every connection needs.
@@ -55,6 +61,7 @@ struct Node {
     address: Address,
     one_copy: bool,
     quorum: Quorum<Replica>,
+    quorum_lane: Arc<Lane>,
     /// The term that this coordinator leads, if any.
     term: watch::Sender<Option<Term>>,
 }
@@ -71,10 +78,16 @@ impl Coordinator {
             peers: config.peers,
             data: config.data,
         };
-        let quorum = Quorum::start(seat, security).await?;
-        let node =
-            Node { address, one_copy: config.one_copy, quorum, term: watch::Sender::new(None) };
-        Ok(Coordinator { listener, node })
+        let (quorum_lane, leader_lane) = (Arc::new(Lane::new("quorum")?), Lane::new("leader")?);
+        let quorum = quorum_lane.run(Quorum::start(seat, security)).await?;
+        let node = Node {
+            address,
+            one_copy: config.one_copy,
+            quorum,
+            quorum_lane,
+            term: watch::Sender::new(None),
+        };
+        Ok(Coordinator { listener, node, leader_lane })
     }
 
     pub fn address(&self) -> Address {
@@ -89,7 +102,7 @@ impl Coordinator {
     pub async fn run(mut self, shutdown: CancellationToken) {
         tracing::info!(address = %self.node.address, "the coordinator is listening");
         let mut tasks = JoinSet::new();
-        tasks.spawn(term::lead_whenever_elected(self.node.clone()));
+        tasks.spawn_on(term::lead_whenever_elected(self.node.clone()), self.leader_lane.handle());
         let quorum = self.node.quorum.clone();
         let mut drained = std::pin::pin!(async {
             shutdown.cancelled().await;
@@ -99,7 +112,10 @@ impl Coordinator {
             tokio::select! {
                 () = &mut drained => break,
                 connection = self.listener.accept() => {
-                    if tasks.len() < CONNECTIONS_MAX || connection.purpose() == Purpose::Quorum {
+                    if connection.purpose() == Purpose::Quorum {
+                        let lane = self.node.quorum_lane.handle();
+                        tasks.spawn_on(self.node.clone().serve(connection), lane);
+                    } else if tasks.len() < CONNECTIONS_MAX {
                         tasks.spawn(self.node.clone().serve(connection));
                     }
                 }
@@ -127,6 +143,11 @@ impl Node {
         if let Err(error) = ended {
             tracing::trace!(%error, "a connection ended");
         }
+    }
+
+    async fn still_leads(&self, term: u64) -> bool {
+        let quorum = self.quorum.clone();
+        self.quorum_lane.run(async move { quorum.confirm(term).await.is_ok() }).await
     }
 
     fn standing(&self) -> Standing {

@@ -23,7 +23,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
         let term = node.term.borrow().clone();
         // A worker must not take up with a leader that was deposed before the worker read its mark.
         let term = match term {
-            Some(term) if node.quorum.confirm(term.number).await.is_ok() => term,
+            Some(term) if node.still_leads(term.number).await => term,
             _ => {
                 connection.send(&Greeting::Elsewhere { leader: node.leader_hint() }).await?;
                 continue;

@@ -20,6 +20,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{Node, Replica};
 
 const CALLS_QUEUED_MAX: usize = 4096;
+/// Workers hear nothing while calls are handled, and would take a long silence for a death.
+const CALLS_AT_ONCE_MAX: usize = 128;
 /// A worker this far behind is hung up on. It is brought up to date when it calls again.
 const ORDERS_QUEUED_MAX: usize = 65_536;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -100,12 +102,15 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     let (sender, mut calls) = mpsc::channel(CALLS_QUEUED_MAX);
     node.term.send_replace(Some(Term { cluster, number: term, calls: sender }));
 
+    let lane = node.quorum_lane.handle();
     let (mut errands, mut batch, mut tick_at) = (JoinSet::new(), Vec::new(), Instant::now());
     loop {
         for action in shell.leader.take_actions() {
             match action {
-                Action::Log(batch) => drop(errands.spawn(log(node.quorum.clone(), term, batch))),
-                Action::Confirm => drop(errands.spawn(confirm(node.quorum.clone(), term))),
+                Action::Log(batch) => {
+                    drop(errands.spawn_on(log(node.quorum.clone(), term, batch), lane))
+                }
+                Action::Confirm => drop(errands.spawn_on(confirm(node.quorum.clone(), term), lane)),
                 Action::Order(worker, order) => shell.send(worker, order),
                 Action::EndSession(worker) => drop(shell.lines.remove(&worker)),
                 Action::Reply(ticket, reply) => shell.reply(ticket, *reply),
@@ -121,7 +126,7 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
                 tick_at = Instant::now() + shell.leader.tick_interval();
             }
             Some(input) = errands.join_next() => shell.handle(input.expect("an errand panicked")),
-            _ = calls.recv_many(&mut batch, CALLS_QUEUED_MAX) => {
+            _ = calls.recv_many(&mut batch, CALLS_AT_ONCE_MAX) => {
                 batch.drain(..).for_each(|call| shell.take(call));
             }
         }

@@ -5,7 +5,6 @@
 //! partition may be too large by itself, and then the window takes only some of its splits.
 
 use lazyjoin_model::{Cover, Extent, How, Span};
-use lazyjoin_protocol::client::WorkerState;
 use lazyjoin_protocol::session::{JobOrder, Order};
 
 use crate::senders::Scope;
@@ -168,8 +167,9 @@ fn room_bytes(view: View) -> Option<f64> {
     let capacities = view.fleet.live().filter_map(|worker| view.fleet.capacity(worker));
     let mut room: Vec<_> = capacities.map(|capacity| capacity.run_bytes_max).collect();
     room.sort_unstable();
-    // A new window drops every run, so workers that may just be late for a new leader count too.
-    let workers = view.roster.iter().filter(|&(id, _)| view.fleet.state(id) != WorkerState::Down);
+    // A new window drops every run, and absent workers may just be late for a new leader. If they
+    // are not, a full scratch narrows the window.
+    let workers = view.roster.staying();
     // One worker with little room sheds its splits. It is the usual worker that counts.
     Some(*room.get(room.len() / 2)? as f64 * workers.count() as f64 / RUN_BYTES_PER_INPUT_BYTE)
 }
