@@ -95,7 +95,7 @@ impl Transfers {
         let is_healthy = |peer: usize| !weather.is_gone[peer] && !slow.contains(&peer);
         let mut occupied = self.pulls.iter().map(|pull| pull.lanes(self.lane_bytes)).sum::<f64>()
             - slow.len().min(STRAGGLERS_MAX) as f64;
-        let before = self.pulls.len();
+        let (before, mut ready) = (self.pulls.len(), 0);
         for open in &mut self.claims {
             open.plan(job, &self.order);
             while occupied < lanes - 0.5
@@ -110,11 +110,14 @@ impl Transfers {
                     self.pulls.push(pull);
                 }
             }
+            // Planning every claim whenever a source changes would stall the model for seconds.
+            ready += open.due().filter(|&peer| is_healthy(peer)).count();
+            if occupied >= lanes - 0.5 && ready >= PULLS_READY + self.pulls.len() - before {
+                break;
+            }
         }
         // A step's worth more than a real worker keeps ready, since a claim takes a step to come.
-        let enough = PULLS_READY + self.pulls.len() - before;
-        let due = self.claims.iter().flat_map(Fetching::due);
-        let is_short = due.filter(|&it| is_healthy(it)).nth(enough - 1).is_none();
+        let is_short = ready < PULLS_READY + self.pulls.len() - before;
         for _ in 0..(weather.seconds / SMALL_PULL_GAP.as_secs_f64()) as usize {
             self.turn = (self.turn + 1) % self.order.len();
             let from = self.order[self.turn];
@@ -167,8 +170,8 @@ impl Transfers {
             |it: &mut Transfer<_>| it.bytes_left <= 0.0 || is_gone[it.from] || is_unlisted(it.from);
         let mut whole = Vec::new();
         for Transfer { of: (id, portion), bytes_left, .. } in self.pulls.extract_if(.., is_over) {
-            let open = self.claims.iter_mut().find(|open| open.claim.id == id);
-            let open = open.expect("a claim outlives its pulls");
+            // A claim that lacked no more than rounding explains has not waited for it.
+            let Some(open) = self.claims.iter_mut().find(|it| it.claim.id == id) else { continue };
             if bytes_left <= 0.0 {
                 open.receive(&portion);
                 whole.push(portion);

@@ -13,6 +13,8 @@ use super::session::{Arrival, Departure};
 use crate::scale::crew::Crew;
 
 const STEP: Duration = Duration::from_millis(50);
+/// A model that is short of processor time falls behind the clock, and keeps up its heartbeats.
+const STEP_MAX: Duration = Duration::from_millis(250);
 
 pub struct Conductor {
     crew: Crew,
@@ -61,7 +63,8 @@ impl Conductor {
             if began.elapsed() >= before + STEP {
                 arrivals.try_iter().for_each(|(worker, arrival)| self.take(worker, arrival));
                 let now = began.elapsed();
-                self.crew.advance(now - std::mem::replace(&mut before, now), now);
+                let step = now - std::mem::replace(&mut before, now);
+                self.crew.advance(step.min(STEP_MAX), now);
                 self.send_events();
             }
         }
