@@ -77,6 +77,8 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
             let worker = Worker::start(config, security).await?;
             let site = WorkerSite(worker.pulse());
             let (drain, shutdown) = (worker.drain(), CancellationToken::new());
+            // On the runtime's own threads, a transfer that ends wakes the dispatcher without a switch.
+            let working = AbortOnDropHandle::new(tokio::spawn(worker.run(shutdown.clone())));
             let stopping = async {
                 signal.cancelled().await;
                 drain.cancel();
@@ -86,7 +88,7 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
                 std::future::pending().await
             };
             tokio::select! {
-                ending = beside_http(args.node.http, site, worker.run(shutdown.clone())) => Ok(ending??),
+                ending = beside_http(args.node.http, site, working) => Ok(ending?.expect("a panic ends the process")?),
                 never = stopping => never,
             }
         };
@@ -139,7 +141,7 @@ impl Allowance {
         command: impl AsyncFnOnce(CancellationToken) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
         // Encrypting and moving bytes costs a small part of what joining them does.
-        let io_threads = (self.threads / 8).clamp(2, 8);
+        let io_threads = (self.threads / 8).clamp(self.threads.min(2), 8);
         allocator::supervise(self.memory_bytes, self.threads, || process::run(io_threads, command))
     }
 }

@@ -34,7 +34,7 @@ pub use objects::{Intent, JOB_FOLDER_PREFIX, Leftovers, Object, Url};
 pub use partitioning::{Fingerprint, KeySample, Partitioning};
 pub use plan::{Homes, Plan, Split};
 pub use region::Region;
-pub use roster::{Losses, Member, Roster, witnesses_needed};
+pub use roster::{CROWD_WORKERS_MIN, Losses, Member, Roster, witnesses_needed};
 pub use seating::Seating;
 pub use side::{Side, Sides};
 pub use span::Span;

@@ -170,3 +170,6 @@ mod tests {
         assert_eq!(roster.retired.len(), RETIRED_MAX);
     }
 }
+
+/// From this size on, a cluster is a *crowd*: one small pull from each worker can swamp a link.
+pub const CROWD_WORKERS_MIN: usize = 32;

@@ -22,6 +22,8 @@ const OPEN_CLAIMS_MIN: usize = 3;
 /// Claims that are fetched and not yet copied. More than this, and the receiver is held up by its
 /// processors or its outbound link rather than its inbound one.
 const UNSENT_CLAIMS_MAX: f64 = 10.0;
+/// A probe fills the queue of a link that is still slow, so this many of their lengths lie between.
+const PROBES_APART: u32 = 10;
 /// Sizes are estimates, so part of a receiver's room for blocks is left free.
 const BLOCK_ROOM_USED: f64 = 0.6;
 
@@ -51,6 +53,7 @@ impl Schedule {
             && self.claims.of(worker).any(|open| open.is_local);
         if !receiver.hungry
             || is_resting
+            || self.senders.is_lending(worker)
             || is_due_home
             || receiver.cut_off
             || !view.fleet.takes_work(worker)
@@ -66,7 +69,9 @@ impl Schedule {
         let cost = self.sizes.cost(cover);
         let is_due = match self.shares.are_fixed() {
             true => self.is_within_quota(worker, cost, view),
-            false => self.would_finish_in_time(worker, cost, view),
+            false => {
+                self.would_finish_in_time(worker, cost, view) || self.begin_probe(worker, view)
+            }
         };
         // Whatever the estimates say, somebody must do it.
         let is_only_hope = self.claims.counted_len() == 0 || view.fleet.live().nth(1).is_none();
@@ -108,7 +113,8 @@ impl Schedule {
     pub(crate) fn size_for(&self, worker: WorkerId, share_bytes: f64, view: View) -> f64 {
         let ordinary = self.outlook.claim_bytes;
         let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
-        (share_bytes / 2.0).clamp(ordinary / 4.0, ordinary).min(room as f64 / 6.0)
+        let least = (ordinary / 4.0).max(2.0 * self.outlook.overhead_bytes);
+        (share_bytes / 2.0).max(least).min(ordinary).min(room as f64 / 6.0)
     }
 
     /// Hot partitions and homes wait until the scan has shown where to cut them. Then they go first,
@@ -166,6 +172,21 @@ impl Schedule {
         let part = self.shares.speed_both_ways(view.fleet, worker) / outlook.speed_total;
         let quota = (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part;
         self.receivers[worker].bound_bytes + cost.min(quota) / 4.0 <= quota
+    }
+
+    /// Whether a slow link is to be tried with a claim that it may have to give back. Where even the
+    /// smallest claim is too much for it, nothing else could show that it has recovered.
+    fn begin_probe(&mut self, worker: WorkerId, view: View) -> bool {
+        let (now, probe) = (view.fleet.now(), view.fleet.probe());
+        let needed =
+            self.seconds_afresh(self.outlook.claim_bytes, view) + 4.0 * probe.as_secs_f64();
+        let is_due = self.outlook.seconds_left > needed
+            && now > self.receivers[worker].relieved_at + probe * PROBES_APART
+            && self.claims.of(worker).next().is_none();
+        if is_due {
+            self.receivers[worker].probed_until = now + 2 * probe;
+        }
+        is_due
     }
 
     fn would_finish_in_time(&self, worker: WorkerId, cost: f64, view: View) -> bool {

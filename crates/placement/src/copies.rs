@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, Location, Redundancy, Roster, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Heartbeat, Order};
@@ -234,7 +234,10 @@ impl Copies {
         };
         let Some(to) = cheapest(candidates, cost) else { return };
 
-        out.push(Step::Order(to, Order::Copy { segment: id, facts: want.facts, from }));
+        out.push(Step::Order(
+            to,
+            Order::Copy { segment: id, facts: want.facts, from, source: Location::Store(id) },
+        ));
         let attempt = Attempt { from, to, bytes_left: bytes, started_at: fleet.now() };
         self.wants.get_mut(&id).expect("it was just read").attempt = Some(attempt);
         self.turn += 1;

@@ -18,6 +18,7 @@ const SILENT_AFTER: Duration = Duration::from_millis(1500);
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// Both of those grow by this many heartbeats, which come less often in a large cluster.
 const HEARTBEATS_MISSED: u32 = 8;
+const PROBE_ROUNDS: u32 = 2;
 const DISK_MEMORY_SECONDS: f64 = 3.0;
 const DISK_SLOW_ABOVE: f64 = 0.6;
 const BENCH_MIN: Duration = Duration::from_millis(500);
@@ -88,7 +89,16 @@ impl Fleet {
 
     /// How often the links' rates are judged.
     pub(crate) fn round(&self) -> Duration {
+        self.links.last_round().max(self.round_min())
+    }
+
+    fn round_min(&self) -> Duration {
         (self.pace() * 2).max(Duration::from_millis(400))
+    }
+
+    /// How long a slow link needs a backlog, to be judged afresh.
+    pub(crate) fn probe(&self) -> Duration {
+        self.round() * PROBE_ROUNDS
     }
 
     pub fn tick(&mut self) {
@@ -103,7 +113,7 @@ impl Fleet {
         }
         let busy = self.live().map(|worker| self.workers[worker].disk_busy);
         self.usual_disk_busy = rank(busy, 0.5).unwrap_or(0.0);
-        self.links.advance(now, self.round(), self.live().count());
+        self.links.advance(now, self.round_min(), self.live().count());
     }
 
     pub fn connect(&mut self, worker: WorkerId, capacity: Capacity) {

@@ -5,7 +5,7 @@ use lazyjoin_model::{Redundancy, WorkerId};
 use lazyjoin_protocol::client::Direction;
 
 use crate::claims::{Open, Stage};
-use crate::plan::claim_bytes;
+use crate::plan::{PULL_OVERHEAD_BYTES, claim_bytes};
 use crate::{Schedule, View};
 
 /// A slow link that ends early wastes little, and one that ends late idles all the others.
@@ -17,6 +17,8 @@ pub(crate) struct Outlook {
     /// The size of an ordinary claim, and of an ordinary worker's share.
     pub claim_bytes: f64,
     pub share_bytes: f64,
+    /// What any claim costs, since it needs a pull from every sender.
+    pub overhead_bytes: f64,
     /// Without the homes that their owners keep.
     pub unclaimed_bytes: f64,
     /// What is yet to be shuffled, unclaimed cells included, and yet to be copied.
@@ -86,6 +88,7 @@ impl Schedule {
 
         let outlook = &mut self.outlook;
         outlook.claim_bytes = claim_bytes(outlook.input_bytes as u64, live) as f64;
+        outlook.overhead_bytes = PULL_OVERHEAD_BYTES * live as f64;
         outlook.share_bytes = outlook.input_bytes / live as f64;
         outlook.unclaimed_bytes = unclaimed - kept;
         outlook.unfetched_bytes = unclaimed - kept + unfetched;
@@ -151,7 +154,8 @@ impl Schedule {
 
     /// How long an idle, typical worker needs for a claim from start to end, with some margin.
     pub(crate) fn seconds_afresh(&self, cost: f64, view: View) -> f64 {
-        1.5 * cost * (1.0 + self.outlook.result_ratio()) / view.fleet.links().typical()
+        let bytes = cost * (1.0 + self.outlook.result_ratio()) + self.outlook.overhead_bytes;
+        1.5 * bytes / view.fleet.links().typical()
     }
 }
 

@@ -71,6 +71,9 @@ pub(crate) struct Receiver {
     pub joined: (f64, f64),
     /// Its inbound link is left idle until then, for the sake of what it sends.
     pub rests_until: Duration,
+    /// When claims were last taken from it for being slow, and how long it may keep one on trial.
+    pub relieved_at: Duration,
+    pub probed_until: Duration,
 }
 
 impl Schedule {
@@ -126,6 +129,7 @@ impl Schedule {
         self.is_started = true;
         self.shares.review(view.fleet);
         self.slide_window(view, out);
+        self.lend(view, out);
         self.senders.review(view, &self.shares, out);
         self.announce(view, out);
         self.foresee(view);
@@ -148,6 +152,7 @@ impl Schedule {
     ) {
         self.review_due_at = Duration::ZERO;
         self.senders.forget(worker);
+        self.senders.recall_loans(worker, out);
         self.copies.forget(worker);
         self.upkeep.trust(worker);
         self.receivers[worker].hungry = false;
@@ -225,6 +230,7 @@ impl Schedule {
         view: View,
         out: &mut Vec<Step>,
     ) {
+        self.senders.copied(worker, id, result.is_ok());
         let writer = self.claims.get(id).filter(|open| open.is_written()).map(|open| open.worker);
         let is_apart = |writer| view.roster.spreads(view.ledger.redundancy(), [writer, worker]);
         let is_copied = result.is_ok();
@@ -287,6 +293,15 @@ impl Schedule {
         }
     }
 
+    fn lend(&mut self, view: View, out: &mut Vec<Step>) {
+        let claims = self.outlook.input_bytes / self.outlook.claim_bytes.max(1.0);
+        let name = || {
+            self.next_serial += 1;
+            SegmentId { job: self.job, serial: self.next_serial - 1 }
+        };
+        self.senders.lend(claims, name, view, &self.shares, out);
+    }
+
     fn announce(&mut self, view: View, out: &mut Vec<Step>) {
         self.announced_at = view.fleet.now();
         self.senders.announce(out);
@@ -301,6 +316,10 @@ impl Schedule {
         out: &mut Vec<Step>,
     ) {
         self.senders.unscanned(worker, split);
+        if self.senders.has_borrowed(worker, split) {
+            self.senders.recall_loans(worker, out);
+            return out.push(Step::Strike(worker, fault.to_string()));
+        }
         let location = &self.senders.file(split, view).location;
         let (file, address) = (location.to_string(), view.roster[worker].address.clone());
         match fault {

@@ -19,7 +19,6 @@ const OVERDUE_MIN_SECONDS: f64 = 1.0;
 const GAIN_MIN_SECONDS: f64 = 0.3;
 /// A worker with this part of an even share to send is needed as a sender.
 const DUTY_MIN: f64 = 0.6;
-const PROBE_ROUNDS: u32 = 2;
 const REST_PER_PROBE: u32 = 3;
 /// A claim that has outgrown both its estimate and an ordinary claim by this much is cut anew.
 const OUTGROWN: f64 = 3.0;
@@ -123,13 +122,15 @@ impl Schedule {
     /// sends. That is worth far more than what the link could receive, so it is only probed.
     fn rest_inbound(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
         let is_drowning = view.fleet.links().is_drowning(worker);
-        let must_send = self.senders.duty(worker) * view.fleet.live().count() as f64 > DUTY_MIN;
+        let must_send = self.senders.duty(worker) * view.fleet.live().count() as f64 > DUTY_MIN
+            || self.senders.is_lending(worker);
         let pulling = || self.claims.of(worker).filter(|open| open.unfetched_bytes() > 0.0);
-        let probe = view.fleet.round() * PROBE_ROUNDS;
+        let probe = view.fleet.probe();
         let is_probed = pulling().any(|open| view.fleet.now() > open.stage_since + probe);
         let is_faster = |other| self.shares.speed_both_ways(view.fleet, other) >= SLOW;
         if is_drowning && must_send && is_probed && view.fleet.willing().any(is_faster) {
             self.receivers[worker].rests_until = view.fleet.now() + probe * REST_PER_PROBE;
+            self.receivers[worker].relieved_at = view.fleet.now();
             for id in Vec::from_iter(pulling().map(|open| open.claim.id)) {
                 self.revoke(id, "its link must rest", out);
                 self.moves += 1;
@@ -139,6 +140,9 @@ impl Schedule {
 
     /// Revokes the claims that a slow worker would finish after the others could redo them.
     fn shed_excess(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        if view.fleet.now() < self.receivers[worker].probed_until {
+            return;
+        }
         let is_counted = |open: &&Open| !self.claims.is_spare(open.claim.id);
         let left = |open: &Open| {
             (open.claim.id, open.cost, open.unfetched_bytes(), self.uncopied_bytes(open))
@@ -152,6 +156,7 @@ impl Schedule {
             if self.seconds_for(worker, backlog, view) > self.deadline(cost, view) {
                 backlog.add(-unfetched, -uncopied);
                 self.revoke(id, "it would end late", out);
+                self.receivers[worker].relieved_at = view.fleet.now();
                 self.moves += 1;
             }
         }

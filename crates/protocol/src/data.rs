@@ -25,7 +25,14 @@ pub enum DataRequest {
     Sums { location: Location, facts: FileFacts },
     /// Answered by the bytes of one chunk and an end. The reader checks them against the sums.
     Chunk { location: Location, facts: FileFacts, index: u64 },
+    /// As a read, but no more of it is sent than `credit_bytes` and the
+    /// [`Grant`]s that follow. After an end with a fault, the connection is of no more use.
+    Copy { location: Location, facts: FileFacts, credit_bytes: u64 },
 }
+
+/// Lets a copy's sender send so many more bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant(pub u64);
 
 /// Asks for the blocks of some cells. The answer counts only when it is whole, and then it also
 /// states that any cell without a block is empty.

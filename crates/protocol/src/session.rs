@@ -93,6 +93,8 @@ pub enum Order {
         segment: SegmentId,
         facts: FileFacts,
         from: WorkerId,
+        /// Where that worker has it: under the same name, unless it is an input file on loan.
+        source: Location,
     },
     AbandonCopy(SegmentId),
     /// The only two orders that delete stored data. Both follow a tombstone in the quorum's log.

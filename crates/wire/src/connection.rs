@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::socket::{Socket, Transport};
-use crate::{Cap, Meter, Purpose, Receiver, Role, Sender, WireError};
+use crate::{Cap, Meter, Purpose, Receiver, Role, Sender, Unacknowledged, WireError};
 
 /// A [`Sender`] and a [`Receiver`], whose methods say what each promises. Nothing here times out:
 /// only the caller knows how long its peer may take.
@@ -55,6 +55,10 @@ impl Connection {
     /// From now on this connection's bytes count against `cap`. Only the first call has an effect.
     pub fn attach_cap(&self, cap: &Cap) {
         self.socket.attach_cap(cap);
+    }
+
+    pub fn unacknowledged(&self) -> Unacknowledged {
+        Unacknowledged(Arc::downgrade(&self.socket))
     }
 
     pub fn set_frame_limit(&mut self, bytes_max: usize) {

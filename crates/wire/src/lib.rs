@@ -32,4 +32,5 @@ pub use preamble::{PROTOCOL_VERSION, Purpose};
 pub use receiver::{FRAME_BYTES_MAX_DEFAULT, Receiver};
 pub use security::Security;
 pub use sender::Sender;
+pub use socket::Unacknowledged;
 pub use token::Token;

@@ -59,3 +59,16 @@ fn tune_for_bulk(socket: &SockRef<'_>) {
 
 #[cfg(not(target_os = "linux"))]
 fn tune_for_bulk(_: &SockRef<'_>) {}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn unacknowledged_bytes(stream: &TcpStream) -> usize {
+    let (descriptor, mut bytes) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0 as libc::c_int);
+    // SAFETY: the descriptor is open, and this request writes one `int`.
+    unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut bytes) };
+    bytes as usize
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn unacknowledged_bytes(_: &TcpStream) -> usize {
+    0
+}

@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -126,6 +126,16 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
         result => result.map(Some),
+    }
+}
+
+/// Looks at what a connection has sent, without keeping it open.
+pub struct Unacknowledged(pub(crate) Weak<Socket>);
+
+impl Unacknowledged {
+    /// Whether the peer's kernel has acknowledged every byte. Not if the connection is closed.
+    pub fn is_empty(&self) -> bool {
+        self.0.upgrade().is_some_and(|socket| options::unacknowledged_bytes(&socket.stream) == 0)
     }
 }
 

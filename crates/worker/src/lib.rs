@@ -21,6 +21,7 @@ mod litter;
 mod mark;
 mod node;
 mod objects;
+mod outflow;
 mod outgoing;
 mod pool;
 pub mod pulling;

@@ -15,6 +15,7 @@ use crate::disk::Disk;
 use crate::input::Input;
 use crate::mark::Witness;
 use crate::objects::Objects;
+use crate::outflow::Outflow;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::runs::Runs;
@@ -42,6 +43,7 @@ pub struct Node {
     pub blocks: Shelf,
     pub links: Links,
     pub objects: Objects,
+    pub outflow: Outflow,
     pub pulse: Pulse,
     pub coordinators: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
@@ -84,6 +86,7 @@ impl Node {
             runs: Runs::new(&budget, disk.clone()),
             blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
             links,
+            outflow: Outflow::default(),
             pulse: Pulse::default(),
             coordinators: Coordinators::load(disk.clone()),
             drain: CancellationToken::new(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lazyjoin_model::{FileFacts, Location, SegmentId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX, Piece, Pull};
+use lazyjoin_protocol::data::{DataRequest, Grant, PIECE_BYTES_MAX, Piece, Pull};
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, Content, StoredBlock};
 use lazyjoin_wire::{Connection, Listener, Meter, Purpose, Role, WireError};
 use tokio::task::JoinSet;
@@ -72,7 +72,10 @@ impl Conversation {
                 self.pull(pull).await?
             }
             DataRequest::Pull(_) => Err(Fault::Forbidden),
-            DataRequest::Read { location, facts } => self.read(location, facts).await?,
+            DataRequest::Read { location, facts } => self.read(location, facts, u64::MAX).await?,
+            DataRequest::Copy { location, facts, credit_bytes } => {
+                self.read(location, facts, credit_bytes).await?
+            }
             DataRequest::Sums { location, facts } => self.sums(location, facts).await?,
             DataRequest::Chunk { location, facts, index } => {
                 self.chunk(location, facts, index).await?
@@ -87,11 +90,15 @@ impl Conversation {
             Ok(encoder) => Some(encoder.encode()),
             Err(fault) => return Ok(Err(fault)),
         };
+        let mut is_first = true;
         while let Some(encoding) = next {
             let mut batch = match encoding.await {
                 Ok(batch) => batch,
                 Err(fault) => return Ok(Err(fault)),
             };
+            if std::mem::take(&mut is_first) && batch.rest.is_none() {
+                self.await_outflow().await?;
+            }
             // Buffers are short when many receivers are slow, and working ahead would not help them.
             next = batch.rest.take_if(|_| !batch.is_lean).map(Encoder::encode);
             for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
@@ -117,7 +124,21 @@ impl Conversation {
         Ok(Ok(()))
     }
 
-    async fn read(&mut self, location: Location, facts: FileFacts) -> Served {
+    /// A receiver says nothing more until it has its answer, unless it hangs up.
+    async fn await_outflow(&mut self) -> Result<(), WireError> {
+        tokio::select! {
+            biased;
+            () = self.node.outflow.admit(self.connection.unacknowledged()) => Ok(()),
+            heard = self.connection.recv_bytes() => heard.and(Err(broken(std::io::ErrorKind::InvalidData))),
+        }
+    }
+
+    async fn read(
+        &mut self,
+        location: Location,
+        facts: FileFacts,
+        mut credit_bytes: u64,
+    ) -> Served {
         let node = self.node.clone();
         let step = |reading: Option<Reading>| {
             let (shared, location) = (node.clone(), location.clone());
@@ -139,7 +160,16 @@ impl Conversation {
                 Err(fault) => return Ok(Err(fault)),
             };
             next = rest.map(|reading| step(Some(reading)));
-            self.queue_bytes(bytes.into()).await?;
+            let mut bytes = Bytes::from(bytes);
+            while !bytes.is_empty() {
+                if credit_bytes == 0 {
+                    self.flush().await?;
+                    Grant(credit_bytes) = patiently(&self.meter, self.connection.recv()).await?;
+                }
+                let allowed = bytes.split_to(credit_bytes.min(bytes.len() as u64) as usize);
+                credit_bytes -= allowed.len() as u64;
+                self.queue_bytes(allowed).await?;
+            }
         }
         Ok(Ok(()))
     }

@@ -9,12 +9,16 @@ use crate::shares::CRAWLING;
 const BLAMED_WAIT_MIN: f64 = 0.7;
 /// A link this close to the typical rate counts as typical, so that noise moves nothing.
 const TYPICAL_ABOVE: f64 = 0.8;
+/// With long queues, a sound link often waits behind others. Only one that is plainly slow stands out.
+const SOUND_ABOVE_WITH_LONG_QUEUES: f64 = 0.3;
+/// With so many receivers waiting at once, one round is evidence enough, and a second does harm.
+const SWAMPED_FLOWS_MIN: f64 = 32.0;
 /// How many rounds in a row make a link slow, if it was plainly held back and if only a little.
 const PLAIN_ROUNDS: u32 = 2;
 const MILD_ROUNDS: u32 = 5;
 /// Long enough for the other direction to be given a rest. Each can make the other look slow, so
 /// an excuse must not last.
-const EXCUSED_ROUNDS_MAX: u32 = 3;
+const EXCUSED_SECONDS_MAX: f64 = 1.55;
 /// A slow link that keeps up with its load is tried with this much more, and more again each time.
 const PROBE_GAIN: f64 = 1.12;
 /// One that crawls has so little load that it needs more than that to show anything.
@@ -53,7 +57,7 @@ pub(super) struct End {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Sample {
     pub seconds: f64,
-    bytes: f64,
+    pub bytes: f64,
     waited_seconds: f64,
     blamed_seconds: f64,
 }
@@ -65,6 +69,16 @@ pub(super) struct Round {
     pub good_pace: f64,
     pub median_pace: f64,
     pub flows_min: f64,
+    pub has_long_queues: bool,
+}
+
+/// Why a round should not count against an end: its requests or acknowledgements are stuck in the
+/// queue of the same worker's other direction.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Excuse {
+    None,
+    Brief,
+    Lasting,
 }
 
 impl End {
@@ -101,7 +115,12 @@ impl End {
         self.is_full() && self.rate(typical) < typical * CRAWLING
     }
 
-    pub fn close_round(&mut self, round: Round, has_excuse: bool) {
+    /// Its rate in the round that is about to be closed.
+    pub fn carrying(&self) -> f64 {
+        self.current.bytes / self.current.seconds.max(1e-3)
+    }
+
+    pub fn close_round(&mut self, round: Round, excuse: Excuse) {
         let (current, previous) = (self.current, self.previous);
         if current.seconds == 0.0 {
             return;
@@ -118,24 +137,37 @@ impl End {
         };
         let is_lagging = is_slower(round.median_pace) && carried < round.typical * TYPICAL_ABOVE;
         self.excused_rounds =
-            if is_held_back { self.excused_rounds + u32::from(has_excuse) } else { 0 };
-        let is_excused = has_excuse && self.excused_rounds <= EXCUSED_ROUNDS_MAX;
+            if is_held_back { self.excused_rounds + u32::from(excuse == Excuse::Brief) } else { 0 };
+        let is_excused = match excuse {
+            Excuse::None => false,
+            Excuse::Brief => {
+                f64::from(self.excused_rounds) * current.seconds <= EXCUSED_SECONDS_MAX
+            }
+            Excuse::Lasting => true,
+        };
         let has_backlog = self.flows >= round.flows_min && !is_excused;
         let count =
             |rounds: u32, goes_on: bool| if has_backlog && goes_on { rounds + 1 } else { 0 };
         self.plain_rounds = count(self.plain_rounds, is_held_back);
         self.mild_rounds = count(self.mild_rounds, is_lagging);
+        let is_swamped = is_held_back
+            && self.flows >= SWAMPED_FLOWS_MIN
+            && current.bytes / current.seconds < round.typical * CRAWLING;
         let keeps_up = current.bytes / current.seconds > self.bytes_per_second / PROBE_GAIN;
         self.easy_rounds = if keeps_up && !is_held_back { self.easy_rounds + 1 } else { 0 };
 
-        if self.plain_rounds >= PLAIN_ROUNDS || self.mild_rounds >= MILD_ROUNDS {
+        if is_swamped {
+            (self.limited, self.bytes_per_second) = (true, current.bytes / current.seconds);
+        } else if self.plain_rounds >= PLAIN_ROUNDS || self.mild_rounds >= MILD_ROUNDS {
             (self.limited, self.bytes_per_second) = (true, carried);
         } else if self.limited && !is_held_back {
             self.probe(carried.max(current.bytes / current.seconds / PROBE_GAIN), round.typical);
         } else {
             self.bytes_per_second = self.bytes_per_second.max(carried);
         }
-        self.limited &= carried < round.typical * TYPICAL_ABOVE;
+        let sound_above =
+            if round.has_long_queues { SOUND_ABOVE_WITH_LONG_QUEUES } else { TYPICAL_ABOVE };
+        self.limited &= is_swamped || carried < round.typical * sound_above;
 
         let kept = if has_backlog { self.lately * LATELY_DECAY } else { self.lately };
         let busy_seconds = current.waited_seconds.min(current.seconds);

@@ -12,12 +12,12 @@ mod end;
 
 use std::time::Duration;
 
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{CROWD_WORKERS_MIN, WorkerId};
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;
-use end::{End, Round};
+use end::{End, Excuse, Round};
 
 /// A flow this far below what its other end could give it is held back by this end.
 const BLAME_BELOW: f64 = 0.6;
@@ -26,6 +26,13 @@ const BACKLOG_FLOWS_MIN: f64 = 2.5;
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 /// This rank stays with the healthy links even when half of all links are slow.
 const NEAR_BEST: f64 = 0.84;
+/// In a crowd, a round goes on until a good link has carried this. Over a few packets, any link can look slow.
+const ROUND_BYTES_MIN: f64 = 200e3;
+const FALL_FACTOR: f64 = 3.0;
+/// Below this rate, the few packets that keep a link full are a long wait for what comes behind.
+const LONG_QUEUES_BELOW: f64 = 1e6;
+const SENDING_HARD_ABOVE: f64 = 0.6;
+const ROUND_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub struct Links {
@@ -33,6 +40,7 @@ pub struct Links {
     outbound: ByWorker<End>,
     typical: Option<f64>,
     round_started: Duration,
+    last_round: Duration,
 }
 
 impl Links {
@@ -55,36 +63,67 @@ impl Links {
         self.typical.map_or(0.0, |typical| end.rate(typical) / end.flows.max(1.0))
     }
 
-    /// Turns the samples into rates, if a round has passed.
+    /// Turns the samples into rates, if at least `round` has passed.
     pub fn advance(&mut self, now: Duration, round: Duration, workers: usize) {
         let elapsed = now - self.round_started;
-        if elapsed < round {
+        let received = self.inbound.iter().map(|(_, end)| end.current.bytes);
+        let is_thin =
+            rank(received, NEAR_BEST).is_some_and(|bytes| bytes > 0.0 && bytes < ROUND_BYTES_MIN);
+        let is_crowd = workers >= CROWD_WORKERS_MIN;
+        if elapsed < round || (is_crowd && is_thin && elapsed < ROUND_MAX) {
             return;
         }
-        self.round_started = now;
+        (self.round_started, self.last_round) = (now, elapsed.min(ROUND_MAX));
         // In a small cluster, all of a worker's peers together are only a few flows.
         let flows_min = BACKLOG_FLOWS_MIN.min(0.6 * workers.saturating_sub(1) as f64).max(0.6);
         for end in self.outbound.values_mut() {
             end.current.seconds = elapsed.as_secs_f64();
         }
+        self.follow_general_fall(flows_min, workers);
         let typical = self.typical.unwrap_or(0.0);
+        let has_long_queues = is_crowd && typical < LONG_QUEUES_BELOW;
         let round_of = |ends: &ByWorker<End>| {
             let paces = || ends.iter().filter_map(|(_, end)| end.current.pace());
             let pace_at = |part| rank(paces(), part).unwrap_or(0.0);
-            Round { typical, good_pace: pace_at(NEAR_BEST), median_pace: pace_at(0.5), flows_min }
+            Round {
+                typical,
+                good_pace: pace_at(NEAR_BEST),
+                median_pace: pace_at(0.5),
+                flows_min,
+                has_long_queues,
+            }
         };
         let (inward, outward) = (round_of(&self.inbound), round_of(&self.outbound));
         for (worker, end) in self.inbound.iter_mut() {
-            end.close_round(inward, false);
+            let is_sending_hard = self.outbound[worker].carrying() > typical * SENDING_HARD_ABOVE;
+            end.close_round(
+                inward,
+                if has_long_queues && is_sending_hard { Excuse::Lasting } else { Excuse::None },
+            );
             end.log(worker, Direction::Inbound, typical);
         }
         for (worker, end) in self.outbound.iter_mut() {
-            // Requests and acknowledgements are stuck in that queue, so this link cannot be judged.
-            end.close_round(outward, self.inbound[worker].is_full());
+            let is_full = self.inbound[worker].is_full();
+            end.close_round(outward, if is_full { Excuse::Brief } else { Excuse::None });
             end.log(worker, Direction::Outbound, typical);
         }
         let ends = self.inbound.iter().chain(self.outbound.iter());
         self.typical = rank(ends.map(|(_, end)| end.lately).filter(|&rate| rate > 0.0), NEAR_BEST);
+    }
+
+    /// If most links have a backlog and none comes near the typical rate, all have slowed together.
+    fn follow_general_fall(&mut self, flows_min: f64, workers: usize) {
+        let ends = || self.inbound.iter().map(|(_, end)| end);
+        let ceiling = FALL_FACTOR * ends().map(End::carrying).fold(0.0, f64::max);
+        let backlogged = ends().filter(|end| end.flows >= flows_min).count();
+        if 2 * backlogged > workers && ceiling > 0.0 && self.typical.is_some_and(|it| it > ceiling)
+        {
+            *self = Links { round_started: self.round_started, ..Links::default() };
+        }
+    }
+
+    pub fn last_round(&self) -> Duration {
+        self.last_round
     }
 
     pub fn forget(&mut self, worker: WorkerId) {

@@ -5,11 +5,12 @@
 //! makes them again. Until it has, the old one goes on serving.
 
 mod balance;
+mod loans;
 mod readers;
 mod scope;
 mod sources;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lazyjoin_model::{JobId, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId};
@@ -46,6 +47,8 @@ pub(crate) struct Senders {
     review_due_at: Duration,
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
+    /// By the position of the split.
+    loans: BTreeMap<usize, loans::Loan>,
 }
 
 #[derive(Clone, Debug)]
@@ -61,7 +64,7 @@ struct SplitState {
     scanned_by: Few,
     /// Holders whose copy is missing or changed.
     barred: Vec<WorkerId>,
-    /// Those who stand in for holders, if its file is in S3.
+    /// Those who stand in for holders, if its file is in S3 or has been lent.
     readers: Vec<WorkerId>,
     sources: Few,
 }
@@ -124,6 +127,7 @@ impl Senders {
             scan_time: None,
             review_due_at: Duration::ZERO,
             moves: 0,
+            loans: BTreeMap::new(),
         }
     }
 
@@ -178,12 +182,14 @@ impl Senders {
         while capacity.is_some_and(|capacity| self.workers[worker].scans <= capacity.scans)
             && let Some(at) = self.next_scan(worker, may_steal)
         {
+            let borrowed = self.borrowed(worker, at);
             let state = &mut self.splits[at];
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
             self.workers[worker].has_begun = true;
             let TableFile { location, facts, labels, .. } = state.file(view).clone();
             let (split, keys_only) = (state.id, self.scope.has_keys_only(state.id));
+            let location = borrowed.unwrap_or(location);
             let scan = Scan { split, location, facts, labels, part: state.split.part, keys_only };
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
         }

@@ -13,8 +13,9 @@ use crate::{ByWorker, Shares, Step, View};
 
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
+        let is_on_loan = self.is_on_loan(at);
         let state = &mut self.splits[at];
-        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources {
+        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources && !is_on_loan {
             return;
         }
         let is_good = |worker| {
@@ -28,6 +29,9 @@ impl Senders {
             let is_needed = self.workers[first].doubted;
             sources
                 .retain(|&mut worker| is_good(worker) || (is_needed && view.fleet.is_live(worker)));
+        }
+        if is_on_loan {
+            sources.clear();
         }
         if sources != state.sources {
             state.sources = sources;

@@ -109,7 +109,7 @@ impl StandIn {
             Order::Copy { segment, .. } if self.store.contains_key(&segment) => {
                 self.events.push(Event::Copied(segment, Ok(())));
             }
-            Order::Copy { segment, facts, from } => {
+            Order::Copy { segment, facts, from, .. } => {
                 self.transfers.copy(segment, facts, from.0 as usize);
             }
             Order::AbandonCopy(segment) => self.transfers.abandon_copies(|id| id == segment),

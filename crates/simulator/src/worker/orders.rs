@@ -37,7 +37,7 @@ impl Process {
             }
             Order::Job(job, order) => self.obey_for_job(job, order, gear, stage),
             Order::Close(job) => self.close(job),
-            Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
+            Order::Copy { segment, facts, from, .. } => self.copy(segment, facts, from),
             Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
             Order::DeleteJob(job) => {
                 judge_deletion(job, None, catalog, stage);

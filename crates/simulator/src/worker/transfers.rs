@@ -215,7 +215,7 @@ impl Process {
         }
         while let Some(action) = self.pulling.poll(stage.instant()) {
             match action {
-                Action::Start { id, claim, from, pull } => {
+                Action::Start { id, claim, from, pull, .. } => {
                     let cover = self.open_claim(claim).expect("a pull is for a claim").claim.cover;
                     self.transfers.push(Transfer::new(claim, from, Request::Pull(id, pull, cover)));
                 }

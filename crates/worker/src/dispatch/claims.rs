@@ -89,7 +89,9 @@ impl Dispatcher {
         let now = Instant::now();
         while let Some(action) = self.pulling.poll(now) {
             match action {
-                Action::Start { id, claim, from, pull } => self.start_pull(id, claim, from, pull),
+                Action::Start { id, claim, from, pull, weight } => {
+                    self.start_pull(id, claim, from, pull, weight)
+                }
                 Action::Abandon(id) => drop(self.pulls.remove(&id)),
                 Action::Fetched(claim) => self.start_join(claim),
                 Action::Hungry(job) => self.emit(Event::Job(job, JobEvent::Hungry)),
@@ -97,15 +99,22 @@ impl Dispatcher {
         }
     }
 
-    fn start_pull(&mut self, id: PullId, claim: SegmentId, from: WorkerId, mut pull: Pull) {
+    fn start_pull(
+        &mut self,
+        id: PullId,
+        claim: SegmentId,
+        from: WorkerId,
+        mut pull: Pull,
+        weight: f32,
+    ) {
         let job = &self.jobs[&claim.job];
         if let Filter::Ready { bytes, .. } = &job.claims[&claim].filter
             && !pull.rows[job.brief.big_side].is_empty()
         {
             pull.filter = Some((job.brief.big_side, bytes.clone()));
         }
-        let is_timed = !pull.rows[job.brief.big_side].is_empty();
-        let peer = (Some(from) != self.me).then(|| Peer { is_timed, ..self.peer(from) });
+        let weight = if pull.rows[job.brief.big_side].is_empty() { 0.0 } else { weight };
+        let peer = (Some(from) != self.me).then(|| Peer { weight, ..self.peer(from) });
         let (meter, counters) = (Meter::default(), job.counters.clone());
         let work = transfer::pull(self.node.clone(), peer, pull, meter.clone(), counters);
         let _task = self.tasks.spawn(work, move |outcome| Done::Pull(id, outcome));

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures::FutureExt;
-use lazyjoin_model::{FileFacts, JobId, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Event;
 use lazyjoin_wire::Meter;
@@ -27,7 +27,13 @@ pub struct CopyTask {
 
 impl Dispatcher {
     /// An order for a copy that is under way changes nothing, unless it names another source.
-    pub(super) fn copy(&mut self, segment: SegmentId, facts: FileFacts, from: WorkerId) {
+    pub(super) fn copy(
+        &mut self,
+        segment: SegmentId,
+        facts: FileFacts,
+        from: WorkerId,
+        source: Location,
+    ) {
         if self.copies.get(&segment).is_some_and(|copy| copy.from == from) {
             return;
         }
@@ -36,7 +42,8 @@ impl Dispatcher {
         let turn = self.copy_turns.clone().acquire_owned();
         let turn = turn.map(|turn| turn.expect("the semaphore is never closed"));
         let (node, peer) = (self.node.clone(), self.peer(from));
-        let work = transfer::copy(node, peer, (segment, facts), turn, meter.clone(), receipt);
+        let work =
+            transfer::copy(node, peer, (segment, facts, source), turn, meter.clone(), receipt);
         let task = self.tasks.spawn(work, move |outcome| Done::Copy(segment, outcome));
         self.copies.insert(segment, CopyTask { from, bytes: facts.bytes, meter, task });
     }

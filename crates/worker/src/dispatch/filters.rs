@@ -10,6 +10,7 @@ use super::Dispatcher;
 use super::claims::{OpenClaim, Stage};
 use super::tasks::{Done, Task};
 use crate::filtering::Verdict;
+use crate::pulling::TINY_PULL_BYTES;
 use crate::quota::Reservation;
 
 #[derive(Default)]
@@ -39,13 +40,17 @@ impl Dispatcher {
         else {
             return;
         };
-        let verdict = job.filtering.verdict(self.pulling.remote_senders(id));
+        let senders = self.pulling.remote_senders(id);
+        let verdict = job.filtering.verdict(senders);
         let mut has_trial = job.claims.values().any(|open| {
             matches!((&open.stage, &open.filter), (Stage::Fetching(..), filter) if !matches!(filter, Filter::Unwanted))
         });
         for (&claim_id, OpenClaim { claim, stage, filter, .. }) in &mut job.claims {
             let Stage::Fetching(blocks, _) = stage else { continue };
-            let is_wanted = verdict == Verdict::Pays || (verdict == Verdict::Unknown && !has_trial);
+            // A filter doubles the claim's pulls, which is most of what tiny ones cost.
+            let is_worth_it = claim.bytes >= TINY_PULL_BYTES * self.roster.len() as u64;
+            let is_wanted = is_worth_it
+                && (verdict == Verdict::Pays || (verdict == Verdict::Unknown && !has_trial));
             // Rows in home partitions do not travel.
             if matches!(filter, Filter::Unwanted)
                 && is_wanted

@@ -178,7 +178,7 @@ impl Dispatcher {
             Order::Open(brief) => self.open(brief),
             Order::Job(job, order) => self.obey_for_job(job, order),
             Order::Close(job) => self.close(job),
-            Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
+            Order::Copy { segment, facts, from, source } => self.copy(segment, facts, from, source),
             Order::AbandonCopy(segment) => drop(self.copies.remove(&segment)),
             Order::DeleteJob(job) => {
                 self.close(job);
@@ -279,7 +279,8 @@ impl Dispatcher {
             id,
             address: self.roster.get(&id).cloned(),
             strikes: self.pulling.strikes(id),
-            is_timed: true,
+            rivals: self.roster.len(),
+            weight: 1.0,
         }
     }
 }

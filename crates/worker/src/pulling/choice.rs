@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{JobId, WorkerId};
+use lazyjoin_model::{CROWD_WORKERS_MIN, JobId, WorkerId};
 
 use super::Pulling;
 use super::needs::{Batch, Needs};
@@ -13,6 +13,10 @@ use super::needs::{Batch, Needs};
 pub const PULLS_IN_FLIGHT: usize = 8;
 /// How many pulls that are much slower than the rest may run besides those.
 pub const STRAGGLERS_MAX: usize = 6;
+/// In a crowd, tiny pulls are held to these bounds instead, by how many have lately ended.
+const TINY_PULLS_MIN: usize = 3;
+const TINY_STRAGGLERS_MAX: usize = 48;
+const WEIGHT_MIN: f32 = 0.1;
 /// With few peers, each may serve up to this many at once. With many, each serves one.
 const PULLS_PER_PEER_MAX: usize = 4;
 /// How many pulls should be ready to start, to last until a new claim can arrive.
@@ -21,6 +25,8 @@ const PULLS_READY: usize = 4;
 /// While its batch can still grow, a pull is worth delaying until it has this part of what a sender
 /// will have for the claim in the end. Small pulls cost more CPU, and compress worse.
 const SMALL_PULL_DIVISOR: u64 = 4;
+/// Below this, a pull is mostly overhead, and so it waits for most of what it can become.
+pub const TINY_PULL_BYTES: u64 = 16 << 10;
 /// Small pulls start only while fewer than this many pulls are in flight, and only this often.
 const PULLS_WHEN_IDLE: usize = 2;
 pub const SMALL_PULL_GAP: Duration = Duration::from_millis(20);
@@ -34,6 +40,7 @@ pub struct Choice {
     pub claim: usize,
     pub from: WorkerId,
     pub is_small: bool,
+    pub weight: f32,
 }
 
 /// How busy the worker is with pulls from others.
@@ -41,12 +48,13 @@ struct Load {
     /// The peers that are the first source of something, and those of them that deliver well.
     senders: usize,
     healthy: usize,
+    pulls_max: usize,
     occupied: usize,
 }
 
 impl Load {
     fn slots(&self) -> usize {
-        PULLS_IN_FLIGHT.min(self.healthy.max(1) * PULLS_PER_PEER_MAX)
+        self.pulls_max.min(self.healthy.max(1) * PULLS_PER_PEER_MAX)
     }
 
     fn per_peer(&self, pulls: usize) -> usize {
@@ -64,6 +72,9 @@ impl Pulling {
         let rested = self.small_pull_began.is_none_or(|began| now - began >= SMALL_PULL_GAP);
         let small_allowed = rested && load.occupied < PULLS_WHEN_IDLE;
         let per_peer = if load.occupied < load.slots() { load.per_peer(load.slots()) } else { 0 };
+        if per_peer == 0 && self.pulls_from(self.me) >= local_max {
+            return None;
+        }
         // Each peer gets a first pull before any gets a second.
         (1.min(per_peer)..=per_peer).find_map(|pulls_max| {
             let is_free = |peer| {
@@ -84,7 +95,8 @@ impl Pulling {
             let batch = if needs.is_growing() { free.min_by_key(size) } else { free.next() };
             let Some(batch) = batch else { continue };
             let (bytes, is_small) = (needs.expected_bytes(batch), is_small(needs, batch, load));
-            let choice = Choice { claim, from: batch.from, is_small };
+            let choice =
+                Choice { claim, from: batch.from, is_small, weight: weight(needs, batch, load) };
             if !is_small {
                 return Some(choice);
             } else if largest_small.as_ref().is_none_or(|&(largest, _)| bytes > largest) {
@@ -141,15 +153,27 @@ impl Pulling {
     fn load(&self) -> Load {
         let remote = || self.flights.values().filter(|flight| flight.batch.from != self.me);
         let stragglers = remote().filter(|flight| flight.straggles).count();
-        let occupied = remote().count() - stragglers.min(STRAGGLERS_MAX);
         let of_job = |job: &super::Job| {
-            let senders = || job.routes.senders().filter(|&peer| peer != self.me);
             // Beyond so many, the count changes nothing.
-            let healthy = senders().filter(|&peer| self.is_healthy(peer));
-            (healthy.take(PULLS_IN_FLIGHT + PULLS_READY).count(), senders().count())
+            let healthy =
+                job.routes.senders().filter(|&peer| peer != self.me && self.is_healthy(peer));
+            (
+                healthy.take(PULLS_IN_FLIGHT + PULLS_READY).count(),
+                job.routes.senders_besides(self.me),
+            )
         };
         let (healthy, senders) = self.jobs.values().map(of_job).max().unwrap_or_default();
-        Load { senders, healthy, occupied }
+        // A tiny answer comes all at once, so TCP cannot keep a slow link's queue short, and only
+        // the count of pulls can. A pull that is stuck at a slow sender costs this link nothing.
+        let is_tiny = |needs: &Needs| needs.claim.bytes < TINY_PULL_BYTES * senders as u64;
+        let (pulls_max, stragglers_max) = match self.lately_ended.len() {
+            ended if senders >= CROWD_WORKERS_MIN && self.claims.iter().all(is_tiny) => {
+                ((TINY_PULLS_MIN + ended / 2).min(PULLS_IN_FLIGHT), ended.min(TINY_STRAGGLERS_MAX))
+            }
+            _ => (PULLS_IN_FLIGHT, STRAGGLERS_MAX),
+        };
+        let occupied = remote().count() - stragglers.min(stragglers_max);
+        Load { senders, healthy, pulls_max, occupied }
     }
 
     fn is_healthy(&self, peer: WorkerId) -> bool {
@@ -162,7 +186,14 @@ impl Pulling {
     }
 }
 
+/// The part of a full pull that this is. A sender with few rows must not look slow for that.
+fn weight(needs: &Needs, batch: &Batch, load: &Load) -> f32 {
+    let full = (needs.claim.bytes / (load.senders as u64 + 1)).clamp(1, TINY_PULL_BYTES);
+    (needs.expected_bytes(batch) as f32 / full as f32).clamp(WEIGHT_MIN, 1.0)
+}
+
 fn is_small(needs: &Needs, batch: &Batch, load: &Load) -> bool {
     let share = needs.claim.bytes / (load.senders as u64 + 1);
-    needs.is_growing() && needs.expected_bytes(batch) < share / SMALL_PULL_DIVISOR
+    let enough = (share / SMALL_PULL_DIVISOR).max(TINY_PULL_BYTES.min(share * 2 / 3));
+    needs.is_growing() && needs.expected_bytes(batch) < enough
 }

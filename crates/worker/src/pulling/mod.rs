@@ -17,7 +17,7 @@ use lazyjoin_model::{Extent, How, JobId, SegmentId, Side, SplitId, WorkerId};
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Sources};
 
-pub use choice::{OPEN_CLAIMS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
+pub use choice::{OPEN_CLAIMS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX, TINY_PULL_BYTES};
 use needs::{Batch, Needs, Routes};
 pub use reach::Outcome;
 use reach::Reach;
@@ -25,6 +25,8 @@ use reach::Reach;
 /// A pull is a straggler once it has lasted twice as long as is usual, and at least this long, at
 /// under a quarter of the usual rate.
 const STRAGGLER_AGE_MIN: Duration = Duration::from_millis(200);
+
+const LATELY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PullId(u64);
@@ -37,6 +39,8 @@ pub enum Action {
         claim: SegmentId,
         from: WorkerId,
         pull: Pull,
+        /// The part of a full pull that it counts as.
+        weight: f32,
     },
     Abandon(PullId),
     Fetched(SegmentId),
@@ -63,6 +67,8 @@ pub struct Pulling {
     flights: BTreeMap<PullId, Flight>,
     reach: Reach,
     usual: Option<Usual>,
+    /// When pulls from others ended whole, within the last [`LATELY`].
+    lately_ended: VecDeque<Instant>,
     small_pull_began: Option<Instant>,
     serial: u64,
     actions: VecDeque<Action>,
@@ -100,6 +106,7 @@ impl Pulling {
             flights: BTreeMap::new(),
             reach: Reach::default(),
             usual: None,
+            lately_ended: VecDeque::new(),
             small_pull_began: None,
             serial: 0,
             actions: VecDeque::new(),
@@ -211,6 +218,7 @@ impl Pulling {
         let Outcome::Whole { bytes } = outcome else { return self.put_back(flight) };
         if flight.batch.from != self.me {
             self.learn(bytes, now - flight.began);
+            self.lately_ended.push_back(now);
         }
         let needs = find(&mut self.claims, flight.claim);
         needs.receive(flight.batch, bytes);
@@ -229,6 +237,7 @@ impl Pulling {
             return Some(action);
         }
         self.reach.expire(now);
+        while self.lately_ended.pop_front_if(|at| now - *at > LATELY).is_some() {}
         self.heed_reach();
         if let Some(choice) = self.choose(now) {
             return Some(self.start(choice, now));
@@ -288,7 +297,7 @@ impl Pulling {
         if choice.is_small {
             self.small_pull_began = Some(now);
         }
-        Action::Start { id, claim, from: choice.from, pull }
+        Action::Start { id, claim, from: choice.from, pull, weight: choice.weight }
     }
 
     fn learn(&mut self, bytes: u64, took: Duration) {

@@ -12,6 +12,9 @@ use super::reach::Reach;
 /// A guess at how many times larger whole rows are than their keys.
 const ROWS_OVER_KEYS: u64 = 4;
 
+/// Fewer splits without a source than this part of all can add to only a few batches.
+const STRAY_SPLITS_DIVISOR: u32 = 200;
+
 /// The sources of one job's splits.
 pub struct Routes {
     /// For each split, its workers and its KiB.
@@ -201,9 +204,10 @@ impl Needs {
 
     /// Whether its batches may still grow, because some of its splits have no source yet.
     pub fn is_growing(&self) -> bool {
+        let few = self.wanted_count / STRAY_SPLITS_DIVISOR;
         Side::BOTH
             .into_iter()
-            .any(|side| self.held != Some(side) && self.sourceless_count[side] > 0)
+            .any(|side| self.held != Some(side) && self.sourceless_count[side] > few)
     }
 
     /// The room that its blocks will take.

@@ -73,7 +73,7 @@ impl Script {
         self.now += time;
         while let Some(action) = self.pulling.poll(self.now) {
             match action {
-                Action::Start { id, claim, from, pull } => {
+                Action::Start { id, claim, from, pull, .. } => {
                     self.flying.insert(id, (claim.serial, from.0, pull));
                 }
                 Action::Abandon(id) => drop(self.flying.remove(&id).unwrap()),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, Holdings, Order};
 use lazyjoin_wire::{Meter, Receiver, Security, Sender, WireError};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 use crate::WorkerError;
@@ -20,6 +20,8 @@ const SILENCE_SUSPECT: Duration = Duration::from_millis(2500);
 /// After this much it also asks its own leader again, since TCP may take minutes to notice that a
 /// cut has healed. To do so sooner would end a session that is merely on a slow link.
 const SILENCE_HOPELESS: Duration = Duration::from_secs(10);
+/// And longer in a large cluster, whose pace is slower, and where a new session has much to be told.
+const PACES_HOPELESS: u32 = 20;
 const SILENCE_STEP: Duration = Duration::from_millis(100);
 /// Between sessions, so that a leader who welcomes and then hangs up is not hammered.
 const REST: Duration = Duration::from_millis(10);
@@ -88,28 +90,48 @@ impl Sessions {
         let (holdings, held) = oneshot::channel();
         let (events, queued) = mpsc::channel(EVENTS_QUEUED_MAX);
         self.signals.send(Signal::Began { me, holdings, events }).await.ok()?;
+        let pace = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {
             ended = speak(sender, held.await.ok()?, queued) => ended,
-            ended = self.listen(receiver) => ended,
-            offer = self.await_successor(&leader, &meter) => return offer,
+            ended = self.listen(receiver, &pace) => ended,
+            offer = self.await_successor(&leader, &meter, &pace) => return offer,
         };
         tracing::info!(%leader, reason = ended.err().map(|error| error.to_string()), "session ended");
         None
     }
 
-    async fn listen(&self, mut receiver: Receiver) -> Result<(), WireError> {
-        while self.signals.send(Signal::Orders(receiver.recv().await?)).await.is_ok() {}
-        Ok(())
+    async fn listen(
+        &self,
+        mut receiver: Receiver,
+        pace: &watch::Sender<Duration>,
+    ) -> Result<(), WireError> {
+        loop {
+            let orders: Vec<Order> = receiver.recv().await?;
+            for order in &orders {
+                if let Order::Pace(latest) = order {
+                    pace.send_replace(*latest);
+                }
+            }
+            if self.signals.send(Signal::Orders(orders)).await.is_err() {
+                return Ok(());
+            }
+        }
     }
 
     /// Searches whenever the leader is silent, and stops as soon as it is heard again.
-    async fn await_successor(&self, leader: &Address, meter: &Meter) -> Option<Welcome> {
+    async fn await_successor(
+        &self,
+        leader: &Address,
+        meter: &Meter,
+        pace: &watch::Sender<Duration>,
+    ) -> Option<Welcome> {
         let mut silence = Duration::ZERO;
         loop {
             let bytes = meter.bytes_read();
+            let hopeless = SILENCE_HOPELESS + *pace.borrow() * PACES_HOPELESS;
             let (spared, until) = match silence {
                 silence if silence < SILENCE_SUSPECT => (None, SILENCE_SUSPECT),
-                silence if silence < SILENCE_HOPELESS => (Some(Some(leader)), SILENCE_HOPELESS),
+                silence if silence < hopeless => (Some(Some(leader)), hopeless),
                 _ => (Some(None), Duration::MAX),
             };
             let search = async { Some(self.search.find(spared?).await) };

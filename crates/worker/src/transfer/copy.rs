@@ -11,6 +11,7 @@ use lazyjoin_rows::Checksummer;
 use lazyjoin_wire::Meter;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::credit::Credit;
 use super::{Peer, Setback};
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -24,7 +25,7 @@ const WRITE_BYTES: u64 = 128 * KIB;
 pub async fn copy(
     node: Arc<Node>,
     peer: Peer,
-    (segment, facts): (SegmentId, FileFacts),
+    (segment, facts, location): (SegmentId, FileFacts, Location),
     turn: impl Future<Output = OwnedSemaphorePermit>,
     meter: Meter,
     mut receipt: Receipt,
@@ -43,7 +44,8 @@ pub async fn copy(
         Fault::Transfer(reason) => Setback::Broken(reason),
         fault => Setback::Local(fault),
     };
-    let request = DataRequest::Read { location: Location::Store(segment), facts };
+    let mut credit = Credit::new(facts.bytes, Instant::now());
+    let request = DataRequest::Copy { location, facts, credit_bytes: credit.grant().unwrap_or(0) };
     let mut exchange = node.links.ask(&peer, meter, &request).await?;
     let mut arrival = Arrival::new(node.clone(), segment, facts);
     while let Some(piece) = exchange.next().await? {
@@ -51,6 +53,10 @@ pub async fn copy(
             return Err(Setback::Broken("a block came in place of a file".into()));
         };
         receipt.copied(bytes.len() as u64);
+        credit.receive(bytes.len() as u64, Instant::now());
+        if let Some(bytes) = credit.grant() {
+            exchange.grant(bytes).await?;
+        }
         arrival.append(&bytes).await.map_err(blame)?;
     }
     drop((turn, exchange));

@@ -4,12 +4,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{CROWD_WORKERS_MIN, WorkerId};
 use lazyjoin_protocol::session::Flow;
 use lazyjoin_wire::Meter;
 
 const PATIENCE_MIN: Duration = Duration::from_secs(4);
 const PATIENCE_MAX: Duration = Duration::from_secs(20);
+/// With many receivers, the line at a slow sender is long. If they all gave up and dialled again,
+/// their handshakes alone would fill its link.
+const PATIENCE_PER_PEER: Duration = Duration::from_millis(200);
 /// Fewer transfers than this say nothing about this worker's own link.
 const WITNESSES_MIN: usize = 3;
 
@@ -34,6 +37,7 @@ struct Transfer {
 struct Accrual {
     bytes: u64,
     waited: Duration,
+    /// The sum of their weights, in thousandths.
     waiters: u32,
     since: Option<Instant>,
 }
@@ -54,21 +58,27 @@ impl Gauges {
         }
     }
 
-    pub fn start_waiting(&mut self, peer: WorkerId, now: Instant) {
+    pub fn start_waiting(&mut self, peer: WorkerId, weight: f32, now: Instant) {
         let accrual = self.accruals.entry(peer).or_default();
-        accrual.waiters += 1;
         accrual.catch_up(now);
+        accrual.waiters += thousandths(weight);
     }
 
-    pub fn stop_waiting(&mut self, peer: WorkerId, now: Instant) {
+    pub fn stop_waiting(&mut self, peer: WorkerId, weight: f32, now: Instant) {
         let accrual = self.accruals.get_mut(&peer).expect("a waiter keeps its peer's entry");
-        accrual.waiters -= 1;
         accrual.catch_up(now);
+        accrual.waiters -= thousandths(weight);
     }
 
     /// Whether `silence` is too long. The limit grows when transfers from other peers stutter too,
     /// and with each of the peer's `strikes`, so that a slow one is heard out in the end.
-    pub fn is_stalled(&mut self, transfer: u64, silence: Duration, strikes: u32) -> bool {
+    pub fn is_stalled(
+        &mut self,
+        transfer: u64,
+        silence: Duration,
+        strikes: u32,
+        peers: usize,
+    ) -> bool {
         let ours = self.transfers.get_mut(&transfer).expect("the transfer is under way");
         ours.longest_silence = ours.longest_silence.max(silence);
         let peer = ours.peer;
@@ -77,7 +87,8 @@ impl Gauges {
         silences.sort();
         let median = silences.get(silences.len() / 2).filter(|_| silences.len() >= WITNESSES_MIN);
         let usual = self.usual_silence.max(median.copied().unwrap_or_default());
-        silence >= (PATIENCE_MIN.saturating_mul(1 + strikes) + 4 * usual).min(PATIENCE_MAX)
+        let line = PATIENCE_PER_PEER * peers.saturating_sub(CROWD_WORKERS_MIN) as u32;
+        silence >= (PATIENCE_MIN.saturating_mul(1 + strikes) + 4 * usual + line).min(PATIENCE_MAX)
     }
 
     /// The flows since the last call.
@@ -112,9 +123,13 @@ impl Transfer {
 
 impl Accrual {
     fn catch_up(&mut self, now: Instant) {
-        self.waited += self.since.map_or(Duration::ZERO, |since| now - since);
-        self.since = (self.waiters > 0).then_some(now);
+        let elapsed = self.since.replace(now).map_or(Duration::ZERO, |since| now - since);
+        self.waited += elapsed * self.waiters.min(1000) / 1000;
     }
+}
+
+fn thousandths(weight: f32) -> u32 {
+    (weight * 1000.0).ceil() as u32
 }
 
 #[cfg(test)]
@@ -126,11 +141,11 @@ mod tests {
     #[test]
     fn overlapping_waits_count_once_and_are_split_between_heartbeats() {
         let (mut gauges, peer, start) = (Gauges::default(), WorkerId(1), Instant::now());
-        gauges.start_waiting(peer, start);
-        gauges.start_waiting(peer, start + SECOND);
-        gauges.stop_waiting(peer, start + 2 * SECOND);
+        gauges.start_waiting(peer, 1.0, start);
+        gauges.start_waiting(peer, 1.0, start + SECOND);
+        gauges.stop_waiting(peer, 1.0, start + 2 * SECOND);
         assert_eq!(gauges.take_flows(start + 3 * SECOND)[0].waited_micros, 3_000_000);
-        gauges.stop_waiting(peer, start + 4 * SECOND);
+        gauges.stop_waiting(peer, 1.0, start + 4 * SECOND);
         assert_eq!(gauges.take_flows(start + 9 * SECOND)[0].waited_micros, 1_000_000);
         assert_eq!(gauges.take_flows(start + 10 * SECOND), []);
     }
@@ -139,12 +154,12 @@ mod tests {
     fn a_silent_peer_gets_longer_when_the_others_stutter_too() {
         let mut gauges = Gauges::default();
         let [ours, others @ ..] = [1, 2, 3, 4].map(|n| gauges.begin(WorkerId(n), Meter::default()));
-        assert!(gauges.is_stalled(ours, 5 * SECOND, 0));
-        assert!(!gauges.is_stalled(ours, 5 * SECOND, 1));
+        assert!(gauges.is_stalled(ours, 5 * SECOND, 0, 4));
+        assert!(!gauges.is_stalled(ours, 5 * SECOND, 1, 4));
         for other in others {
-            assert!(!gauges.is_stalled(other, SECOND, 0));
+            assert!(!gauges.is_stalled(other, SECOND, 0, 4));
         }
-        assert!(!gauges.is_stalled(ours, 5 * SECOND, 0));
-        assert!(gauges.is_stalled(ours, PATIENCE_MAX, 9));
+        assert!(!gauges.is_stalled(ours, 5 * SECOND, 0, 4));
+        assert!(gauges.is_stalled(ours, PATIENCE_MAX, 9, 4));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, WorkerId};
-use lazyjoin_protocol::data::{DataRequest, Piece};
+use lazyjoin_protocol::data::{DataRequest, Grant, Piece};
 use lazyjoin_protocol::session::Flow;
 use lazyjoin_wire::{Cap, Connection, Meter, Purpose, Security, WireError};
 use tokio::time::timeout;
@@ -41,9 +41,11 @@ pub struct Peer {
     pub address: Option<Address>,
     /// How many transfers from it have failed in a row.
     pub strikes: u32,
-    /// Whether the wait for this transfer is reported. That for a tiny one is a round trip, and
-    /// would make a fast link look slow.
-    pub is_timed: bool,
+    /// How many workers may be asking it too.
+    pub rivals: usize,
+    /// The part of the wait for this transfer that is reported. That for a tiny one is mostly a
+    /// round trip, and would make a fast link look slow.
+    pub weight: f32,
 }
 
 /// One request, and the pieces of its answer.
@@ -52,6 +54,7 @@ pub struct Exchange<'a> {
     /// Goes back to the pool with the answer's end.
     connection: Option<Box<Connection>>,
     first: Option<Piece>,
+    has_granted: bool,
 }
 
 struct Watch<'a> {
@@ -98,7 +101,7 @@ impl Links {
         let mut watch =
             Watch { links: self, peer, meter, transfer, waiting: false, ended_well: false };
         let (first, connection) = watch.wait(asking).await?;
-        Ok(Exchange { watch, connection: Some(connection), first: Some(first) })
+        Ok(Exchange { watch, connection: Some(connection), first: Some(first), has_granted: false })
     }
 
     /// Every data connection passes here, whichever end dialled. Sessions do not, so never wait.
@@ -156,10 +159,19 @@ impl Exchange<'_> {
         };
         let Piece::End(outcome) = piece else { return Ok(Some(piece)) };
         self.watch.ended_well = true;
-        if let Some(connection) = self.connection.take() {
+        // A grant may have crossed a fault on the way.
+        if let Some(connection) =
+            self.connection.take().filter(|_| outcome.is_ok() || !self.has_granted)
+        {
             self.watch.links.keep_idle(self.watch.peer.id, connection);
         }
         outcome.map(|()| None).map_err(Setback::Refused)
+    }
+
+    pub async fn grant(&mut self, bytes: u64) -> Result<(), Setback> {
+        let connection = self.connection.as_mut().expect("nothing follows the end");
+        self.has_granted = true;
+        self.watch.wait(connection.send(&Grant(bytes))).await
     }
 }
 
@@ -179,7 +191,12 @@ impl Watch<'_> {
             }
             let heard = self.meter.bytes_read() > before;
             silence = if heard { Duration::ZERO } else { silence + SILENCE_STEP };
-            if lock(&self.links.gauges).is_stalled(self.transfer, silence, self.peer.strikes) {
+            if lock(&self.links.gauges).is_stalled(
+                self.transfer,
+                silence,
+                self.peer.strikes,
+                self.peer.rivals,
+            ) {
                 break Err(format!("no bytes for {silence:?}"));
             }
         };
@@ -191,10 +208,11 @@ impl Watch<'_> {
     }
 
     fn set_waiting(&mut self, waiting: bool) {
-        let (mut gauges, waiting) = (lock(&self.links.gauges), waiting && self.peer.is_timed);
+        let (mut gauges, Peer { id, weight, .. }) = (lock(&self.links.gauges), self.peer);
+        let waiting = waiting && *weight > 0.0;
         match (std::mem::replace(&mut self.waiting, waiting), waiting) {
-            (false, true) => gauges.start_waiting(self.peer.id, Instant::now()),
-            (true, false) => gauges.stop_waiting(self.peer.id, Instant::now()),
+            (false, true) => gauges.start_waiting(*id, *weight, Instant::now()),
+            (true, false) => gauges.stop_waiting(*id, *weight, Instant::now()),
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! What this worker fetches from others: the blocks of its claims, and copies of segments.
 
 mod copy;
+mod credit;
 mod gauges;
 mod links;
 mod pull;

@@ -45,7 +45,12 @@ impl Sample {
 
     async fn copy(&self, session: &mut Session, from: u32) -> Result<(), Fault> {
         session
-            .order(Order::Copy { segment: self.id, facts: self.facts, from: WorkerId(from) })
+            .order(Order::Copy {
+                segment: self.id,
+                facts: self.facts,
+                from: WorkerId(from),
+                source: Location::Store(self.id),
+            })
             .await;
         session
             .expect(|event| match event {

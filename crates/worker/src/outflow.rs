@@ -1,0 +1,66 @@
+//! Keeps the queue on this worker's own uplink short, so that its heartbeats and requests get out.
+//!
+//! An answer that fits in TCP's first window leaves at once, however slow the link. So hundreds of
+//! receivers, each with one small pull, would queue many seconds of data there. Instead, only as
+//! many answers may be in that queue as have got through it in the last [`DELAY`], and a few more.
+//!
+//! The queue is first in, first out. Once any answer has arrived, all before it have left, so a
+//! receiver that is slow or gone holds nobody up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lazyjoin_wire::Unacknowledged;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+const DELAY: Duration = Duration::from_millis(200);
+const QUEUED_MIN: usize = 3;
+const QUEUED_MAX: usize = 1024;
+/// An answer that has only just been admitted may not have been written yet.
+const POLL_GAP: Duration = Duration::from_millis(10);
+/// One answer goes this often in any case, since all that are queued may be for the dead.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Outflow(Mutex<Answers>);
+
+#[derive(Default)]
+struct Answers {
+    /// With the time of each one's admission, the oldest first.
+    queued: VecDeque<(Instant, Unacknowledged)>,
+    /// When each was seen to have arrived, within the last [`DELAY`].
+    arrived: VecDeque<Instant>,
+}
+
+impl Outflow {
+    /// Waits its turn. The answer on `connection` must then be sent at once.
+    pub async fn admit(&self, connection: Unacknowledged) {
+        let mut answers = self.0.lock().await;
+        let (began, mut gap) = (Instant::now(), POLL_GAP);
+        while !answers.have_room(Instant::now()) && began.elapsed() < WAIT_MAX {
+            sleep(gap).await;
+            gap += POLL_GAP;
+        }
+        answers.queued.push_back((Instant::now(), connection));
+    }
+}
+
+impl Answers {
+    fn have_room(&mut self, now: Instant) -> bool {
+        while self.queued.pop_front_if(|(at, _)| now - *at > REMEMBERED_FOR).is_some() {}
+        while self.arrived.pop_front_if(|at| now - *at > DELAY).is_some() {}
+        if self.is_full() {
+            let has_arrived =
+                |(at, bytes): &(Instant, Unacknowledged)| now - *at >= POLL_GAP && bytes.is_empty();
+            let count = self.queued.iter().rposition(has_arrived).map_or(0, |last| last + 1);
+            self.arrived.extend(self.queued.drain(..count).map(|_| now));
+        }
+        !self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
+        self.queued.len() >= (QUEUED_MIN + self.arrived.len()).min(QUEUED_MAX)
+    }
+}
