@@ -13,6 +13,9 @@ use crate::{Address, Incarnation, Redundancy, Site, WorkerId};
 /// A worker that was retired before this many others, and then wakes, enrols as a newcomer.
 const RETIRED_MAX: usize = 1024;
 
+/// From this size on, a cluster is a *crowd*: one small pull from each worker can swamp a link.
+pub const CROWD_WORKERS_MIN: usize = 32;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
     /// The last to have had each id.
@@ -170,6 +173,3 @@ mod tests {
         assert_eq!(roster.retired.len(), RETIRED_MAX);
     }
 }
-
-/// From this size on, a cluster is a *crowd*: one small pull from each worker can swamp a link.
-pub const CROWD_WORKERS_MIN: usize = 32;

@@ -20,7 +20,10 @@ const HUGE_LENGTH: [u8; 7] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
 
 fn fuzz<T: Serialize + DeserializeOwned>() {
     let byte = prop_oneof![12 => 0..2u8, 4 => 0..16u8, 1 => any::<u8>()];
-    let inputs = (0..24u8, vec(byte, 0..300), vec((any::<Index>(), any::<Option<u8>>()), 16));
+    // The catalog has so many fields that only a sparse input gets through all of them.
+    let sparse = prop_oneof![20 => Just(0), 1 => byte.clone()];
+    let bytes = prop_oneof![3 => vec(byte, 0..300), 1 => vec(sparse, 0..300)];
+    let inputs = (0..24u8, bytes, vec((any::<Index>(), any::<Option<u8>>()), 16));
     let decoded = std::cell::Cell::new(0);
     let recode = |bytes: &[u8]| {
         let (message, _) = postcard::take_from_bytes::<T>(bytes).ok()?;
