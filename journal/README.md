@@ -52,6 +52,8 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The baseline](baseline.md)
 - [The testbed](testbed.md)
 - [The simulator, the model check and the projection](simulator.md)
+- [Stand-ins: modelled workers at full size](stand-ins.md)
+- [What broke at full size](full-size.md)
 - [The chaos run](chaos.md)
 - [Power loss on separate machines](power-loss.md)
 - [First runs on separate machines](fleet.md)

@@ -120,24 +120,6 @@ With home partitions and windows cut by splits in place, seed 49659 hung. Two wo
 so nothing could get a second copy. Scratch was short, and each further window that was scanned counted as progress. Only
 two windows in a row now count without a segment being accepted. Seeds 0 to 99,999 pass again.
 
-## Full size: a projection
+## Full size
 
-64 TB in 1 GB files, two copies, 1 Gbit/s, no hot keys; 5% of links at 10%. It **assumes** eight threads at
-50 MB/s, and that rows take as many bytes on the wire and in the result as in the input. It has not been
-held against a real run. The limit is 2,560 s at 400 workers and 1,024 s at 1,000.
-
-| Night | 400 workers | Over the limit | 1,000 workers | Over the limit |
-|---|---|---|---|---|
-| calm | 2,903 s | 1.13 | 1,159 s | 1.13 |
-| slow-in | 2,953 s | 1.15 | 1,218 s | 1.19 |
-| slow-both | 3,099 s | 1.21 | 1,425 s | 1.39 |
-| late | 3,029 s | 1.18 | 1,223 s | 1.20 |
-
-An earlier build gave 1,281 s for `slow-both` at 1,000. We do not know which change cost that.
-
-The real leader used 8% of a core at 400 and 11% at 1,000, mostly in one pass over all splits each tick.
-The whole process, models included, peaked at 165 MB and 637 MB.
-
-Its longest call at 1,000 workers was 2 s. Opening a job went over all splits once for each worker. With that
-gone it is 0.3 s, and calm took 1,125 s; the other nights were not run again. A new leader still makes that
-pass for each worker that returns, and we have not timed it.
+The first projection assumed its costs, and was held against no real run. [Stand-ins](stand-ins.md) have replaced it.
