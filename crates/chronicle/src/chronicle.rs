@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use lazyjoin_model::{Timestamp, Traffic};
+use lazyjoin_model::{Address, Timestamp, Traffic};
 use serde::{Deserialize, Serialize};
 
 use crate::Incidents;
@@ -57,6 +57,8 @@ pub struct Worker {
     pub inbound: Link,
     pub outbound: Link,
     pub absent_millis: u64,
+    /// Kept once it has been slow or lost, since it may then retire and leave its id to a newcomer.
+    pub troubled_as: Option<Address>,
 }
 
 /// One direction of a worker's link.
@@ -110,7 +112,7 @@ impl Chronicle {
     /// The form that is logged and shown.
     pub fn compact(&self) -> Chronicle {
         let trouble = |&at: &usize| {
-            let Worker { inbound, outbound, absent_millis } = &self.workers[at];
+            let Worker { inbound, outbound, absent_millis, .. } = &self.workers[at];
             let millis = absent_millis + inbound.slow_millis + outbound.slow_millis;
             Reverse((*absent_millis > 0, millis, inbound.condition != Condition::Unseen))
         };
@@ -178,7 +180,8 @@ impl Cell {
 impl Worker {
     fn without_strips(&self) -> Worker {
         let bare = |link: &Link| Link { strip: Vec::new(), ..*link };
-        Worker { inbound: bare(&self.inbound), outbound: bare(&self.outbound), ..*self }
+        let (inbound, outbound) = (bare(&self.inbound), bare(&self.outbound));
+        Worker { inbound, outbound, troubled_as: self.troubled_as.clone(), ..*self }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Incarnation, JobId, Timestamp, WorkerId};
+use lazyjoin_model::{Address, Incarnation, JobId, Timestamp, WorkerId};
 
 use crate::latch::Latch;
 use crate::{Chronicle, Column, Condition, Kind, Look, Sighting, pace};
@@ -51,6 +51,7 @@ struct Trace {
     slow: [Latch; 2],
     absent: Latch,
     incarnation: Option<Incarnation>,
+    address: Option<Address>,
 }
 
 impl Chronicler {
@@ -106,7 +107,7 @@ impl Chronicler {
         self.looks_without_gain >= LOOKS_FOR_STALLED
     }
 
-    /// Both workers must be of a roster that has `workers`, or the flow is ignored.
+    /// Both ids must be below `workers`, or the flow is ignored.
     pub fn count_flow(&mut self, from: WorkerId, to: WorkerId, bytes: u64, workers: usize) {
         if self.traces.len() < workers {
             self.traces.resize_with(workers, Trace::default);
@@ -146,6 +147,9 @@ impl Chronicler {
         (self.looked_at, self.has_looked) = (now, true);
         self.chronicle.extend_to(column.at_millis);
         self.unsettled_looks = self.unsettled_looks.saturating_sub(1);
+        for (trace, address) in self.traces.iter_mut().zip(&look.addresses) {
+            trace.address = address.clone().or(trace.address.take());
+        }
         for (worker, sighting) in (0..).map(WorkerId).zip(&look.workers) {
             if self.unsettled_looks == 0 {
                 self.judge(now, worker, *sighting);
@@ -195,6 +199,10 @@ impl Chronicler {
             chronicle.lost_workers += u32::from(worker.absent_millis == 0);
             worker.absent_millis += column.seen_millis;
             column.absent_workers += 1;
+        }
+        let is_troubled = trace.absent.is_on || trace.slow.iter().any(|it| it.is_on);
+        if is_troubled && worker.troubled_as.is_none() {
+            worker.troubled_as = trace.address.clone();
         }
         let gauges = sighting.map(|it| [it.inbound, it.outbound]).unwrap_or_default();
         for (way, link) in [&mut worker.inbound, &mut worker.outbound].into_iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Incarnation, KIB, Traffic};
+use lazyjoin_model::{Address, Incarnation, KIB, Traffic};
 
 use crate::{Cell, Link};
 
@@ -32,6 +32,8 @@ pub struct Look {
     pub hot_partitions: Vec<f64>,
     /// By worker id. Absent for one that is not heard from.
     pub workers: Vec<Option<Sighting>>,
+    /// By worker id. Absent for an id that no member has.
+    pub addresses: Vec<Option<Address>>,
 }
 
 #[derive(Clone, Copy, Debug)]

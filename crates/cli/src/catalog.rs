@@ -20,7 +20,9 @@ pub async fn init(client: &Client, patience: Duration) -> Result<Report, Stop> {
 }
 
 pub async fn status(client: &Client) -> Result<Report, Stop> {
-    let status = client.status().await?;
+    let mut status = client.status().await?;
+    // By length first, so that w2 comes before w10.
+    status.workers.sort_by_cached_key(|worker| (worker.address.0.len(), worker.address.clone()));
     let jobs: Vec<Report> = status.jobs.iter().map(jobs::describe).collect();
 
     let up = status.workers.iter().filter(|worker| worker.state == WorkerState::Up).count();

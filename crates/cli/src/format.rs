@@ -10,7 +10,7 @@ use crate::ending::Stop;
 
 /// Raise these whenever an older program would misread the folder. A coordinator's holds the
 /// catalog and its commands, so a change to any type in those counts.
-pub const COORDINATOR: Format = Format { node: "coordinator", version: 2 };
+pub const COORDINATOR: Format = Format { node: "coordinator", version: 3 };
 pub const WORKER: Format = Format { node: "worker", version: 1 };
 
 pub struct Format {

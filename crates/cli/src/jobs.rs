@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Files};
-use lazyjoin_model::{JobRequest, JoinRequest, Outcome, Summary, Work};
+use lazyjoin_model::{JobRequest, JoinRequest, Outcome, Summary, Url, Work};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress};
 use serde_json::json;
 use tokio::time::timeout;
@@ -24,6 +24,13 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
             "--memory, --scratch and --threads are for a join without a cluster; on a cluster, \
              give them to `lazyjoin worker`",
         ));
+    }
+    let is_path = |name: &&String| name.contains('/') && !Url::is_meant_by(name);
+    if let Some(path) = [&args.left, &args.right, &args.into].into_iter().find(is_path) {
+        return Err(Stop::bad_input(format!(
+            "`{path}` cannot be a name: a cluster joins its own tables, and s3:// folders; `lazyjoin \
+             load` makes a table, or unset LAZYJOIN_COORDINATORS to join local folders here"
+        )));
     }
     let join = JoinRequest { tables: args.tables(), spec: args.spec(), policy: args.placement };
     let request = request(&args.job, &args.into, Work::Join(join));

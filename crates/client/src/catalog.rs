@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{ClusterId, Table};
+use lazyjoin_model::{ClusterId, Table, Url};
 use lazyjoin_protocol::client::{Request, Response, Status, TableStatus, WorkerStatus};
 use lazyjoin_protocol::overview::Overview;
 
-use crate::leader::Limits;
+use crate::leader::{Limits, SEARCH_TIME};
 use crate::{Client, Error};
 
 impl Client {
@@ -43,6 +43,22 @@ impl Client {
     /// The committed version of a table, and the roster in which to look up its holders.
     pub async fn table(&self, name: &str) -> Result<(Table, Vec<WorkerStatus>), Error> {
         self.table_within(name, Limits::BRIEF).await
+    }
+
+    /// Refuses a table that no worker holds, since a client has no credentials for S3.
+    pub(crate) async fn table_to_read(
+        &self,
+        name: &str,
+        patience: Duration,
+    ) -> Result<(Table, Vec<WorkerStatus>), Error> {
+        if !Url::is_meant_by(name) {
+            let limits = Limits { in_silence: SEARCH_TIME, in_all: patience.max(SEARCH_TIME) };
+            let (table, roster) = self.table_within(name, limits).await?;
+            if !table.is_in_s3() {
+                return Ok((table, roster));
+            }
+        }
+        Err(Error::InObjects(name.to_owned()))
     }
 
     pub(crate) async fn table_within(

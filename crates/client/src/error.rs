@@ -54,8 +54,17 @@ pub enum Error {
     Undecodable { what: String, reason: String },
     #[error("the write to the Delta log is unconfirmed ({0}), and the cluster keeps trying")]
     Unconfirmed(String),
-    #[error("table `{0}` was attached from S3, and no worker has a copy; read it there")]
+    #[error(
+        "`{0}` lies in S3, where only joins reach it; use a reader of Parquet or Delta on the \
+         bucket, such as DuckDB or `deltalake`, or join it --into a table of the cluster"
+    )]
     InObjects(String),
+    #[error(
+        "`{}` is not a local path; of URLs, lazyjoin takes only s3://, and only for `attach` and \
+         `join`",
+        .0.display()
+    )]
+    NotLocal(PathBuf),
 }
 
 impl Error {
@@ -79,6 +88,7 @@ impl Error {
             | Error::NoSuchColumn { .. }
             | Error::Undecodable { .. }
             | Error::InObjects(_)
+            | Error::NotLocal(_)
             | Error::OutputExists(_) => true,
             Error::NoLeader { .. }
             | Error::OutcomeUnknown { .. }
@@ -96,6 +106,14 @@ impl Error {
 
     pub(crate) fn leaving_unknown(self, job: &str) -> Error {
         Error::OutcomeUnknown { job: job.to_owned(), cause: Box::new(self) }
+    }
+
+    /// To the file system, `gs://lake/out` is a folder inside one named `gs:`.
+    pub(crate) fn unless_local(path: &Path) -> Result<(), Error> {
+        match path.to_string_lossy().split_once("://") {
+            Some((scheme, _)) if !scheme.contains('/') => Err(Error::NotLocal(path.to_owned())),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn writing(path: &Path) -> impl Fn(io::Error) -> Error {

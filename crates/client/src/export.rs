@@ -41,11 +41,7 @@ impl Client {
     ) -> Result<Exported, Error> {
         for _ in 0..VERSIONS_MAX {
             let staging = Staging::beside(folder, false)?;
-            let limits = Limits { in_silence: SEARCH_TIME, in_all: patience.max(SEARCH_TIME) };
-            let (table, roster) = self.table_within(name, limits).await?;
-            if table.is_in_s3() {
-                return Err(Error::InObjects(name.to_owned()));
-            }
+            let (table, roster) = self.table_to_read(name, patience).await?;
             let exported =
                 Exported { files: table.files.len(), rows: table.rows(), bytes: table.bytes() };
             let gauge = Gauge::new(exported.bytes);

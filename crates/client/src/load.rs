@@ -8,7 +8,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
-use lazyjoin_model::{Failure, FileFacts, Labels, Schema, Summary};
+use lazyjoin_model::{
+    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Failure, FileFacts, Labels, Schema, Summary,
+};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
 use lazyjoin_rows::{FileError, describe, label, unify};
 
@@ -32,6 +34,7 @@ impl Files {
         let mut seen = BTreeSet::new();
         let mut found = Vec::new();
         for path in paths {
+            Error::unless_local(path)?;
             let known = seen.len();
             if search(path, &mut seen, &mut found)? == 0 && seen.len() > known {
                 return Err(Error::NoFiles(path.clone()));
@@ -95,6 +98,9 @@ fn search(
     if !path.is_dir() {
         found.push(path.to_owned());
         return Ok(1);
+    }
+    if path.join(DELTA_LOG_FOLDER).exists() {
+        return Err(unreadable(std::io::Error::other(DELTA_OUTSIDE_S3)));
     }
     let entries = fs::read_dir(path).map_err(unreadable)?.map(|entry| Ok(entry?.path()));
     let entries: BTreeSet<PathBuf> = entries.collect::<Result<_, _>>().map_err(unreadable)?;

@@ -27,6 +27,7 @@ pub struct Staging {
 impl Staging {
     /// Fails if the destination exists, unless it is to be replaced.
     pub fn beside(destination: &Path, replace: bool) -> Result<Staging, Error> {
+        Error::unless_local(destination)?;
         let exists = destination.components().as_path().symlink_metadata().is_ok();
         if exists && !replace || destination.file_name().is_none() {
             return Err(Error::OutputExists(destination.to_owned()));

@@ -22,7 +22,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
     }
     while let Ok(request) = timeout(IDLE_MAX, connection.recv::<Request>()).await {
         let reply = match request? {
-            request if role == Role::Reader && !request.is_read_only() => Err(Refusal::Forbidden),
+            request if role == Role::Reader && !request.is_for_readers() => Err(Refusal::Forbidden),
             request if role != Role::Node && request.is_for_operators() => Err(Refusal::Forbidden),
             Request::Init => init(node).await,
             Request::ReplaceCoordinator { old, new } => replace(node, &old, &new).await,

@@ -55,12 +55,12 @@ impl Attach {
         let (down, awaited): (Vec<_>, Vec<_>) = roster
             .filter(|worker| !self.answered.contains(worker))
             .partition(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
-        let is_whole = self.allows_absent || self.sightings.can_do_without(down.len());
-        if awaited.is_empty() && !self.answered.is_empty() && is_whole {
+        let seems_whole = self.sightings.can_do_without(down.len());
+        if awaited.is_empty() && !self.answered.is_empty() && (seems_whole || self.allows_absent) {
             return match self.table() {
                 Ok(table) => {
-                    let summary =
-                        Summary { warnings: warnings(&down, cluster), ..Summary::default() };
+                    let warnings = warnings(&down, seems_whole, cluster);
+                    let summary = Summary { warnings, ..Summary::default() };
                     cluster.conclude(self.job, Command::Publish { table, summary: summary.into() });
                 }
                 Err(failure) => cluster.fail(self.job, failure),
@@ -231,10 +231,12 @@ impl Sightings {
     }
 }
 
-fn warnings(down: &[WorkerId], cluster: &Cluster) -> Vec<String> {
-    let warning = |&worker| {
-        format!("{} is down, so any file that only it has is left out", cluster.address(worker))
+fn warnings(down: &[WorkerId], seems_whole: bool, cluster: &Cluster) -> Vec<String> {
+    let consequence = match seems_whole {
+        true => "but the files here are kept on several workers, so none seems to be missing",
+        false => "so any file that only it has is left out",
     };
+    let warning = |&worker| format!("{} is down, {consequence}", cluster.address(worker));
     down.iter().take(NAMES_MAX).map(warning).collect()
 }
 

@@ -45,7 +45,7 @@ impl Join {
     }
 
     pub(crate) fn count_flows(&mut self, receiver: WorkerId, heartbeat: &Heartbeat, view: View) {
-        let workers = view.roster.iter().len();
+        let workers = view.roster.addresses().count();
         for flow in &heartbeat.flows {
             self.chronicler.count_flow(flow.from, receiver, flow.bytes, workers);
         }
@@ -95,7 +95,9 @@ impl Join {
             bytes_per_second: fleet.measured_rate(worker, direction),
             is_slow: fleet.is_slow(worker, direction),
         };
-        let workers = roster.iter().map(|(worker, member)| {
+        let addresses = Vec::from_iter(roster.addresses().map(|it| it.cloned()));
+        let workers = (0..addresses.len() as u32).map(WorkerId).map(|worker| {
+            let member = roster.get(worker)?;
             fleet.is_live(worker).then(|| Sighting {
                 incarnation: member.incarnation,
                 inbound: gauge(worker, Direction::Inbound),
@@ -107,6 +109,7 @@ impl Join {
             traffic: self.record.traffic(),
             typical_bytes_per_second: fleet.typical_rate(),
             workers: workers.collect(),
+            addresses,
             ..Look::default()
         }
     }

@@ -25,6 +25,8 @@ pub(crate) enum Topic {
     /// For the request that waits under this ticket.
     /// With the side, for a survey.
     Sample(Ticket, Option<Side>),
+    /// For the dry run that waits under this ticket, about its table in S3.
+    Preview(Ticket),
     /// With the copies that the worker was credited with when it was asked.
     Inventory(Vec<SegmentId>),
     /// Whether it has these copies, which are to stand in for those of a retiring worker.

@@ -26,7 +26,8 @@ impl Leader {
         ended.sort_by_key(|gist| Reverse(gist.started_at));
         let joins = Vec::from_iter(running.chain(ended));
 
-        let name = name.or_else(|| Some(joins.first()?.name.clone()));
+        let foremost = joins.iter().find(|gist| gist.is_late).or(joins.first());
+        let name = name.or_else(|| Some(foremost?.name.clone()));
         let named = name.map(|name| catalog.jobs().named(&name).ok_or(Failure::NoSuchJob(name)));
         Ok(Overview {
             now: self.cluster.timestamp(),

@@ -11,6 +11,7 @@ use lazyjoin_model::{
     Estimate, Failure, JoinRequest, KeySample, Plan, Side, Sides, Table, WorkerId,
 };
 use lazyjoin_placement::Draft;
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
 use lazyjoin_rows::Shape;
 
@@ -29,6 +30,8 @@ pub(crate) struct Planning {
     seed: u64,
     surveys: Sides<Vec<Estimate>>,
     samples: Vec<KeySample>,
+    /// How a predicate failed on some row that was surveyed.
+    bad_row: Option<(Side, String)>,
     /// The look that is under way, how many more answers it wants, and until when.
     look: Option<(Look, usize, Duration)>,
 }
@@ -48,7 +51,8 @@ pub(crate) struct Planned<'a> {
 
 impl Planning {
     pub fn new(ticket: Ticket, seed: u64) -> Planning {
-        Planning { ticket, seed, surveys: Sides::default(), samples: Vec::new(), look: None }
+        let (surveys, samples, bad_row, look) = Default::default();
+        Planning { ticket, seed, surveys, samples, bad_row, look }
     }
 
     /// Takes the next look if it is due. Returns whether the plan can now be made.
@@ -71,10 +75,21 @@ impl Planning {
         match (*look, surveyed, answer) {
             (Look::Survey, Some(side), Answer::Surveyed(found)) => self.surveys[side].push(found),
             (Look::Sample, None, Answer::Sampled(sample)) => self.samples.push(sample),
+            (Look::Survey, Some(side), Answer::Failed { fault: Fault::Predicate(reason), .. }) => {
+                self.bad_row = Some((side, reason));
+            }
             (Look::Survey, Some(_), _) | (Look::Sample, None, _) => {}
             _ => return,
         }
         *wanted = wanted.saturating_sub(1);
+    }
+
+    /// A dry run has no later scan to report this.
+    pub fn check_rows(&self) -> Result<(), Failure> {
+        let Some((side, reason)) = &self.bad_row else { return Ok(()) };
+        Err(Failure::BadJoin(format!(
+            "--{side}-where fails on a row: {reason}; guard it with CASE or TRY_CAST"
+        )))
     }
 
     pub fn plan<'a>(

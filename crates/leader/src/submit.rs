@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Command, Denial};
-use lazyjoin_model::{Failure, JobId, JobRequest, JoinRequest, Redundancy, Side, Url, Work};
+use lazyjoin_model::{
+    Failure, JobId, JobRequest, JoinRequest, Redundancy, Side, Url, Work, WorkerId,
+};
 use lazyjoin_protocol::client::{Reply, Response};
 use lazyjoin_protocol::session::Answer;
 use lazyjoin_rows::DeltaSchema;
@@ -12,6 +14,7 @@ use rand::Rng;
 
 use crate::forecast::forecast;
 use crate::gathering::GATHERING_TIME;
+use crate::objects::Preview;
 use crate::planning::{Planned, Planning};
 use crate::runs::Run;
 use crate::{Leader, Ticket};
@@ -26,6 +29,7 @@ pub(crate) struct Submission {
     /// It waits for the workers to have gathered, but no longer than this.
     gathering_until: Option<Duration>,
     planning: Planning,
+    preview: Option<Preview>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,8 +42,28 @@ impl Leader {
     pub(crate) fn submit(&mut self, ticket: Ticket, request: JobRequest, aim: Aim) {
         let gathering_until = Some(self.cluster.fleet.now() + GATHERING_TIME);
         let planning = Planning::new(ticket, self.cluster.random.random());
-        self.submissions.push(Submission { ticket, request, aim, gathering_until, planning });
+        let is_new = self.cluster.catalog().jobs().named(&request.name).is_none();
+        let preview = match aim {
+            Aim::Forecast if is_new => Preview::of(&request, ticket, &mut self.cluster),
+            _ => None,
+        };
+        self.submissions.push(Submission {
+            ticket,
+            request,
+            aim,
+            gathering_until,
+            planning,
+            preview,
+        });
         self.review_submissions();
+    }
+
+    pub(crate) fn previewed(&mut self, ticket: Ticket, worker: WorkerId, answer: Answer) {
+        let submission = self.submissions.iter_mut().find(|it| it.ticket == ticket);
+        if let Some(preview) = submission.and_then(|it| it.preview.as_mut()) {
+            preview.answer(worker, answer, &self.cluster);
+            self.review_submissions();
+        }
     }
 
     pub(crate) fn sampled(&mut self, ticket: Ticket, surveyed: Option<Side>, answer: Answer) {
@@ -52,7 +76,8 @@ impl Leader {
     pub(crate) fn review_submissions(&mut self) {
         let (now, is_gathering) = (self.cluster.fleet.now(), self.is_gathering());
         for mut submission in std::mem::take(&mut self.submissions) {
-            let Submission { request, aim, gathering_until, planning, .. } = &mut submission;
+            let Submission { request, aim, gathering_until, planning, preview, .. } =
+                &mut submission;
             gathering_until.take_if(|until| !is_gathering || *until <= now);
             let is_new = self.cluster.catalog().jobs().named(&request.name).is_none();
             let is_ready = gathering_until.is_none()
@@ -62,7 +87,8 @@ impl Leader {
                     }
                     _ => true,
                 };
-            if is_ready {
+            let is_previewed = preview.as_mut().is_none_or(|it| it.advance(&mut self.cluster));
+            if is_ready && is_previewed {
                 let reply = self.take_in(&submission);
                 self.reply(submission.ticket, reply);
             } else {
@@ -89,6 +115,8 @@ impl Leader {
         if is_new {
             self.cluster.catalog().check_target(request)?;
         }
+        submission.preview.as_ref().and_then(|it| it.verdict.clone()).transpose()?;
+        submission.planning.check_rows()?;
         Ok(Response::Forecast(forecast(planned, self.redundancy(request), &self.cluster).into()))
     }
 

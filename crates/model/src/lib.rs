@@ -30,7 +30,9 @@ pub use ids::{Address, ClusterId, Incarnation, JobId, Mark, SegmentId, SplitId, 
 pub use job::{JobRequest, JoinRequest, Outcome, Redundancy, Site, Work};
 pub use join::{How, JoinSpec, KeyPair, Policy};
 pub use labels::Labels;
-pub use objects::{Intent, JOB_FOLDER_PREFIX, Leftovers, Object, Url};
+pub use objects::{
+    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Intent, JOB_FOLDER_PREFIX, Leftovers, Object, Url,
+};
 pub use partitioning::{Fingerprint, KeySample, Partitioning};
 pub use plan::{Homes, Plan, Split};
 pub use region::Region;

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Failure, JobId, SegmentId};
 
 pub const JOB_FOLDER_PREFIX: &str = "lazyjoin-";
+pub const DELTA_LOG_FOLDER: &str = "_delta_log";
+/// Why a folder that has a Delta log is not read as plain files.
+pub const DELTA_OUTSIDE_S3: &str =
+    "it is a Delta table, whose files may hold deleted rows; lazyjoin reads those only in S3";
 const SCHEME: &str = "s3://";
 /// S3 allows 1,024 for a key, and a result's keys are longer than its folder's.
 const URL_BYTES_MAX: usize = 900;

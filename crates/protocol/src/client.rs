@@ -64,6 +64,11 @@ impl Request {
         matches!(self, Request::Retire(..) | Request::ReplaceCoordinator { .. })
     }
 
+    /// A dry run has a worker try out its right to write, if the result is for S3.
+    pub fn is_for_readers(&self) -> bool {
+        self.is_read_only() && !matches!(self, Request::Forecast(it) if it.destination().is_some())
+    }
+
     pub fn is_read_only(&self) -> bool {
         matches!(
             self,

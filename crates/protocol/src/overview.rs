@@ -14,7 +14,7 @@ pub struct Overview {
     pub workers: Vec<WorkerStatus>,
     /// Those that have not ended, oldest first, and then the rest, newest first.
     pub joins: Vec<Gist>,
-    /// Of the join that was asked for, or else of the first.
+    /// Of the join that was asked for, or else of the first that is late, or else of the first.
     pub story: Option<Story>,
 }
 

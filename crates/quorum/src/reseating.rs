@@ -51,8 +51,10 @@ impl<M: Machine> Node<M> {
                  awaits `lazyjoin replace-coordinator`"
             );
         }
-        let Seating { version, seats: addresses } = &seats.seating;
-        tracing::info!(version, ?addresses, "the coordinators have changed");
+        let Seating { version, seats: holders } = &seats.seating;
+        let addresses = holders.iter().map(|it| it.as_ref().map_or("empty", |it| it.0.as_str()));
+        let addresses = Vec::from_iter(addresses).join(",");
+        tracing::info!(version, addresses, "the coordinators have changed");
         self.seats.send_replace(Arc::new(seats));
     }
 

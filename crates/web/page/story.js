@@ -8,9 +8,10 @@ function readStory({ now, workers: roster, story }) {
   const start = gist.started_at ?? now, end = gist.ended_at ?? now;
   const isRunning = ["waiting", "running", "stalled"].includes(gist.state);
   const members = new Map(roster.map((member) => [member.id, member]));
-  const address = (id) => members.get(id)?.address ?? `worker ${id}`;
+  const address = (id) => chronicle.workers[id]?.troubled_as ?? members.get(id)?.address ?? `retired worker ${id}`;
+  const rack = (id) => (members.get(id)?.address === address(id) ? members.get(id).site.rack : null);
   const workers = chronicle.workers
-    .map((worker, id) => ({ ...worker, address: address(id), rack: members.get(id)?.site.rack }))
+    .map((worker, id) => ({ ...worker, address: address(id), rack: rack(id) }))
     .filter((worker) => worker.inbound.condition !== "unseen");
   const columns = chronicle.columns.map((column, index) => ({
     ...column,

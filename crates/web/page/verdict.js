@@ -106,6 +106,10 @@ function linkUse(story, isLate) {
   if (!Number.isFinite(part) || typical == null || seen.length < 3) return null;
   const load = `The healthy links ${be(2, isRunning)} ${percent(Math.min(part, 1))} full.`;
   if (part > 0.7) return ["fine", load + (isLate ? " To go faster takes more links, or fewer bytes." : "")];
+  const { tables, into } = story.gist;
+  if ([tables.left, tables.right, into].some((name) => name.startsWith("s3://"))) {
+    return ["quiet", `${load} That leaves out their traffic with S3.`];
+  }
   return ["quiet", load + (isLate ? " They are not the limit: look to slow links, disks or processors." : "")];
 }
 

@@ -132,7 +132,7 @@ fn tokens_shown(request: &Parts) -> impl Iterator<Item = &str> {
 fn why_unready(standing: &Standing) -> Option<&'static str> {
     match standing {
         Standing::Unformed => Some("the quorum has not been formed; run `lazyjoin init`"),
-        Standing::CatchingUp => Some("this coordinator is catching up"),
+        Standing::CatchingUp => Some("this coordinator is catching up, or has no seat"),
         Standing::Following { leader: None } => Some("this coordinator knows of no leader"),
         Standing::Following { .. } | Standing::Leading { .. } => None,
     }

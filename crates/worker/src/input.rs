@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 
+use lazyjoin_model::{DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3};
 use lazyjoin_protocol::Fault;
 
 use crate::disk::read_fault;
@@ -60,6 +61,9 @@ fn wanted_names(folder: &Path) -> Result<Vec<String>, Fault> {
         let entry = entry.map_err(read_fault)?;
         let name = entry.file_name();
         let shown = name.to_string_lossy();
+        if shown == DELTA_LOG_FOLDER {
+            return Err(Fault::Unreadable(DELTA_OUTSIDE_S3.into()));
+        }
         if shown.starts_with(['.', '_']) || !(shown.ends_with(".parquet") || entry.path().is_dir())
         {
             continue;

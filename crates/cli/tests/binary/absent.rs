@@ -21,7 +21,9 @@ fn an_attach_does_without_a_dead_worker_only_if_its_files_have_other_copies() {
     cluster.kill(Node::Worker(0));
     let dead = cluster.address(Node::Worker(0)).to_string();
 
-    assert_eq!(shell.json("attach scans scans")["rows"], 12_000);
+    let whole = shell.ok("attach scans scans --json");
+    assert_eq!(whole.json().unwrap()["rows"], 12_000);
+    assert!(whole.stderr.contains("none seems to be missing"));
     shell.ok("load parcels parcels");
     shell.ok(JOIN);
     shell.check_table("out", "inner");
@@ -29,7 +31,7 @@ fn an_attach_does_without_a_dead_worker_only_if_its_files_have_other_copies() {
     shell.fails("attach single single --patience 3s", 1, &[&dead, "--allow-absent-workers"]);
     let partial = shell.ok("attach partial single --allow-absent-workers --json");
     assert_eq!(partial.json().unwrap()["rows"], 8000);
-    assert!(partial.stderr.contains(&dead));
+    assert!(partial.stderr.contains(&dead) && partial.stderr.contains("left out"));
 
     let mut waiting = shell.spawn("attach single single --job-id waiting --json");
     waiting.until(|_| shell.command("job waiting").output().unwrap().status.success());

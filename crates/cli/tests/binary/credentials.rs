@@ -34,6 +34,9 @@ fn a_client_runs_joins_and_a_reader_only_reads() {
     for line in [&join, "load more scans", "attach more scans", "drop out", "cancel j", "init"] {
         shell.fails(&format!("{line} {reader}"), 2, &["read-only"]);
     }
+    let dry = format!("join scans parcels --on id --dry-run {reader} --into");
+    shell.ok(&format!("{dry} new"));
+    shell.fails(&format!("{dry} s3://lake/new"), 2, &["read-only"]);
     let disguised = hand_out(&shell, &cluster, "reader", "client");
     shell.fails(&format!("drop out {disguised}"), 2, &["another role"]);
     assert_eq!(shell.tables(), ["out", "parcels", "scans"]);

@@ -21,6 +21,8 @@ fn check_plan(shell: &Shell) -> Value {
 
     shell.fails(&format!("{JOIN} --dry-run --select weight"), 2, &["no column `weight`"]);
     shell.fails("join scans parcels --on id=city --into out --dry-run", 2, &["cannot join"]);
+    let failing = format!("{JOIN} --dry-run --left-where `depot::INT > 0`");
+    shell.fails(&failing, 2, &["--left-where fails on a row"]);
     plan
 }
 
@@ -39,6 +41,7 @@ fn on_a_cluster() {
     shell.load_samples();
     assert_eq!(check_plan(&shell)["expected_seconds"], Value::Null);
     assert!(shell.ok(&format!("{JOIN} --dry-run --job-id j")).stdout.contains("not known"));
+    shell.fails("join scans/ parcels/ --on id --into out/", 2, &["unset LAZYJOIN_COORDINATORS"]);
     shell.fails("job j", 2, &["no job"]);
     assert_eq!(shell.tables(), ["parcels", "scans"]);
     shell.fails("join scans parcels --on id --into scans --dry-run", 2, &["exists"]);

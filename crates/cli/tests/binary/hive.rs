@@ -4,7 +4,7 @@ use std::fs;
 
 use lazyjoin_testbed::Cluster;
 
-use crate::harness::{Shell, parquet_files, spec};
+use crate::harness::{JOIN, Shell, cluster, parquet_files, spec};
 use crate::samples::{self, numbers};
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -98,5 +98,14 @@ fn a_loaded_or_attached_table_keeps_its_labels_and_a_join_never_opens_what_they_
         shell.ok(&format!("export out {table}-out"));
         let tables = format!("{SCANS} LEFT JOIN 'days.parquet' USING (day) WHERE {predicate}");
         shell.check_sql(&format!("{table}-out"), &format!("SELECT id, city, crew FROM {tables}"));
+    }
+}
+
+#[test]
+fn a_delta_table_on_a_disk_is_not_taken_for_a_folder_of_plain_files() {
+    let ((_cluster, on_cluster), alone) = (cluster(2), Shell::new());
+    for (shell, line) in [(alone, JOIN), (on_cluster, "load scans scans")] {
+        fs::create_dir(shell.path("scans/_delta_log")).unwrap();
+        shell.fails(line, 2, &["`scans`", "a Delta table"]);
     }
 }

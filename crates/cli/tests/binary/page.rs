@@ -8,7 +8,8 @@ use lazyjoin_testbed::network::{Direction, Links, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node, Relay};
 
 use crate::browser::Browser;
-use crate::harness::{JOIN, Shell, spec};
+use crate::busy::Busy;
+use crate::harness::{JOIN, Shell, spec, wait_until};
 use crate::thousand;
 
 /// A name may hold anything but spaces and slashes.
@@ -166,4 +167,30 @@ fn a_thousand_workers_stay_legible() {
         browser.evaluate("document.body.scrollWidth <= innerWidth") == true
     });
     browser.inspect("phone");
+}
+
+#[test]
+fn a_report_names_the_worker_that_was_lost_whoever_retires_before_or_after() {
+    let busy = Busy::start(ClusterSpec { spare_workers: 2, ..spec(4) }, 3, &[]);
+    let Busy { cluster, shell, .. } = &busy;
+    let workers = || shell.json("status")["workers"].as_array().unwrap().len();
+    // The one that goes first has the first id, which leaves a gap before all the others.
+    let summary = shell.json("join scans parcels --on parcel_id --into first --how semi");
+    let by_id = Vec::from_iter(summary["workers"].as_array().unwrap().iter().map(|it| {
+        cluster.workers().find(|&node| it["address"] == cluster.address(node).to_string()).unwrap()
+    }));
+    let (early, lost) = (by_id[0], by_id[2]);
+    shell.ok(&format!("retire {}", cluster.address(early)));
+
+    let join = busy.begin_join("out");
+    cluster.kill(lost);
+    busy.finish(join, "out");
+    shell.ok(&format!("retire {}", cluster.address(lost)));
+    [4, 5].into_iter().for_each(|spare| cluster.start_node(Node::Worker(spare)).unwrap());
+    wait_until(|| workers() == 4);
+
+    shell.ok("job out --report out.html");
+    let mut browser = Browser::start();
+    browser.open(&format!("file://{}", shell.path("out.html").display()));
+    browser.sees("#why li", &["1 worker of 3", &cluster.address(lost).to_string()]);
 }

@@ -80,7 +80,12 @@ fn tables_in_s3_mix_with_the_clusters_own() {
     shell.ok("load parcels parcels");
     assert_eq!(shell.json("attach scans s3://lake/scans")["files"], samples::SCAN_FILES);
     assert_eq!(shell.json("status")["short"], serde_json::json!([]));
-    shell.fails("export scans copy", 2, &["attached from S3"]);
+    for line in ["export scans copy", "head scans", "head s3://lake/scans"] {
+        shell.fails(line, 2, &["lies in S3", "deltalake"]);
+    }
+    for line in ["export parcels s3://lake/copy", "load more s3://lake/scans"] {
+        shell.fails(line, 2, &["not a local path"]);
+    }
 
     shell.ok("join scans s3://lake/parcels --on id --how left --into kept");
     shell.check_table("kept", "left");
@@ -95,6 +100,24 @@ fn tables_in_s3_mix_with_the_clusters_own() {
     lake.s3.put(&shell.path("scans"), "scans").unwrap();
     shell.ok(JOIN);
     lake.check_delta("out", 0, "inner");
+}
+
+#[test]
+fn a_dry_run_refuses_the_outputs_that_its_join_would() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let Lake { shell, s3 } = &lake;
+    shell.ok(JOIN);
+    let dry = format!("{JOIN} --dry-run");
+    shell.fails(&dry, 2, &["s3://lake/out", "--replace"]);
+    shell.fails(&dry.replace("lake/out", "pond/out"), 2, &["NoSuchBucket"]);
+    shell.fails(&dry.replace("lake/out", "lake/scans"), 2, &["not a Delta table"]);
+    shell.ok(&format!("{dry} --replace"));
+    assert_eq!(lake.history("out").len(), 1);
+
+    shell.load_samples();
+    s3.set_mood(Mood::Busy).unwrap();
+    let dry = "join scans parcels --on id --into s3://lake/new --dry-run";
+    shell.fails(dry, 1, &["s3://lake/new"]);
 }
 
 #[test]
@@ -210,6 +233,8 @@ fn what_cannot_become_a_delta_table_is_refused_before_any_work() {
         2,
         &["s3://BUCKET/FOLDER/"],
     );
+    shell.fails("join scans parcels --on id --into gs://lake/out", 2, &["only s3://"]);
+    assert!(!shell.path("gs:").exists());
     s3.set_mood(Mood::Careless).unwrap();
     shell.fails("join scans parcels --on id --into s3://lake/out", 2, &["ignores If-None-Match"]);
     assert_eq!(s3.keys("out").unwrap(), [""; 0]);

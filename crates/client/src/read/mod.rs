@@ -19,7 +19,6 @@ use lazyjoin_rows::label_arrays;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::leader::{Limits, SEARCH_TIME};
 use crate::{Client, Error};
 use chunks::ChunkedFile;
 use holders::{Holders, Source};
@@ -57,11 +56,7 @@ impl Client {
         excerpt: &Excerpt,
         patience: Duration,
     ) -> Result<TableReader<'a>, Error> {
-        let limits = Limits { in_silence: SEARCH_TIME, in_all: patience.max(SEARCH_TIME) };
-        let (table, roster) = self.table_within(name, limits).await?;
-        if table.is_in_s3() {
-            return Err(Error::InObjects(name.to_owned()));
-        }
+        let (table, roster) = self.table_to_read(name, patience).await?;
         if excerpt.version.as_ref().is_some_and(|version| *version != table.job.to_string()) {
             return Err(Error::Withdrawn(name.to_owned()));
         }

@@ -3,10 +3,12 @@
 mod courier;
 mod inspection;
 mod listing;
+mod preview;
 mod publishing;
 mod tidying;
 
 pub(crate) use inspection::{Inspection, Vetting};
 pub(crate) use listing::Listing;
+pub(crate) use preview::Preview;
 pub(crate) use publishing::Publishing;
 pub(crate) use tidying::Tidying;

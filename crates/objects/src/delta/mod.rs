@@ -14,7 +14,7 @@ use lazyjoin_protocol::objects::Publication;
 use self::snapshot::Snapshot;
 use crate::{Bucket, Result};
 
-pub(crate) const LOG_FOLDER: &str = "_delta_log";
+pub(crate) const LOG_FOLDER: &str = lazyjoin_model::DELTA_LOG_FOLDER;
 const VERSION_DIGITS: usize = 20;
 
 impl Bucket {
