@@ -46,6 +46,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Replacing a coordinator](replacing-a-coordinator.md)
 - [The bandwidth cap](bandwidth-cap.md)
 - [Tables in S3](s3.md)
+- [Using the parts together](first-use.md)
 
 ## Evidence
 
