@@ -21,6 +21,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Telling which link is slow](judging-links.md)
 - [Binding claims and copies late](binding.md)
 - [Choosing the next pull](pulling.md)
+- [Crowds: when every pull is tiny](crowds.md)
 
 ## Memory
 

@@ -38,10 +38,10 @@ impl Outflow {
     /// Waits its turn. The answer on `connection` must then be sent at once.
     pub async fn admit(&self, connection: Unacknowledged) {
         let mut answers = self.0.lock().await;
-        let (began, mut gap) = (Instant::now(), POLL_GAP);
+        let began = Instant::now();
         while !answers.have_room(Instant::now()) && began.elapsed() < WAIT_MAX {
-            sleep(gap).await;
-            gap += POLL_GAP;
+            let delay = answers.queued[0].0.elapsed();
+            sleep((delay / answers.queued.len() as u32).clamp(POLL_GAP, DELAY)).await;
         }
         answers.queued.push_back((Instant::now(), connection));
     }

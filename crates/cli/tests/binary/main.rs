@@ -9,6 +9,7 @@ mod columns;
 mod commands;
 mod compatibility;
 mod credentials;
+mod crowd;
 mod draining;
 mod dry_run;
 mod harness;

@@ -91,6 +91,7 @@ impl Senders {
             busy_bytes[borrower] += state.bytes;
 
             let (copy, source) = (name(), file.location.clone());
+            tracing::info!(file = %source, %lender, %borrower, %copy, "a file is lent");
             let order = Order::Copy { segment: copy, facts: file.facts, from: lender, source };
             out.push(Step::Order(borrower, order));
             let stage = Stage::Travelling { copy, lender, borrower };

@@ -15,7 +15,7 @@ use lazyjoin_model::{Address, JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order, Question};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::Id;
-use tokio::time::{MissedTickBehavior, interval, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::node::{Damage, Node};
 use crate::pulling::{Limits, PullId, Pulling};
@@ -28,8 +28,6 @@ use copies::{COPIES_IN_FLIGHT, CopyTask};
 use jobs::Job;
 use tasks::{Done, Task, Tasks};
 
-/// How often pulls are looked at while there are any to make.
-const TICK: Duration = Duration::from_millis(25);
 /// Until the leader says otherwise.
 const PACE_DEFAULT: Duration = Duration::from_millis(500);
 const PACE_MIN: Duration = Duration::from_millis(10);
@@ -103,8 +101,7 @@ impl Dispatcher {
         mut signals: mpsc::Receiver<Signal>,
         mut damage: mpsc::UnboundedReceiver<Damage>,
     ) {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut observed_at = Instant::now();
         let drain = self.node.drain.clone();
         let mut is_draining = false;
         while !(is_draining && self.has_drained()) {
@@ -123,7 +120,10 @@ impl Dispatcher {
                     }
                     self.finish(task, done);
                 }
-                _ = ticks.tick(), if self.pulling.is_busy() => self.observe_pulls(),
+                () = sleep_until((observed_at + self.pulling.glance()).into()), if self.pulling.is_busy() => {
+                    observed_at = Instant::now();
+                    self.observe_pulls();
+                }
                 () = sleep_until((self.last_beat + self.pace).into()) => self.beat(),
             }
             self.drive_pulls();

@@ -11,9 +11,10 @@ mod reach;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{Extent, How, JobId, SegmentId, Side, SplitId, WorkerId};
+use lazyjoin_model::{CROWD_WORKERS_MIN, Extent, How, JobId, SegmentId, Side, SplitId, WorkerId};
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Sources};
 
@@ -26,6 +27,7 @@ use reach::Reach;
 /// under a quarter of the usual rate.
 const STRAGGLER_AGE_MIN: Duration = Duration::from_millis(200);
 
+const GLANCE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(250);
 const LATELY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -250,6 +252,14 @@ impl Pulling {
     /// Whether [`Pulling::poll`] may have something to say merely because time has passed.
     pub fn is_busy(&self) -> bool {
         self.claims.iter().any(|needs| !needs.is_fetched())
+    }
+
+    /// How often pulls should be observed while it is busy. Each look wakes the worker, which in a
+    /// crowd costs as much as a pull.
+    pub fn glance(&self) -> Duration {
+        let usual = Duration::from_secs_f64(self.usual.map_or(0.0, |usual| usual.seconds));
+        let is_crowd = self.jobs.keys().any(|&job| self.remote_senders(job) >= CROWD_WORKERS_MIN);
+        if is_crowd { usual.clamp(GLANCE.start, GLANCE.end) } else { GLANCE.start }
     }
 
     pub fn strikes(&self, peer: WorkerId) -> u32 {

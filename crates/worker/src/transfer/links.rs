@@ -18,7 +18,7 @@ pub const IDLE_MAX: Duration = Duration::from_secs(300);
 /// One for each worker of the largest cluster, where a handshake costs as much as a pull.
 const IDLE_CONNECTIONS_MAX: usize = 1100;
 /// Silence is counted in these steps and not by the clock, so a paused worker blames nobody.
-const SILENCE_STEP: Duration = Duration::from_millis(250);
+const SILENCE_STEP: Duration = Duration::from_millis(500);
 
 pub struct Links {
     security: Security,

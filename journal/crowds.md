@@ -1,0 +1,65 @@
+# Crowds: when every pull is tiny
+
+## The problem
+
+At full size a pull is megabytes. With 400 workers on one machine, each has 8 MB, so two workers trade 20 KB in the whole join.
+The first calm run on 400 had not ended after 5 minutes, where the limit was half a minute. On 200 it took 6.8 times the limit.
+Meanwhile 100 separate machines with 500 MB each took 0.91 times theirs. So the trouble was small pulls on slow links, and not the count of workers.
+
+Most figures below are from a model of the crowd that fits on 8 cores: 100 workers with 2 MB each at 1 Mbit/s, MTU 9000. That is the
+same 20 KB for a pair. Its limit is 28.8 s. Each is a single run, on virtual machines whose speeds differ, so only large differences count.
+
+## What was wrong
+
+1. **Copies filled the queues.** A link's queue held 64 packets, which is 4.6 s at this rate. TCP fills whatever queue it meets. Pulls and heartbeats waited behind.
+2. **Small answers have no congestion control.** One that fits in TCP's first window leaves at once. A hundred receivers with one pull each
+   queued half a minute of data on a slow sender. Its heartbeats stopped, and it was declared down.
+3. **Receivers gave up after 4 s and dialled again.** The handshakes alone then filled the slow link, so it never came back.
+4. **Links were judged on five packets.** After 20 s, over half of all links were rated slow, most at a tenth. A slow rating withheld the work that could have cleared it.
+5. **Each claim costs a pull from every sender.** That is about 1 KB and 1 ms of CPU, however few rows it brings.
+
+## What was tried
+
+| Step | Calm, s | `slow-both`, s |
+|---|--:|--:|
+| Copies paced by grants, a gate on small answers, three claims a worker | over 80 | |
+| The same without the pacing | over 80, and 160 pulls timed out | |
+| The same under `even`, which judges no link | 66 | |
+| Rounds of judging last until a link has carried 256 KB | 61 | |
+| The same, with up to 32 tiny pulls in flight in place of 8 | 73 | |
+| Five claims a worker; a small pull's wait counts for less | 58 | over 90; a worker down |
+| Loans; the gate counts what has got through | 55 | over 100; two down |
+| Receivers wait longer in a crowd, and pull less when little arrives | | 72 |
+| A busy uplink excuses its worker's inbound link | 54 | 78 |
+| Only plain slowness counts; one round convicts a swamped link | | 65 and 72 |
+
+- **Grants** (`worker/transfer/credit.rs`). A copy may have in flight what it got through in the last 300 ms, and a 128th of its file. Where
+  queues are shorter than that, it is never held back. Socket buffers could not do this: they cannot go below two packets, and setting one ends its tuning for good.
+- **The gate** (`worker/outflow.rs`). A sender looks at which of its small answers the peers' kernels have acknowledged. Its uplink is first in, first out, so one
+  acknowledgement clears all before it, and a slow receiver holds up nobody. The first form opened freely for 400 ms, which was time enough to queue 3 s.
+- **Loans** (`placement/senders/loans.rs`). With 5% of workers slow, one file in 400 has both its holders slow. Serving a file of 125 KB in 700 pulls
+  costs about four times the file. So the file is copied once to a healthy worker, who scans it. Files at full size are far too large to qualify.
+
+## Wrong guesses
+
+- *More pulls in flight would hide the round trips.* They lengthened the queues, and more links were misjudged.
+- *Fewer, larger claims would be faster.* Three claims a worker sent 11% fewer bytes than eight, and used 27% less CPU, but took as long. The end is coarser. Five is a compromise.
+- *A link that receives little is slow.* Most of those were workers whose own uplink was full, so that their requests waited.
+- *Warm connections would help.* Warming on links without limits left the leader with a typical rate fifty times too high, and everything looked slow.
+  The leader now starts afresh when all links fall together. Even so, a warmed `slow-both` did worse than a cold one. We suspect TCP, which had learnt short round trips, and resent too early.
+
+## What it cost elsewhere
+
+Nothing that we could see. Twenty workers at 16 Mbit/s with 40 MB each, the engine before (`b11809c`) and after, in turn on one machine:
+
+| Night | Before, s | After, s |
+|---|--:|--:|
+| `calm`, median of six | 32.3 | 32.5 |
+| `slow-in` | 33.3 | 32.8 |
+| `slow-both` | 33.6 | 33.5 |
+| `late` | 32.8 | 31.7 |
+| `recover` | 37.4 | 37.6 |
+| `uneven` | 42.7 | 41.6 |
+| `rack` | 41.8 | 41.7 |
+
+The later engine also had cheaper scans, so these do not isolate the change.
