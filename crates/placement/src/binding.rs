@@ -64,6 +64,7 @@ impl Schedule {
         let share = self.outlook.unclaimed_bytes / self.outlook.speed_total.max(1.0);
         let bytes =
             self.size_for(worker, share, view) * self.shares.speed_both_ways(view.fleet, worker);
+        let bytes = bytes.max(self.least_claim_bytes());
         let cover = self.next_cover(bytes).and_then(|cover| self.fit(worker, cover, view));
         let Some(cover) = cover else { return };
         let cost = self.sizes.cost(cover);
@@ -109,11 +110,16 @@ impl Schedule {
         self.claims.insert(Open { claim, worker, cost, is_local, stage, stage_since });
     }
 
+    /// A smaller claim would be mostly overhead.
+    fn least_claim_bytes(&self) -> f64 {
+        (2.0 * self.outlook.overhead_bytes).min(self.outlook.claim_bytes)
+    }
+
     /// Claims shrink as the worker's share of what is left does.
     pub(crate) fn size_for(&self, worker: WorkerId, share_bytes: f64, view: View) -> f64 {
         let ordinary = self.outlook.claim_bytes;
         let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
-        let least = (ordinary / 4.0).max(2.0 * self.outlook.overhead_bytes);
+        let least = (ordinary / 4.0).max(self.least_claim_bytes());
         (share_bytes / 2.0).max(least).min(ordinary).min(room as f64 / 6.0)
     }
 

@@ -113,7 +113,8 @@ impl Fleet {
         }
         let busy = self.live().map(|worker| self.workers[worker].disk_busy);
         self.usual_disk_busy = rank(busy, 0.5).unwrap_or(0.0);
-        self.links.advance(now, self.round_min(), self.live().count());
+        let computing = self.live().filter(|&worker| self.is_computing(worker)).count();
+        self.links.advance(now, self.round_min(), self.live().count(), computing);
     }
 
     pub fn connect(&mut self, worker: WorkerId, capacity: Capacity) {

@@ -14,8 +14,6 @@ const LINK_MBIT: f64 = 10.0;
 struct Crowd {
     cluster: Cluster,
     data: Dataset,
-    /// Of each file, the largest first.
-    holders: Vec<Vec<usize>>,
     _folder: TempDir,
 }
 
@@ -33,8 +31,8 @@ impl Crowd {
         let spec =
             ClusterSpec { links: Some(links), memory_bytes, threads: 1, timeout, ..spec(workers) };
         let cluster = Cluster::start(spec).unwrap();
-        let holders = cluster.attach(&data, 2, 6).unwrap();
-        Some(Crowd { cluster, data, holders, _folder: folder })
+        cluster.attach(&data, 2, 6).unwrap();
+        Some(Crowd { cluster, data, _folder: folder })
     }
 
     fn slow(&self, workers: &[usize], part: f64) {
@@ -71,9 +69,10 @@ fn a_hundred_workers_are_exact_through_slow_links_and_a_crash() {
 }
 
 #[test]
-fn a_file_whose_holders_both_crawl_is_lent_and_the_borrowed_copy_is_deleted() {
+fn files_whose_holders_both_crawl_are_lent_and_the_borrowed_copies_are_deleted() {
     let Some(crowd) = Crowd::start(40, 12_000_000) else { return };
-    crowd.slow(&crowd.holders[crowd.holders.len() / 2], 0.01);
+    // Some twenty files have both holders among these. A single one could be served as it is.
+    crowd.slow(&[0, 5, 10, 15, 20, 25, 30, 35], 0.01);
     let join = crowd.cluster.spawn_join(&crowd.data, "out", &[]).unwrap();
     join.wait().unwrap().succeeded().unwrap();
     let mut logs = crowd.cluster.coordinators().map(|node| crowd.cluster.log(node));

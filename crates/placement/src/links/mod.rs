@@ -31,6 +31,9 @@ const ROUND_BYTES_MIN: f64 = 200e3;
 const FALL_FACTOR: f64 = 3.0;
 /// Below this rate, the few packets that keep a link full are a long wait for what comes behind.
 const LONG_QUEUES_BELOW: f64 = 1e6;
+/// There, a few copies can all be held up at their other ends. A slow sender shows by the line of
+/// receivers that forms at it.
+const LINE_FLOWS_MIN: f64 = 12.0;
 const SENDING_HARD_ABOVE: f64 = 0.6;
 const ROUND_MAX: Duration = Duration::from_secs(2);
 
@@ -63,8 +66,9 @@ impl Links {
         self.typical.map_or(0.0, |typical| end.rate(typical) / end.flows.max(1.0))
     }
 
-    /// Turns the samples into rates, if at least `round` has passed.
-    pub fn advance(&mut self, now: Duration, round: Duration, workers: usize) {
+    /// Turns the samples into rates, if at least `round` has passed. Of the `workers`, some are
+    /// `computing` a scan or a join.
+    pub fn advance(&mut self, now: Duration, round: Duration, workers: usize, computing: usize) {
         let elapsed = now - self.round_started;
         let received = self.inbound.iter().map(|(_, end)| end.current.bytes);
         let is_thin =
@@ -93,12 +97,21 @@ impl Links {
                 has_long_queues,
             }
         };
-        let (inward, outward) = (round_of(&self.inbound), round_of(&self.outbound));
+        let (inward, mut outward) = (round_of(&self.inbound), round_of(&self.outbound));
+        if has_long_queues {
+            outward.flows_min = LINE_FLOWS_MIN;
+        }
+        // Until the scan is over, most pulls are of a few rows, from senders with busy processors.
+        let is_scanning = 4 * computing > workers;
         for (worker, end) in self.inbound.iter_mut() {
             let is_sending_hard = self.outbound[worker].carrying() > typical * SENDING_HARD_ABOVE;
             end.close_round(
                 inward,
-                if has_long_queues && is_sending_hard { Excuse::Lasting } else { Excuse::None },
+                if has_long_queues && (is_sending_hard || is_scanning) {
+                    Excuse::Lasting
+                } else {
+                    Excuse::None
+                },
             );
             end.log(worker, Direction::Inbound, typical);
         }

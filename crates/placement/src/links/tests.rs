@@ -33,7 +33,7 @@ impl Shuffle {
                 self.links.observe(receiver, ROUND, &flows);
             }
             self.now += ROUND;
-            self.links.advance(self.now, ROUND, WORKERS as usize);
+            self.links.advance(self.now, ROUND, WORKERS as usize, 0);
         }
         self
     }
@@ -125,7 +125,7 @@ fn slow_links_share_an_uplink_only_if_they_are_fast_to_each_other() {
                 });
                 links.observe(to, ROUND, &Vec::from_iter(flows));
             }
-            links.advance(ROUND * round, ROUND, WORKERS as usize);
+            links.advance(ROUND * round, ROUND, WORKERS as usize, 0);
         }
         Vec::from_iter((0..WORKERS).filter(|&worker| links.shares_uplink(WorkerId(worker))))
     };

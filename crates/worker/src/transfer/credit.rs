@@ -11,8 +11,7 @@ use lazyjoin_model::KIB;
 const DELAY: Duration = Duration::from_millis(300);
 /// Where delays are long whatever this copy does, it still ends within so many round trips.
 const ROUND_TRIPS_MAX: u64 = 128;
-const WINDOW_BYTES_MIN: u64 = 4 * KIB;
-const FIRST_WINDOW_FLOORS: u64 = 2;
+const WINDOW_BYTES_MIN: u64 = 12 * KIB;
 const GROWTH_MAX: f64 = 4.0;
 
 pub struct Credit {
@@ -26,7 +25,7 @@ pub struct Credit {
 
 impl Credit {
     pub fn new(file_bytes: u64, now: Instant) -> Credit {
-        let window_bytes = FIRST_WINDOW_FLOORS * floor_bytes(file_bytes);
+        let window_bytes = floor_bytes(file_bytes);
         Credit { file_bytes, granted_bytes: 0, received_bytes: 0, window_bytes, round: (now, 0) }
     }
 
