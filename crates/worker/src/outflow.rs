@@ -14,7 +14,9 @@ use lazyjoin_wire::Unacknowledged;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-const DELAY: Duration = Duration::from_millis(200);
+/// Longer than a round trip through the queues that copies keep, or they would starve the answers.
+const DELAY: Duration = Duration::from_millis(700);
+const POLL_GAP_MAX: Duration = Duration::from_millis(200);
 const QUEUED_MIN: usize = 3;
 const QUEUED_MAX: usize = 1024;
 /// An answer that has only just been admitted may not have been written yet.
@@ -41,7 +43,7 @@ impl Outflow {
         let began = Instant::now();
         while !answers.have_room(Instant::now()) && began.elapsed() < WAIT_MAX {
             let delay = answers.queued[0].0.elapsed();
-            sleep((delay / answers.queued.len() as u32).clamp(POLL_GAP, DELAY)).await;
+            sleep((delay / answers.queued.len() as u32).clamp(POLL_GAP, POLL_GAP_MAX)).await;
         }
         answers.queued.push_back((Instant::now(), connection));
     }

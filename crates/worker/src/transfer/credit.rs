@@ -11,7 +11,7 @@ use lazyjoin_model::KIB;
 const DELAY: Duration = Duration::from_millis(300);
 /// Where delays are long whatever this copy does, it still ends within so many round trips.
 const ROUND_TRIPS_MAX: u64 = 128;
-const WINDOW_BYTES_MIN: u64 = 12 * KIB;
+const WINDOW_BYTES_MIN: u64 = 8 * KIB;
 const GROWTH_MAX: f64 = 4.0;
 
 pub struct Credit {
