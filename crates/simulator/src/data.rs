@@ -14,7 +14,7 @@ use parquet::schema::parser::parse_message_type;
 pub const KEY: &str = "key";
 pub const BYTES_PER_ROW: u64 = 40;
 const DECODED_PER_BYTE: u64 = 4;
-const RUN_BYTES_PER_BYTE: f64 = 1.3;
+pub const RUN_BYTES_PER_BYTE: f64 = 1.3;
 /// Of each split's rows, which have a null key.
 const DROPPED_PART: u64 = 100;
 

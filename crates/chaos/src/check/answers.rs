@@ -85,6 +85,13 @@ pub fn workers_up(status: &Call) -> BTreeSet<String> {
         .collect()
 }
 
+/// How many workers are on the roster and not up. `None` unless the call is a `status` that succeeded.
+pub fn workers_absent(call: &Call) -> Option<usize> {
+    let workers =
+        call.answer["workers"].as_array().filter(|_| matches!(call.request, Request::Status))?;
+    Some(workers.len() - workers_up(call).len())
+}
+
 pub fn none_short(status: &Call) -> bool {
     status.answer["short"].as_array().is_some_and(Vec::is_empty)
 }

@@ -15,7 +15,8 @@ use super::narrowing::narrow;
 use super::scale::Scale;
 use super::stage::{Stage, Twist};
 use super::stock::{LARGE_HOT, Pair};
-use crate::history::{Damage, Entry, Make, Request, Source};
+use crate::check::answers;
+use crate::history::{Entry, Make, Request, Source};
 
 const KEY: &str = "parcel_id";
 const HOWS: [&str; 6] = ["inner", "left", "right", "full", "semi", "anti"];
@@ -206,11 +207,13 @@ impl Stage<'_> {
             replace: true,
             patience_s: PATIENCE_S,
             source: if attach {
-                // The operator has moved their files to other machines, which an attach cannot know.
-                let is_loss =
-                    |it: &Entry| matches!(it, Entry::Fault(it) if it.damage == Damage::Machine);
-                let machines_lost = self.history().into_iter().filter(is_loss).count();
-                Source::Attach { subdir: table.into(), allows_absent: machines_lost > 1 }
+                // Two copies vouch for one absent worker. That the operator has moved the files of
+                // more to other machines, an attach cannot know.
+                let absent = self.history().iter().rev().find_map(|entry| match entry {
+                    Entry::Call(call) => answers::workers_absent(call),
+                    _ => None,
+                });
+                Source::Attach { subdir: table.into(), allows_absent: absent > Some(1) }
             } else {
                 Source::Load { dir: dir.into() }
             },

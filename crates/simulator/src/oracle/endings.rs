@@ -5,6 +5,7 @@ use lazyjoin_model::{Failure, Location, Redundancy, TableFile, Work};
 use lazyjoin_protocol::client::Request;
 
 use super::Promise;
+use super::liveness::UNLOGGED_PROGRESS_MAX;
 use crate::host::{Host, address};
 use crate::scenario::AMPLE_PATIENCE;
 use crate::world::World;
@@ -45,6 +46,9 @@ impl World {
             ) => facts.has_seen_faults,
             _ => false,
         };
+        if facts.unlogged_for(self.stage.now) > job.request.patience + UNLOGGED_PROGRESS_MAX {
+            self.stage.count("path: work that was never logged put off a failure".into());
+        }
         if !is_true {
             self.stage.violate(Promise::Justified, format!("`{name}` failed: {failure}"));
         }

@@ -10,7 +10,7 @@ use crate::host::{Host, address};
 use crate::world::World;
 
 /// Beyond its patience, a job may have bytes in motion that the ledger does not show.
-const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
+pub(super) const UNLOGGED_PROGRESS_MAX: Duration = Duration::from_secs(60);
 /// How long a ledger may take in and retire the same cells, with nothing done for the first time.
 const CIRCLING_MAX: Duration = Duration::from_secs(600);
 const JOINS_AT_ONCE: usize = 4;
@@ -28,11 +28,13 @@ impl World {
             return false;
         }
         let fruitless = now - facts.disturbed_at.max(facts.progressed_at);
-        let idle = fruitless.min(now - facts.entered_at);
+        let idle = facts.unlogged_for(now);
+        let idle = if self.may_work_unlogged() { idle.min(fruitless) } else { idle };
         let is_waiting =
             self.clients.iter().any(|it| !it.is_done() && stage.time_of(it.cue).is_some());
         let unrest = if !jobs.is_empty() || is_waiting {
-            let patience = jobs.iter().map(|job| job.request.patience).max().unwrap_or_default();
+            let patiences = jobs.iter().map(|job| job.request.patience);
+            let patience = patiences.fold(self.retiring_time(), Duration::max);
             let names = Vec::from_iter(jobs.iter().map(|job| &job.request.name));
             let is_circling = fruitless > CIRCLING_MAX;
             let why = if is_circling { "goes in circles" } else { "hangs" };
@@ -48,6 +50,18 @@ impl World {
             self.stage.violate(promise, detail);
         }
         false
+    }
+
+    /// One scan, join or transfer may be slow enough to outlast the patience. And a job that cannot
+    /// finish may first do all that it still can, with nothing to show for it in its ledger.
+    fn may_work_unlogged(&self) -> bool {
+        let is_slowed = |Host { gear, .. }: &Host| {
+            gear.ailments.inbound_loss.max(gear.ailments.outbound_loss) > 0.0
+        };
+        let mut jobs = self.quorum.catalog.jobs().all_running().iter();
+        self.stage.facts.is_sluggish
+            || self.hosts.iter().any(is_slowed)
+            || jobs.any(|job| !self.survives_enough(job))
     }
 
     fn note_waiting(&mut self) {

@@ -112,12 +112,21 @@ impl Facts {
         }
     }
 
+    /// Only where processors are sluggish can one scan or join take long enough to need this.
     pub fn note_computed(&mut self, job: JobId, effort: Effort, steps: u64, now: Duration) {
+        if !self.is_sluggish {
+            return;
+        }
         let steps_max = self.computed.entry((job, effort)).or_default();
         if steps > *steps_max {
             *steps_max = steps;
             self.note_progress(job, now);
         }
+    }
+
+    /// The time since a ledger last changed, or anything disturbed the cluster.
+    fn unlogged_for(&self, now: Duration) -> Duration {
+        now - self.disturbed_at.max(self.entered_at)
     }
 
     pub fn note_progress(&mut self, job: JobId, now: Duration) {
@@ -186,7 +195,10 @@ impl World {
         if let Command::Submit { job, .. } | Command::Enter(job, Entry::Redo { .. }) = command
             && let Some(job) = self.quorum.catalog.jobs().running(job).cloned()
         {
-            self.note_workload(&job);
+            match command {
+                Command::Submit { .. } => self.note_submitted(&job),
+                _ => self.note_redone(&job),
+            }
         }
         let (catalog, stage) = (&self.quorum.catalog, &mut self.stage);
         match &command {

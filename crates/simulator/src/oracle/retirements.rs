@@ -50,18 +50,35 @@ impl World {
         *told != Retirement::Done || self.stage.facts.retired.contains(worker)
     }
 
-    /// Whether the operator gives up. That is justified only by an obstacle, a lasting fault,
-    /// or a copy that is still arriving over a slow link.
+    /// Whether the operator gives up. That is justified only by an obstacle or a lasting fault.
     pub fn calls_off_retirement(&mut self, worker: &Address, has_obstacle: bool) -> bool {
-        let is_overdue = self.stage.now > self.stage.facts.disturbed_at + PATIENCE;
+        // The reply may be older than the retirement.
+        if self.quorum.catalog.roster().find(worker).is_none() {
+            return false;
+        }
         let is_whole = self.hosts.iter().all(|host| !host.gear.is_maimed || host.gear.is_lost);
+        let is_owed = is_whole && !has_obstacle;
+        let allowed = if is_owed { PATIENCE.max(self.retiring_time()) } else { PATIENCE };
+        let is_overdue = self.stage.now > self.stage.facts.disturbed_at + allowed;
         if is_overdue {
             self.stage.count("path: a retirement was called off".into());
-            let mut processes = self.hosts.iter().flat_map(|host| &host.process);
-            if is_whole && !has_obstacle && !processes.any(|it| it.is_copying()) {
+            if is_owed {
                 self.stage.violate(Promise::Ends, format!("{worker} never retires"));
             }
         }
         is_overdue
+    }
+
+    /// What the slowest link needs for the stored files of the workers that are retiring. Each goes
+    /// twice if its only holder is the one that leaves.
+    pub(super) fn retiring_time(&self) -> Duration {
+        let (tables, roster) = (self.quorum.catalog.tables(), self.quorum.catalog.roster());
+        let is_leaving = |holder| roster.retiring().contains_key(holder);
+        let files = tables.versions().flat_map(|version| &version.table.files);
+        let bytes: u64 = files
+            .filter(|file| file.location.segment().is_some() && file.holders.iter().any(is_leaving))
+            .map(|file| 2 * file.facts.bytes)
+            .sum();
+        Duration::from_secs_f64(bytes as f64 / self.slowest_link_bytes_per_second())
     }
 }

@@ -165,10 +165,6 @@ impl Process {
         runs.choose(&mut stage.random).map(|runs| runs.is_damaged = true).is_some()
     }
 
-    pub fn is_copying(&self) -> bool {
-        self.transfers.iter().any(|transfer| transfer.copy_progress().is_some())
-    }
-
     pub fn has_open_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }
