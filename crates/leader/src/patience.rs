@@ -25,6 +25,7 @@ pub(crate) struct Evidence {
     marks: Marks,
     /// When a scan or a join last set a mark, which may yet turn out to be progress.
     pub marked_at: Option<Duration>,
+    gained_at: Duration,
     /// At each, the count of steps starts afresh, through no fault of anyone.
     milestones: u64,
     queued_since: BTreeMap<WorkerId, Duration>,
@@ -50,6 +51,7 @@ impl Join {
     /// The job has gained for good, so all work that is under way starts from nothing.
     pub fn note_gain(&mut self, cluster: &mut Cluster) {
         self.advance(cluster.fleet.now(), cluster);
+        self.evidence.gained_at = cluster.fleet.now();
         self.forget_records();
     }
 
@@ -88,7 +90,10 @@ impl Join {
 
     pub fn hear_progress(&mut self, worker: WorkerId, beat: &Heartbeat, cluster: &mut Cluster) {
         let (job, now, spell) = (self.job, cluster.fleet.now(), self.watch.spell());
-        for &(what, steps) in beat.computing.iter().filter(|(what, _)| what.job() == job) {
+        // A beat that was on its way as the window narrowed tells of scans that have been dropped.
+        // Their steps would be a mark that the new scans could not reach within the patience.
+        let is_fresh = now >= self.evidence.gained_at + spell.min(PROMISING_FOR);
+        for &(what, steps) in beat.computing.iter().filter(|it| is_fresh && it.0.job() == job) {
             let mark = match what {
                 Computation::Scan(_, split) => self.evidence.marks.of_scan(split, worker),
                 Computation::Join(claim) => match self.schedule.cover_of(claim) {

@@ -22,6 +22,14 @@ impl Schedule {
         }
     }
 
+    /// A worker that has nobody to hand over to may retire with claims still open.
+    pub(crate) fn revoke_from_the_retired(&mut self, view: View, out: &mut Vec<Step>) {
+        let orphans = self.claims.all().filter(|open| view.roster.get(open.worker).is_none());
+        for id in Vec::from_iter(orphans.map(|open| open.claim.id)) {
+            self.revoke(id, "its worker has retired", out);
+        }
+    }
+
     /// Whether the join would lose work or wait if this worker, which is leaving, went now.
     pub fn needs(&self, worker: WorkerId, view: View) -> bool {
         let has_claims = self.claims.of(worker).any(|open| !self.claims.is_spare(open.claim.id));

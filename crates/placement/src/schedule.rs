@@ -134,6 +134,7 @@ impl Schedule {
         self.announce(view, out);
         self.foresee(view);
         self.relieve_leavers(view, out);
+        self.revoke_from_the_retired(view, out);
         self.unstick(view, out);
         self.keep_up(view, out);
         self.name_causes(view);
@@ -343,7 +344,7 @@ impl Schedule {
             }
             Fault::ScratchFull | Fault::DiskFull => {
                 let can_go_elsewhere = self.senders.has_other_holder(worker, split, view);
-                if (fault == Fault::DiskFull && can_go_elsewhere) || !self.narrow_window() {
+                if (fault == Fault::DiskFull && can_go_elsewhere) || !self.narrow_window(view) {
                     out.push(Step::Strike(worker, fault.to_string()));
                 }
             }

@@ -35,8 +35,8 @@ pub(crate) struct Window {
     fitted: u32,
     is_widened: bool,
     widening_gap: u32,
-    /// To narrow is a milestone, so a job that gains nothing must not widen again.
-    segments_at_widening: usize,
+    /// To narrow is a milestone, so a job that has gained nothing since must not widen.
+    segments_at_resizing: usize,
 }
 
 impl Window {
@@ -50,7 +50,7 @@ impl Window {
             fruit: (0, 0),
             fitted: 0,
             is_widened: false,
-            segments_at_widening: 0,
+            segments_at_resizing: 0,
             widening_gap: WIDENING_GAP_MIN,
         }
     }
@@ -64,9 +64,9 @@ impl Window {
         if let Some((room, most)) = self.room_bytes.zip(room_bytes(view))
             && room < most
             && self.fitted >= self.widening_gap
-            && view.ledger.segments().len() > self.segments_at_widening
+            && view.ledger.segments().len() > self.segments_at_resizing
         {
-            self.segments_at_widening = view.ledger.segments().len();
+            self.segments_at_resizing = view.ledger.segments().len();
             (self.room_bytes, self.fitted, self.is_widened) = (Some(most.min(2.0 * room)), 0, true);
         }
     }
@@ -78,7 +78,7 @@ impl Window {
 
 impl Schedule {
     /// A sender's scratch is full. Returns whether a smaller window is possible.
-    pub(crate) fn narrow_window(&mut self) -> bool {
+    pub(crate) fn narrow_window(&mut self, view: View) -> bool {
         let (cover, bytes) = (self.window.cover, self.sizes.bytes(self.window.cover));
         // A hot partition that has come to light explains it, and then the room was judged well.
         if !self.window.is_too_large && self.window.room_bytes.is_none_or(|room| bytes < 1.5 * room)
@@ -86,6 +86,7 @@ impl Schedule {
             self.window.room_bytes = Some(bytes / 2.0);
             self.window.widening_gap <<= u32::from(std::mem::take(&mut self.window.is_widened));
             self.window.fitted = 0;
+            self.window.segments_at_resizing = view.ledger.segments().len();
         }
         self.window.is_too_large =
             cover.partitions.len() > 1 || self.sizes.fit(cover, 0.0) != cover;

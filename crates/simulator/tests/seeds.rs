@@ -46,3 +46,14 @@ fn every_promise_holds_while_workers_drain_and_retire() {
         assert!(survey.counts.keys().any(|what| what.ends_with(path)), "no seed met `{path}`");
     }
 }
+
+/// A change to placement changes what a seed does, so these may in time stop meeting their defects.
+#[test]
+fn seeds_that_once_found_a_defect_pass() {
+    let widens_in_vain = 51_972;
+    let retires_with_open_claims = 500_014_861;
+    let hears_of_a_dropped_scan = 1_000_002_583;
+    for seed in [widens_in_vain, retires_with_open_claims, hears_of_a_dropped_scan] {
+        assert_eq!(run(seed, false).violation, None, "seed {seed}");
+    }
+}
