@@ -6,7 +6,7 @@
 //! manifest names, and is deleted with the job's other orphans.
 
 use lazyjoin_model::{CROWD_WORKERS_MIN, Location, SegmentId, SplitId, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_protocol::client::{Direction, WorkerState};
 use lazyjoin_protocol::session::Order;
 
 use super::Senders;
@@ -14,7 +14,7 @@ use crate::plan::PULL_OVERHEAD_BYTES;
 use crate::shares::CRAWLING;
 use crate::{ByWorker, Shares, Step, View, cheapest};
 
-const TRIES_MAX: u32 = 3;
+const TRIES_MAX: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Loan {
@@ -48,9 +48,11 @@ impl Senders {
         out: &mut Vec<Step>,
     ) {
         let fleet = view.fleet;
+        // A lender's heartbeats wait in the same long queue, so silence does not end a loan.
+        let is_there = |worker| fleet.state(worker) != WorkerState::Down;
         self.end_loans(out, |stage| match stage {
             Stage::Travelling { lender, borrower, .. } => {
-                !fleet.is_live(lender) || !fleet.is_live(borrower)
+                !is_there(lender) || !fleet.is_live(borrower)
             }
             Stage::Arrived { borrower, .. } => !fleet.is_live(borrower),
             Stage::Ended => false,
@@ -70,15 +72,16 @@ impl Senders {
             }
         }
         for (at, state) in self.splits.iter().enumerate() {
-            if !state.assignee.is_some_and(crawls) {
+            if !state.assignee.is_none_or(crawls) {
                 continue;
             }
             let (file, loan) = (state.file(view), self.loans.get(&at).copied().unwrap_or_default());
-            let holders = || state.holders(view).filter(|&holder| fleet.is_live(holder));
+            let holders = || state.holders(view).filter(|&holder| is_there(holder));
             let is_wanted = matches!(loan, Loan { stage: Stage::Ended, tries: ..TRIES_MAX })
                 && (file.facts.bytes as f64) < claims * PULL_OVERHEAD_BYTES
                 && state.split.part.count == 1
                 && !matches!(file.location, Location::Object(_))
+                && holders().next().is_some()
                 && holders().all(crawls);
             if !is_wanted {
                 continue;
