@@ -13,6 +13,9 @@ const TYPICAL_ABOVE: f64 = 0.8;
 const SOUND_ABOVE_WITH_LONG_QUEUES: f64 = 0.3;
 /// With so many receivers waiting at once, one round is evidence enough, and a second does harm.
 const SWAMPED_FLOWS_MIN: f64 = 32.0;
+/// A sender may be swamped by the requests on its inbound link, and still send a file at full speed.
+/// With long queues, to swamp it again costs far more than to do without it.
+const SPARED_SECONDS: f64 = 300.0;
 /// How many rounds in a row make a link slow, if it was plainly held back and if only a little.
 const PLAIN_ROUNDS: u32 = 2;
 const MILD_ROUNDS: u32 = 5;
@@ -46,6 +49,8 @@ pub(super) struct End {
     easy_rounds: i32,
     /// How often it has been let off since it was last seen to be sound.
     excused_rounds: u32,
+    /// For how much longer it counts as crawling, whatever it carries.
+    spared_seconds: f64,
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
     pub current: Sample,
     previous: Sample,
@@ -168,6 +173,14 @@ impl End {
         let sound_above =
             if round.has_long_queues { SOUND_ABOVE_WITH_LONG_QUEUES } else { TYPICAL_ABOVE };
         self.limited &= is_swamped || carried < round.typical * sound_above;
+        self.spared_seconds = match is_swamped && round.has_long_queues {
+            true => SPARED_SECONDS,
+            false => self.spared_seconds - current.seconds,
+        };
+        if self.spared_seconds > 0.0 {
+            self.limited = true;
+            self.bytes_per_second = self.bytes_per_second.min(round.typical * CRAWLING / 2.0);
+        }
 
         let kept = if has_backlog { self.lately * LATELY_DECAY } else { self.lately };
         let busy_seconds = current.waited_seconds.min(current.seconds);
