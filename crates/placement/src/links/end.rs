@@ -91,6 +91,10 @@ impl End {
         if self.limited { self.bytes_per_second } else { typical }
     }
 
+    pub fn is_spared(&self) -> bool {
+        self.spared_seconds > 0.0
+    }
+
     pub fn is_limited(&self) -> bool {
         self.limited
     }
@@ -177,7 +181,7 @@ impl End {
             true => SPARED_SECONDS,
             false => self.spared_seconds - current.seconds,
         };
-        if self.spared_seconds > 0.0 {
+        if self.is_spared() {
             self.limited = true;
             self.bytes_per_second = self.bytes_per_second.min(round.typical * CRAWLING / 2.0);
         }

@@ -162,6 +162,9 @@ impl Links {
 
     /// The link's rate over the typical one; at most 1.
     pub fn speed(&self, worker: WorkerId, direction: Direction) -> f64 {
+        // Either direction may be what swamped it, and it now carries too little to tell which.
+        let is_spared = self.outbound[worker].is_spared();
+        let direction = if is_spared { Direction::Outbound } else { direction };
         (self.end(worker, direction).rate(self.typical()) / self.typical()).clamp(0.005, 1.0)
     }
 
