@@ -183,6 +183,9 @@ impl Custody {
                         true => Vec::from_iter(staying()),
                         false => Vec::from_iter(holders()),
                     };
+                    if let Some(leaver) = holders().find(|&it| !catalog.roster().stays(it)) {
+                        self.repairs.turn_to(segment, leaver, fleet, &mut steps);
+                    }
                     short.insert(segment, (file.facts, redundancy, sources));
                 }
             }

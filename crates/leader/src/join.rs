@@ -128,7 +128,7 @@ impl Join {
 
     pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
         tracing::trace!(%worker, ?event);
-        self.hear_event(&event, cluster);
+        self.hear_event(worker, &event, cluster);
         self.record.note_event(&event, cluster.fleet.now());
         self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
     }
@@ -186,14 +186,18 @@ impl Join {
     }
 
     fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
-        let is_gain = matches!(entry, Entry::Totals(..) | Entry::Accept(..) | Entry::AddCopy(..));
+        let is_totals = matches!(entry, Entry::Totals(..));
+        let is_gain = is_totals || matches!(entry, Entry::Accept(..) | Entry::AddCopy(..));
         self.record.note_entry(&entry, cluster.fleet.now());
         self.gains += usize::from(matches!(entry, Entry::Accept(..) | Entry::AddCopy(..)));
         cluster.log.apply(Command::Enter(self.job, entry))?;
 
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
         if is_gain && self.gains <= ENTRIES_PER_SEGMENT_MAX * (segments + 10) {
-            self.note_gain(cluster);
+            match is_totals {
+                true => self.note_totals(cluster),
+                false => self.note_gain(cluster),
+            }
         }
         Ok(is_gain)
     }

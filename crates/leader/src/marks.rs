@@ -4,7 +4,7 @@
 //! steps beyond that are progress. An attempt that is doomed passes the mark now and then by chance,
 //! so it must also stay beyond it for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
@@ -13,6 +13,7 @@ use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
 pub(crate) struct Marks {
     /// Steps compare only on one worker, and a split has few holders.
     scans: BTreeMap<(SplitId, WorkerId), Mark>,
+    failed_scans: BTreeSet<(SplitId, WorkerId)>,
     /// By first partition, so that a new claim is held against its neighbours only.
     joins: BTreeMap<u32, BTreeMap<SegmentId, (Cover, Mark)>>,
     partitions_max: u32,
@@ -29,6 +30,17 @@ pub(crate) struct Mark {
 impl Marks {
     pub fn of_scan(&mut self, split: SplitId, worker: WorkerId) -> &mut Mark {
         self.scans.entry((split, worker)).or_default()
+    }
+
+    pub fn note_failed_scan(&mut self, split: SplitId, worker: WorkerId) {
+        self.failed_scans.insert((split, worker));
+    }
+
+    /// The marks of the scans that have failed, and no others.
+    pub fn into_failures(self) -> Marks {
+        let Marks { mut scans, failed_scans, .. } = self;
+        scans.retain(|scan, _| failed_scans.contains(scan));
+        Marks { scans, failed_scans, ..Marks::default() }
     }
 
     /// A new claim inherits the marks of all that had any of its cells.

@@ -55,6 +55,13 @@ impl Join {
         self.forget_records();
     }
 
+    /// That one split has been scanned is no reason to think better of a scan that failed.
+    pub fn note_totals(&mut self, cluster: &mut Cluster) {
+        let failures = std::mem::take(&mut self.evidence.marks).into_failures();
+        self.note_gain(cluster);
+        self.evidence.marks = failures;
+    }
+
     pub fn forget_records(&mut self) {
         (self.evidence.headway, self.evidence.marks) = Default::default();
     }
@@ -115,9 +122,12 @@ impl Join {
         }
     }
 
-    /// Scratch is shared too, and is given back when the other job ends.
-    pub fn hear_event(&mut self, event: &JobEvent, cluster: &Cluster) {
+    pub fn hear_event(&mut self, worker: WorkerId, event: &JobEvent, cluster: &Cluster) {
         use JobEvent::{ClaimFailed, ScanFailed};
+        if let ScanFailed(split, _) = event {
+            self.evidence.marks.note_failed_scan(*split, worker);
+        }
+        // Scratch is shared too, and is given back when the other job ends.
         if let ScanFailed(_, Fault::ScratchFull) | ClaimFailed(_, Fault::ScratchFull) = event {
             self.wait_turn(cluster);
         }

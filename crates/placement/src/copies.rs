@@ -27,6 +27,10 @@ const SAME_RACK_PENALTY: f64 = 2.0;
 const FAILURES_MAX: usize = 3;
 /// A target that has copies to fetch and has advanced none for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
+/// A copy starts again from an idle holder if, once it is this old, what is left of it would take this
+/// many times as long as all of it would from there.
+const JUDGED_AFTER: Duration = Duration::from_secs(5);
+const RESTART_GAIN_MIN: f64 = 2.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Copies {
@@ -49,6 +53,8 @@ struct Want {
     failed: Vec<WorkerId>,
     /// The targets whose own disk failed, which says nothing against the holders.
     unable: BTreeSet<WorkerId>,
+    /// A holder is turned to only once, since the target may be what is slow.
+    has_turned: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,8 +85,17 @@ impl Copies {
         redundancy: Redundancy,
         holders: Vec<WorkerId>,
     ) {
-        let (avoided, attempt, failed, unable) = Default::default();
-        let fresh = Want { facts, redundancy, holders: vec![], avoided, attempt, failed, unable };
+        let (avoided, attempt, failed, unable, has_turned) = Default::default();
+        let fresh = Want {
+            facts,
+            redundancy,
+            holders: vec![],
+            avoided,
+            attempt,
+            failed,
+            unable,
+            has_turned,
+        };
         self.wants.entry(id).or_insert(fresh).holders = holders;
     }
 
@@ -133,6 +148,21 @@ impl Copies {
             out.push(Step::Order(attempt.to, Order::AbandonCopy(id)));
             want.failed.retain(|&target| target != attempt.to);
             want.note_failure(attempt.to);
+        }
+    }
+
+    /// Has a copy that crawls start again from this other holder, if that one is idle.
+    pub fn turn_to(&mut self, id: SegmentId, idle: WorkerId, fleet: &Fleet, out: &mut Vec<Step>) {
+        let Some(want) = self.wants.get_mut(&id).filter(|want| !want.has_turned) else { return };
+        let rate = fleet.measured_rate(idle, Direction::Outbound).or(fleet.typical_rate());
+        let Some((attempt, rate)) = want.attempt.zip(rate) else { return };
+        let (bytes, age) = (want.facts.bytes as f64, fleet.now() - attempt.started_at);
+        let seconds_left = age.as_secs_f64() * attempt.bytes_left / (bytes - attempt.bytes_left);
+        let crawls = age > JUDGED_AFTER && seconds_left > RESTART_GAIN_MIN * bytes / rate as f64;
+        if crawls && self.sending[idle] == 0 && fleet.delivers(idle) {
+            want.has_turned = true;
+            self.take_attempt(id);
+            self.start(id, idle, attempt.to, fleet.now(), out);
         }
     }
 
@@ -233,17 +263,28 @@ impl Copies {
                 * if is_last_resort { 1e9 } else { 1.0 }
         };
         let Some(to) = cheapest(candidates, cost) else { return };
+        self.start(id, from, to, fleet.now(), out);
+    }
 
+    fn start(
+        &mut self,
+        id: SegmentId,
+        from: WorkerId,
+        to: WorkerId,
+        now: Duration,
+        out: &mut Vec<Step>,
+    ) {
+        let want = self.wants.get_mut(&id).expect("the copy is wanted");
+        let (facts, bytes) = (want.facts, want.facts.bytes as f64);
         out.push(Step::Order(
             to,
-            Order::Copy { segment: id, facts: want.facts, from, source: Location::Store(id) },
+            Order::Copy { segment: id, facts, from, source: Location::Store(id) },
         ));
-        let attempt = Attempt { from, to, bytes_left: bytes, started_at: fleet.now() };
-        self.wants.get_mut(&id).expect("it was just read").attempt = Some(attempt);
+        want.attempt = Some(Attempt { from, to, bytes_left: bytes, started_at: now });
         self.turn += 1;
         self.sending[from] += 1;
         let target = &mut self.targets[to];
-        target.advanced_at = if target.copies == 0 { fleet.now() } else { target.advanced_at };
+        target.advanced_at = if target.copies == 0 { now } else { target.advanced_at };
         target.copies += 1;
         target.copy_bytes += bytes;
         target.given_bytes += bytes;

@@ -15,6 +15,7 @@ mod links;
 mod outlook;
 mod plan;
 mod report;
+mod room;
 mod schedule;
 mod senders;
 mod shares;

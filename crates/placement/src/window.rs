@@ -7,6 +7,7 @@
 use lazyjoin_model::{Cover, Extent, How, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
+use crate::room::Room;
 use crate::senders::Scope;
 use crate::{Schedule, Step, View};
 
@@ -15,26 +16,19 @@ use crate::{Schedule, Step, View};
 pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
 const FRUITLESS_WINDOWS_MAX: u32 = 2;
-/// What narrowed the window may pass, such as another job's runs. So it is doubled again after this
-/// many windows have fitted, and after twice as many each time that proves wrong.
-const WIDENING_GAP_MIN: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Window {
     pub cover: Cover,
     how: How,
-    /// How much of the input's Parquet fits, once that has been judged.
-    room_bytes: Option<f64>,
+    /// Absent until it has been judged.
+    room: Option<Room>,
     /// Whether `cover` must give way to a smaller one.
     is_too_large: bool,
     /// The end of the furthest window that has been scanned.
     scanned_to: u32,
     /// The ledger's segments when that last grew, and for how many windows they have not.
     fruit: (usize, u32),
-    /// The windows since the room last changed, and whether it then grew.
-    fitted: u32,
-    is_widened: bool,
-    widening_gap: u32,
     /// To narrow is a milestone, so a job that has gained nothing since must not widen.
     segments_at_resizing: usize,
 }
@@ -44,14 +38,11 @@ impl Window {
         Window {
             cover: extent.whole(),
             how,
-            room_bytes: None,
+            room: None,
             is_too_large: false,
             scanned_to: 0,
             fruit: (0, 0),
-            fitted: 0,
-            is_widened: false,
             segments_at_resizing: 0,
-            widening_gap: WIDENING_GAP_MIN,
         }
     }
 
@@ -59,15 +50,16 @@ impl Window {
         self.cover.partitions
     }
 
-    fn note_fitted(&mut self, view: View) {
-        self.fitted += 1;
-        if let Some((room, most)) = self.room_bytes.zip(room_bytes(view))
-            && room < most
-            && self.fitted >= self.widening_gap
-            && view.ledger.segments().len() > self.segments_at_resizing
+    fn note_fitted(&mut self, left_bytes: f64, view: View) {
+        let Some(room) = &mut self.room else { return };
+        room.note_fitted();
+        let (before, segments) = (room.bytes, view.ledger.segments().len());
+        if let Some(most_bytes) = room_bytes(view).filter(|_| segments > self.segments_at_resizing)
         {
-            self.segments_at_resizing = view.ledger.segments().len();
-            (self.room_bytes, self.fitted, self.is_widened) = (Some(most.min(2.0 * room)), 0, true);
+            room.widen(most_bytes, left_bytes);
+        }
+        if room.bytes > before {
+            self.segments_at_resizing = segments;
         }
     }
 
@@ -81,11 +73,9 @@ impl Schedule {
     pub(crate) fn narrow_window(&mut self, view: View) -> bool {
         let (cover, bytes) = (self.window.cover, self.sizes.bytes(self.window.cover));
         // A hot partition that has come to light explains it, and then the room was judged well.
-        if !self.window.is_too_large && self.window.room_bytes.is_none_or(|room| bytes < 1.5 * room)
+        if !self.window.is_too_large && self.window.room.is_none_or(|room| bytes < 1.5 * room.bytes)
         {
-            self.window.room_bytes = Some(bytes / 2.0);
-            self.window.widening_gap <<= u32::from(std::mem::take(&mut self.window.is_widened));
-            self.window.fitted = 0;
+            self.window.room.get_or_insert(Room::new(bytes)).note_overflow(bytes);
             self.window.segments_at_resizing = view.ledger.segments().len();
         }
         self.window.is_too_large =
@@ -99,12 +89,12 @@ impl Schedule {
     }
 
     pub(crate) fn slide_window(&mut self, view: View, out: &mut Vec<Step>) {
-        if self.window.room_bytes.is_none() {
-            self.window.room_bytes = room_bytes(view);
-            let is_short = |room| room < self.outlook.input_bytes;
-            self.window.is_too_large = self.window.room_bytes.is_some_and(is_short);
+        if self.window.room.is_none() {
+            self.window.room = room_bytes(view).map(Room::new);
+            let is_short = |room: Room| room.bytes < self.outlook.input_bytes;
+            self.window.is_too_large = self.window.room.is_some_and(is_short);
         }
-        let Some(room_bytes) = self.window.room_bytes else { return };
+        let Some(room) = self.window.room else { return };
         let span = self.window.span();
         if self.senders.is_scanned() && span.end > self.window.scanned_to {
             self.window.scanned_to = span.end;
@@ -122,10 +112,15 @@ impl Schedule {
         let wanted = unclaimed.chain(fetching().map(|open| open.claim.cover));
         let Some(first) = wanted.min_by_key(|cover| cover.partitions.start) else { return };
         let extent = view.ledger.extent();
-        let cover = self.window_from(first, room_bytes, extent);
+        let mut cover = self.window_from(first, room.bytes, extent);
         let was_too_large = std::mem::take(&mut self.window.is_too_large);
         if cover == self.window.cover {
             return;
+        }
+        if !was_too_large {
+            let partitions = Span::new(first.partitions.start, extent.partitions);
+            self.window.note_fitted(self.sizes.bytes(Cover { partitions, ..extent.whole() }), view);
+            cover = self.window_from(first, self.window.room.unwrap_or(room).bytes, extent);
         }
 
         let stranded = (self.claims.all())
@@ -135,9 +130,6 @@ impl Schedule {
         }
         self.milestones += u64::from(was_too_large);
         self.window.cover = cover;
-        if !was_too_large {
-            self.window.note_fitted(view);
-        }
         if cover.partitions != span {
             self.senders.restart();
             out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(cover.partitions))));

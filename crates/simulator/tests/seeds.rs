@@ -53,7 +53,18 @@ fn seeds_that_once_found_a_defect_pass() {
     let widens_in_vain = 51_972;
     let retires_with_open_claims = 500_014_861;
     let hears_of_a_dropped_scan = 1_000_002_583;
-    for seed in [widens_in_vain, retires_with_open_claims, hears_of_a_dropped_scan] {
+    let (crawls_at_three_of_six, crawls_at_two_of_four) = (1_000_003_362, 1_000_005_907);
+    let rescans_onto_a_full_disk = 1_000_003_213;
+    let retires_through_a_busy_holder = 500_017_078;
+    for seed in [
+        widens_in_vain,
+        retires_with_open_claims,
+        hears_of_a_dropped_scan,
+        crawls_at_three_of_six,
+        crawls_at_two_of_four,
+        rescans_onto_a_full_disk,
+        retires_through_a_busy_holder,
+    ] {
         assert_eq!(run(seed, false).violation, None, "seed {seed}");
     }
 }

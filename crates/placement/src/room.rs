@@ -1,0 +1,104 @@
+//! How much of the input a window may take, as learnt from the windows that fitted or overflowed.
+//!
+//! Every try costs a scan. So the room is halved until a window fits, and is then bisected between
+//! what fitted and what did not.
+
+/// What narrowed the window may pass, such as another job's runs. So the room is doubled again after
+/// this many windows have fitted, and after twice as many each time that proves wrong.
+const DOUBLING_GAP_MIN: u32 = 4;
+/// Once the room is within this factor of a window that overflowed, a try risks more than it saves.
+const CLOSE_ENOUGH: f64 = 1.2;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Room {
+    /// Of the input's Parquet.
+    pub bytes: f64,
+    /// The smallest window that overflowed, until one as large has fitted.
+    overflow_bytes: Option<f64>,
+    /// The room before it last grew, until a window has fitted.
+    fallback_bytes: Option<f64>,
+    /// The windows since the room was last narrowed or doubled, and whether it was doubled.
+    fitted: u32,
+    is_doubled: bool,
+    doubling_gap: u32,
+}
+
+impl Room {
+    pub fn new(bytes: f64) -> Room {
+        Room {
+            bytes,
+            overflow_bytes: None,
+            fallback_bytes: None,
+            fitted: 0,
+            is_doubled: false,
+            doubling_gap: DOUBLING_GAP_MIN,
+        }
+    }
+
+    pub fn note_overflow(&mut self, window_bytes: f64) {
+        let fallback = self.fallback_bytes.take().filter(|&it| it < window_bytes);
+        self.bytes = fallback.unwrap_or(window_bytes / 2.0);
+        self.overflow_bytes = Some(window_bytes.min(self.overflow_bytes.unwrap_or(f64::MAX)));
+        self.doubling_gap <<= u32::from(std::mem::take(&mut self.is_doubled));
+        self.fitted = 0;
+    }
+
+    pub fn note_fitted(&mut self) {
+        self.fitted += 1;
+        self.fallback_bytes = None;
+        self.overflow_bytes.take_if(|overflow| *overflow <= self.bytes);
+    }
+
+    /// Tries a larger room, if one is worth trying for the input that is left.
+    pub fn widen(&mut self, most_bytes: f64, left_bytes: f64) {
+        let (bytes, doubled) = (self.bytes, most_bytes.min(2.0 * self.bytes));
+        let scans_saved = left_bytes / bytes - left_bytes / doubled;
+        let wider = match self.overflow_bytes.map(|overflow| overflow.min(most_bytes)) {
+            Some(overflow) if overflow > CLOSE_ENOUGH * bytes => bytes.midpoint(overflow),
+            _ if self.fitted >= self.doubling_gap && scans_saved > 1.0 => {
+                (self.fitted, self.is_doubled) = (0, true);
+                doubled
+            }
+            _ => return,
+        };
+        (self.bytes, self.fallback_bytes) = (wider, Some(bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The scans for partitions of one byte each, given how many fit at each scan.
+    fn scans(partitions: u32, guess: f64, fitting: impl Fn(u32) -> u32) -> u32 {
+        let (mut room, mut left, mut scans) = (Room::new(guess), partitions, 0);
+        while left > 0 {
+            let window = (room.bytes as u32).clamp(1, left);
+            if window > fitting(scans) {
+                room.note_overflow(window.into());
+            } else {
+                left -= window;
+                room.note_fitted();
+                room.widen(guess, left.into());
+            }
+            scans += 1;
+        }
+        scans
+    }
+
+    #[test]
+    fn a_guess_that_is_a_little_too_large_costs_few_scans() {
+        assert!(scans(32, 7.0, |_| 6) <= 32u32.div_ceil(6) + 2);
+        assert!(scans(33, 5.0, |_| 4) <= 33u32.div_ceil(4) + 2);
+    }
+
+    #[test]
+    fn a_lasting_shortage_is_seldom_tried_again() {
+        assert!(scans(1000, 19.0, |_| 10) <= 125);
+    }
+
+    #[test]
+    fn the_room_comes_back_when_a_shortage_has_passed() {
+        assert!(scans(1000, 64.0, |scan| if scan < 8 { 2 } else { 64 }) <= 50);
+    }
+}
