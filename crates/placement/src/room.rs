@@ -17,7 +17,7 @@ pub(crate) struct Room {
     overflow_bytes: Option<f64>,
     /// The room before it last grew, until a window has fitted.
     fallback_bytes: Option<f64>,
-    /// The windows since the room was last narrowed or doubled, and whether it was doubled.
+    /// The windows since the room last changed, and whether it has doubled since the last overflow.
     fitted: u32,
     is_doubled: bool,
     doubling_gap: u32,
@@ -56,12 +56,12 @@ impl Room {
         let wider = match self.overflow_bytes.map(|overflow| overflow.min(most_bytes)) {
             Some(overflow) if overflow > CLOSE_ENOUGH * bytes => bytes.midpoint(overflow),
             _ if self.fitted >= self.doubling_gap && scans_saved > 1.0 => {
-                (self.fitted, self.is_doubled) = (0, true);
+                self.is_doubled = true;
                 doubled
             }
             _ => return,
         };
-        (self.bytes, self.fallback_bytes) = (wider, Some(bytes));
+        (self.bytes, self.fallback_bytes, self.fitted) = (wider, Some(bytes), 0);
     }
 }
 
