@@ -72,7 +72,15 @@ After that, 12,000 seeds passed, in which 6,990 workers retired and 4,363 were d
 drains ran out of time, and 810 retirements were called off. Chaos runs with seeds 1 and 2 made 277 joins, with 34
 drains and 16 retirements among their faults, and found no violation.
 
-Two other seeds blamed a retirement that was only copying over a slow link. The oracle now allows for that. Copies
-come from the holder that stays even when the leaver is faster, which is a known weakness.
+Two other seeds blamed a retirement that was only copying over a slow link. The oracle now allows for that.
 
 Repairs still count such a found copy without asking.
+
+## A retirement starved by a join
+
+Copies come from the holders that stay, since they are many and the leaver has one link. In seed 500017078 the holder
+that stayed was also feeding a join. A copy of 1 MB was not done after 54 s, while the leaver idled.
+
+To prefer the leaver was not tried: a bad link is a common reason to retire a worker. Instead a copy is judged once it
+is 5 s old. If what is left would take twice as long as all of it would from the leaver, it starts again from there.
+That happens once for a copy, and to one copy at a time. The worker in that seed now retires after 28 s.

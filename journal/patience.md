@@ -65,9 +65,30 @@ The second run of 100,000 had one failure. In seed 49424 a job that could not su
 and its doomed joins seem to have set one often enough. Now it does so for 2 s, and that seed passes. After this change only seeds 0 to 2,999, the first 300 sluggish ones,
 and a run from seed 3,000 were repeated (20000 seeds, 205.7 simulated hours, 0 failed). The model check passes, with 956,361 states.
 
-**One sluggish seed of 1,500 still fails.** Seed 1000001149 exceeds the second bound of 1,023 s. Its scratch needs at least seven windows, and each scan takes 140 s.
+**One sluggish seed of 1,500 still failed.** Seed 1000001149 exceeded the second bound of 1,023 s. Its scratch needs at least seven windows, and each scan takes 140 s.
 The bound has no term for the scans that short scratch forces. But the job also scans once more for one partition that it left behind, and once for a widening that fails.
-The bound was left as it is.
+The bound has since gained that term, and the seed passes.
+
+## Windows that crawl
+
+Two sluggish seeds exceeded even the bound that allows for forced scans. Halving rounded down: from 7 partitions to 3 where 6 fitted, and from 5 to 2 where 4 did.
+Doubling then went back to the very size that had failed, and lost another scan.
+
+Now `placement/room.rs` remembers the smallest window that overflowed, and bisects towards it until it is within a fifth. A try that fails goes back to the room before it.
+Doubling stays, for a shortage that passes, but only where it could save more than one scan. Each try still needs a gain in the ledger, so a doomed job makes none.
+
+| Seed | Before | Bisecting | And four windows between a bisection and a doubling |
+|---|---|---|---|
+| 1000003362 | at partition 21 of 32 after 12,394 s | ends at 11,863 s | 10,791 s, 10 scans |
+| 1000005907 | at partition 26 of 33 after 2,174 s | ends at 1,684 s | 1,546 s, 11 scans |
+
+Bisecting loses where the first half was all that fitted: up to three more scans overflow. And the first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
+
+## A failed scan that counted twice
+
+In seed 1000003213 a scan of 99 s ended on a full disk. A moment later another split's totals entered the ledger, which wiped every mark. So the same doomed scan was progress again.
+Now totals leave the marks of scans that have failed. A segment, a copy or a new window still wipes them all.
+The price: a scan that fails for a passing reason must get back to its mark within the patience of the last gain, as a lost join must.
 
 ## Copies that nobody lists
 
