@@ -58,6 +58,7 @@ impl Schedule {
             || receiver.cut_off
             || !view.fleet.takes_work(worker)
             || !is_telling
+            || !self.has_room(worker, view)
         {
             return;
         }
@@ -76,7 +77,7 @@ impl Schedule {
         };
         // Whatever the estimates say, somebody must do it.
         let is_only_hope = self.claims.counted_len() == 0 || view.fleet.live().nth(1).is_none();
-        if (is_due || is_only_hope) && self.has_room(worker, view) {
+        if is_due || is_only_hope {
             self.outlook.unclaimed_bytes -= cost;
             self.outlook.bound_bytes_total += cost;
             self.issue(worker, cover, view, out);
@@ -130,10 +131,11 @@ impl Schedule {
             (self.claims.unclaimed(), self.window.clip(self.sizes.shuffled()));
         if !self.senders.is_scanned() {
             let is_spare = self.outlook.unclaimed_bytes > self.outlook.input_bytes * RESERVE;
-            let cover = || self.sizes.carve(unclaimed, shuffled, bytes, self.outlook.claim_bytes);
+            let cover =
+                || self.sizes.carve(unclaimed.within(shuffled), bytes, self.outlook.claim_bytes);
             return is_spare.then(cover)?;
         }
-        let carve = |within| self.sizes.carve(unclaimed, within, bytes, f64::INFINITY);
+        let carve = |within| self.sizes.carve(unclaimed.within(within), bytes, f64::INFINITY);
         while let Some(&partition) = self.hot.last() {
             let partitions = shuffled.partitions.intersect(Span::single(partition));
             match carve(Cover { partitions, ..shuffled }) {

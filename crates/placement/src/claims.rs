@@ -9,14 +9,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, Region, SegmentId, WorkerId};
+use lazyjoin_model::{Cover, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Claim, Written};
 
 use crate::ByWorker;
+use crate::unclaimed::Unclaimed;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claims {
-    unclaimed: Region,
+    unclaimed: Unclaimed,
     /// In the order of their ids. Most decisions go through all the claims of one worker.
     open: ByWorker<Vec<Open>>,
     workers: BTreeMap<SegmentId, WorkerId>,
@@ -46,9 +47,9 @@ pub(crate) enum Stage {
 }
 
 impl Claims {
-    pub fn new(uncovered: Region) -> Claims {
+    pub fn new(unclaimed: Unclaimed) -> Claims {
         Claims {
-            unclaimed: uncovered,
+            unclaimed,
             open: ByWorker::default(),
             workers: BTreeMap::new(),
             spares: BTreeSet::new(),
@@ -102,12 +103,12 @@ impl Claims {
         }
     }
 
-    pub fn unclaimed(&self) -> &Region {
+    pub fn unclaimed(&self) -> &Unclaimed {
         &self.unclaimed
     }
 
     /// For cells that the ledger has covered or uncovered.
-    pub fn unclaimed_mut(&mut self) -> &mut Region {
+    pub fn unclaimed_mut(&mut self) -> &mut Unclaimed {
         &mut self.unclaimed
     }
 

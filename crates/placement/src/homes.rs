@@ -26,10 +26,11 @@ const BEHIND_ABOVE: f64 = 1.15;
 #[derive(Clone, Debug)]
 pub(crate) struct Homes {
     side: Side,
-    partitions: Span,
     /// In the order of their splits.
     homes: Vec<Home>,
     by_owner: ByWorker<Option<usize>>,
+    /// The positions of those from which anyone may claim.
+    open: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,21 +42,16 @@ struct Home {
     pulled_bytes: f64,
     /// The part of its splits that its owner still serves.
     own_part: f64,
-    /// Whether its owner claims it, and whether others may.
+    /// Whether its owner claims it.
     is_kept: bool,
-    is_open: bool,
 }
 
 impl Homes {
     pub fn new(plan: &Plan) -> Homes {
-        let (partitions, extent) = (plan.partitioning.home(), plan.extent());
         let side = plan.homes.as_ref().map_or(Side::Left, |homes| homes.side);
         let mut homes =
-            Homes { side, partitions, homes: Vec::new(), by_owner: ByWorker::default() };
-        for &(owner, splits) in plan.homes.iter().flat_map(|homes| &homes.owners) {
-            let mut cover = Cover { partitions, ..extent.whole() };
-            let void = u32::from(splits.end == extent.splits[side]);
-            cover.splits[side] = Span::new(splits.start, splits.end + void);
+            Homes { side, homes: Vec::new(), by_owner: ByWorker::default(), open: Vec::new() };
+        for (owner, cover) in covers_of_homes(plan) {
             homes.by_owner[owner] = Some(homes.homes.len());
             homes.homes.push(Home {
                 owner,
@@ -64,7 +60,6 @@ impl Homes {
                 pulled_bytes: 0.0,
                 own_part: 1.0,
                 is_kept: true,
-                is_open: false,
             });
         }
         homes
@@ -99,8 +94,7 @@ impl Homes {
 
     /// The homes from which anyone may claim, the largest first.
     pub fn open(&self) -> Vec<Cover> {
-        let mut open =
-            Vec::from_iter(self.homes.iter().filter(|it| it.is_open && it.unclaimed_bytes > 0.0));
+        let mut open = Vec::from_iter(self.open.iter().map(|&at| &self.homes[at]));
         open.sort_by(|a, b| b.unclaimed_bytes.total_cmp(&a.unclaimed_bytes));
         open.into_iter().map(|home| home.cover).collect()
     }
@@ -123,6 +117,19 @@ impl Homes {
     }
 }
 
+/// Each with its owner, in the order of their splits.
+pub(crate) fn covers_of_homes(plan: &Plan) -> impl Iterator<Item = (WorkerId, Cover)> {
+    let (partitions, extent) = (plan.partitioning.home(), plan.extent());
+    plan.homes.iter().flat_map(move |homes| {
+        homes.owners.iter().map(move |&(owner, splits)| {
+            let mut cover = Cover { partitions, ..extent.whole() };
+            let void = u32::from(splits.end == extent.splits[homes.side]);
+            cover.splits[homes.side] = Span::new(splits.start, splits.end + void);
+            (owner, cover)
+        })
+    })
+}
+
 impl Home {
     fn owed_bytes(&self) -> f64 {
         (self.pulled_bytes + if self.is_kept { 0.0 } else { self.unclaimed_bytes }) * self.own_part
@@ -132,26 +139,19 @@ impl Home {
 impl Schedule {
     /// Works out what is left of each home, and whether its owner is still the one to claim it.
     pub(crate) fn survey_homes(&mut self, view: View) {
-        for home in &mut self.homes.homes {
-            (home.unclaimed_bytes, home.pulled_bytes) = (0.0, 0.0);
-        }
+        self.homes.homes.iter_mut().for_each(|home| home.pulled_bytes = 0.0);
         for open in self.claims.counted() {
             if let Some(home) = self.homes.overlapping(open.claim.cover).next() {
                 home.pulled_bytes += open.unfetched_bytes();
             }
         }
-        for free in self.claims.unclaimed().covers_in(self.homes.partitions) {
-            for home in self.homes.overlapping(free) {
-                home.unclaimed_bytes += home.cover.intersect(free).cells() as f64;
-            }
-        }
         let side = self.homes.side;
         for (at, home) in self.homes.homes.iter_mut().enumerate() {
-            // So far it is a count of cells. The floor tells a home with no rows from a claimed one.
-            if home.unclaimed_bytes > 0.0 {
-                let bytes = self.sizes.cost(home.cover).max(1.0);
-                home.unclaimed_bytes *= bytes / home.cover.cells() as f64;
-            }
+            let free_cells: u128 =
+                self.claims.unclaimed().within(home.cover).map(Cover::cells).sum();
+            // The floor tells a home with no rows from a claimed one.
+            let bytes = if free_cells > 0 { self.sizes.cost(home.cover).max(1.0) } else { 0.0 };
+            home.unclaimed_bytes = free_cells as f64 * (bytes / home.cover.cells() as f64);
             let splits = view.ledger.extent().splits_read(home.cover, side);
             home.own_part = self.senders.part_assigned(home.owner, side, splits);
             home.is_kept = self.homes.by_owner[home.owner] == Some(at)
@@ -166,6 +166,7 @@ impl Schedule {
     pub(crate) fn open_homes(&mut self, view: View) {
         let slack = 2.0 * self.seconds_afresh(self.outlook.claim_bytes, view);
         let deadline = self.outlook.seconds_left * BEHIND_ABOVE + slack;
+        self.homes.open.clear();
         for at in 0..self.homes.homes.len() {
             let Home { owner, is_kept, unclaimed_bytes, .. } = self.homes.homes[at];
             let is_behind = self.seconds_for(owner, self.backlog(owner), view) > deadline;
@@ -174,7 +175,9 @@ impl Schedule {
             if is_kept && is_behind && is_slow && unclaimed_bytes > 0.0 {
                 self.senders.relieve(owner);
             }
-            self.homes.homes[at].is_open = !is_kept || (is_behind && !is_slow);
+            if unclaimed_bytes > 0.0 && (!is_kept || (is_behind && !is_slow)) {
+                self.homes.open.push(at);
+            }
         }
     }
 
@@ -185,7 +188,8 @@ impl Schedule {
         {
             let Some(within) = self.ready_part(home, view) else { return };
             let bytes = self.size_for(worker, home.unclaimed_bytes, view);
-            let cover = self.sizes.carve(self.claims.unclaimed(), within, bytes, f64::INFINITY);
+            let cover =
+                self.sizes.carve(self.claims.unclaimed().within(within), bytes, f64::INFINITY);
             let Some(cover) = cover.and_then(|cover| self.fit(worker, cover, view)) else { return };
             self.issue(worker, cover, view, out);
         }
@@ -205,9 +209,8 @@ impl Schedule {
         }
         let splits = view.ledger.extent().splits_read(cover, side);
         ready.splits[side] = self.senders.scanned_prefix(side, splits);
-        let free = self.claims.unclaimed().covers_in(ready.partitions);
         let is_worth_it = |it: &Cover| it.splits[side].len() * EARLY_PIECES_MAX >= splits.len();
-        free.map(|free| free.intersect(ready)).filter(|it| !it.is_empty()).find(is_worth_it)
+        self.claims.unclaimed().within(ready).find(is_worth_it)
     }
 
     fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {

@@ -23,6 +23,7 @@ mod sizes;
 mod stragglers;
 mod survey;
 mod threads;
+mod unclaimed;
 mod upkeep;
 mod window;
 

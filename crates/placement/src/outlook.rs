@@ -65,7 +65,7 @@ impl Schedule {
             open.cost = cost;
         }
         self.survey_homes(view);
-        let shuffled = self.claims.unclaimed().covers_in(self.sizes.shuffled().partitions);
+        let shuffled = self.claims.unclaimed().within(self.sizes.shuffled());
         let shuffled: f64 = shuffled.map(|cover| self.sizes.cost(cover)).sum();
         let (unclaimed, kept) =
             (shuffled + self.homes.unclaimed_bytes(), self.homes.kept_bytes_total());

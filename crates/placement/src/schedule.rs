@@ -23,6 +23,7 @@ use crate::outlook::Outlook;
 use crate::senders::{Senders, split_bytes};
 use crate::sizes::Sizes;
 use crate::stragglers::Patience;
+use crate::unclaimed::Unclaimed;
 use crate::upkeep::Upkeep;
 use crate::window::Window;
 use crate::{ByWorker, Copies, Shares, Step, View};
@@ -69,6 +70,7 @@ pub(crate) struct Receiver {
     pub wrote_at: Duration,
     /// The seconds that its joins have taken, and their cost.
     pub joined: (f64, f64),
+    pub slow_since: Option<Duration>,
     /// Its inbound link is left idle until then, for the sake of what it sends.
     pub rests_until: Duration,
     /// When claims were last taken from it for being slow, and how long it may keep one on trial.
@@ -97,7 +99,7 @@ impl Schedule {
             shares: Shares::new(policy),
             sizes: Sizes::new(plan, bytes),
             senders: Senders::new(job, plan, tables),
-            claims: Claims::new(view.ledger.uncovered().clone()),
+            claims: Claims::new(Unclaimed::new(plan, view.ledger.uncovered())),
             copies: Copies::default(),
             homes: Homes::new(plan),
             receivers: ByWorker::default(),
@@ -188,8 +190,9 @@ impl Schedule {
             |claims: &Claims, id| claims.get(id).is_some_and(|open| open.worker == worker);
         match event {
             JobEvent::Scanned(scanned) if self.senders.is_scanning(worker, scanned.split) => {
+                let was_scanned = self.senders.is_scanned();
                 self.scanned(worker, &scanned, view, out);
-                self.after_scan(worker, view, out);
+                self.after_scan(worker, !was_scanned && self.senders.is_scanned(), view, out);
             }
             JobEvent::ScanFailed(split, fault) => self.scan_failed(worker, split, fault, view, out),
             JobEvent::Hungry => self.receivers[worker].hungry = true,
@@ -278,7 +281,7 @@ impl Schedule {
         }
     }
 
-    fn after_scan(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+    fn after_scan(&mut self, worker: WorkerId, is_last: bool, view: View, out: &mut Vec<Step>) {
         if !self.is_started {
             return;
         }
@@ -288,7 +291,7 @@ impl Schedule {
         if self.senders.is_scanned() {
             self.shares.memory_filled(view.fleet);
         }
-        if is_due || self.senders.is_scanned() {
+        if is_due || is_last {
             self.announce(view, out);
             self.bind_all(view, out);
         }

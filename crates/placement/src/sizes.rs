@@ -9,7 +9,7 @@ mod excess;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Cover, Extent, Plan, Region, Side, Sides, Span};
+use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
@@ -173,22 +173,18 @@ impl Sizes {
         self.cost(Cover { partitions: Span::single(partition), ..self.extent.whole() })
     }
 
-    /// The first cells of `region` inside `within`, about `bytes` of them. It passes over
+    /// The first cells of the `free` covers, about `bytes` of them. It passes over
     /// partitions larger than `pass_over`.
     pub fn carve(
         &self,
-        region: &Region,
-        within: Cover,
+        mut free: impl Iterator<Item = Cover>,
         bytes: f64,
         pass_over: f64,
     ) -> Option<Cover> {
         let is_wanted =
             |at: &u32| !self.hot.contains_key(at) || self.partition_cost(*at) <= pass_over;
-        let (free, start) = region
-            .covers_in(within.partitions)
-            .map(|free| free.intersect(within))
-            .filter(|free| !free.is_empty())
-            .find_map(|free| Some((free, free.partitions.iter().find(is_wanted)?)))?;
+        let (free, start) =
+            free.find_map(|free| Some((free, free.partitions.iter().find(is_wanted)?)))?;
         let single = |at| Cover { partitions: Span::single(at), ..free };
         let is_suspect = |at| self.hot.get(&at).is_some_and(|hot| hot.yield_per_pair.is_some());
 

@@ -19,6 +19,8 @@ const OVERDUE_MIN_SECONDS: f64 = 1.0;
 const GAIN_MIN_SECONDS: f64 = 0.3;
 /// A worker with this part of an even share to send is needed as a sender.
 const DUTY_MIN: f64 = 0.6;
+/// A slow worker keeps its claims for this part of the time that fetching them again would take.
+const GRACE_PART: f64 = 0.03;
 const REST_PER_PROBE: u32 = 3;
 /// A claim that has outgrown both its estimate and an ordinary claim by this much is cut anew.
 const OUTGROWN: f64 = 3.0;
@@ -55,7 +57,13 @@ impl Schedule {
             self.receivers[worker].cut_off = cut_off.contains(&worker);
             self.review_standing(worker, are_sources_ready, view, out);
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
-            if is_live && is_slow && can_hand_over && !self.shares.are_fixed() {
+            let since = self.receivers[worker].slow_since.or(Some(view.fleet.now()));
+            self.receivers[worker].slow_since = since.filter(|_| is_slow);
+            if is_live
+                && can_hand_over
+                && !self.shares.are_fixed()
+                && self.is_slow_for_long(worker, view)
+            {
                 self.rest_inbound(worker, view, out);
                 self.shed_excess(worker, view, out);
             }
@@ -65,6 +73,17 @@ impl Schedule {
             self.redirect_slow_copies(view, out);
             self.race_the_last(are_sources_ready, view, out);
         }
+    }
+
+    /// A verdict rests on two rounds, and a worker may hold a quarter of an hour's work. So the more
+    /// there is to throw away, the longer its link has to recover.
+    fn is_slow_for_long(&self, worker: WorkerId, view: View) -> bool {
+        self.receivers[worker].slow_since.is_some_and(|since| {
+            let done_bytes: f64 =
+                self.claims.of(worker).map(|it| it.cost - it.unfetched_bytes()).sum();
+            let slow_for = view.fleet.now() - since + 2 * view.fleet.round();
+            slow_for.as_secs_f64() >= GRACE_PART * done_bytes / view.fleet.links().typical()
+        })
     }
 
     /// Frees the cells of a worker that cannot get on. Its claims run on as spares, and count again
@@ -143,21 +162,31 @@ impl Schedule {
         if view.fleet.now() < self.receivers[worker].probed_until {
             return;
         }
-        let is_counted = |open: &&Open| !self.claims.is_spare(open.claim.id);
-        let left = |open: &Open| {
-            (open.claim.id, open.cost, open.unfetched_bytes(), self.uncopied_bytes(open))
-        };
-        let mut claims: Vec<_> = self.claims.of(worker).filter(is_counted).map(left).collect();
-        claims.sort_by(|a, b| (a.2 + a.3).total_cmp(&(b.2 + b.3)));
+        let counted = self.claims.of(worker).filter(|open| !self.claims.is_spare(open.claim.id));
+        let (at_home, mut others): (Vec<Open>, Vec<Open>) =
+            counted.partition(|open| self.homes.is_local(worker, open.claim.cover));
+        let left = |open: &Open| open.unfetched_bytes() + self.uncopied_bytes(open);
+        others.sort_by(|a, b| left(a).total_cmp(&left(b)));
 
         let mut backlog = self.fixed_backlog(worker);
-        for (id, cost, unfetched, uncopied) in claims {
-            backlog.add(unfetched, uncopied);
-            if self.seconds_for(worker, backlog, view) > self.deadline(cost, view) {
-                backlog.add(-unfetched, -uncopied);
-                self.revoke(id, "it would end late", out);
+        // Cells of a home that it keeps would come straight back to it. Its splits must move first.
+        for open in at_home {
+            backlog.add(open.unfetched_bytes(), self.uncopied_bytes(&open));
+            if self.seconds_for(worker, backlog, view) > self.deadline(open.cost, view)
+                && self.shares.speed(view.fleet, worker, Direction::Outbound) < 1.0
+            {
+                self.senders.relieve(worker);
+            }
+        }
+        for open in others {
+            let mut with_it = backlog;
+            with_it.add(open.unfetched_bytes(), self.uncopied_bytes(&open));
+            if self.seconds_for(worker, with_it, view) > self.deadline(open.cost, view) {
+                self.revoke(open.claim.id, "it would end late", out);
                 self.receivers[worker].relieved_at = view.fleet.now();
                 self.moves += 1;
+            } else {
+                backlog = with_it;
             }
         }
     }

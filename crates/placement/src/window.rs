@@ -84,8 +84,7 @@ impl Schedule {
     }
 
     pub(crate) fn is_window_claimed(&self) -> bool {
-        let mut unclaimed = self.claims.unclaimed().covers_in(self.window.span());
-        !unclaimed.any(|cover| cover.overlaps(self.window.cover))
+        self.claims.unclaimed().within(self.window.cover).next().is_none()
     }
 
     pub(crate) fn slide_window(&mut self, view: View, out: &mut Vec<Step>) {
@@ -108,7 +107,7 @@ impl Schedule {
         if is_used && !self.window.is_too_large {
             return;
         }
-        let unclaimed = self.claims.unclaimed().covers().take(1);
+        let unclaimed = self.claims.unclaimed().first().into_iter();
         let wanted = unclaimed.chain(fetching().map(|open| open.claim.cover));
         let Some(first) = wanted.min_by_key(|cover| cover.partitions.start) else { return };
         let extent = view.ledger.extent();

@@ -1,6 +1,7 @@
 use std::io::Write;
 use std::num::NonZero;
 use std::process::ExitCode;
+use std::sync::Mutex;
 
 use clap::{Parser, Subcommand};
 use lazyjoin_model::Outcome;
@@ -72,7 +73,9 @@ fn main() -> ExitCode {
             Ok(checked) => (checked.to_string(), true),
             Err(counterexample) => (counterexample.to_string(), false),
         },
-        Command::Scale { nights, at, setting } => scale(setting, &nights, at, threads),
+        Command::Scale { nights, at, setting } => {
+            return exit_code(scale(setting, &nights, at, threads));
+        }
         Command::Calibrate { size } => match calibrate(&size, threads) {
             Ok(calibration) => (calibration.to_string(), true),
             Err(error) => (format!("{error:#}"), false),
@@ -86,20 +89,39 @@ fn main() -> ExitCode {
         }
     };
     print(text);
+    exit_code(has_passed)
+}
+
+fn exit_code(has_passed: bool) -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn scale(setting: Setting, nights: &[Night], at: f64, threads: usize) -> (String, bool) {
+/// Prints each night as soon as it and the calm one have ended. Returns whether all committed.
+fn scale(setting: Setting, nights: &[Night], at: f64, threads: usize) -> bool {
     let others = nights.iter().copied().filter(|&night| night != Night::Calm);
     let nights = Vec::from_iter([Night::Calm].into_iter().chain(others));
-    let all = in_parallel(&nights, threads, |&night| project(setting, night, at, setting.limit()));
-    let (calm, mut text, mut has_passed) = (&all[0], Projection::HEADER.to_owned(), true);
-    for (night, it) in nights.iter().zip(&all) {
-        text +=
-            &format!("\n| `{}` | {:.2} | {it}", night.name(), it.time.div_duration_f64(calm.time));
-        has_passed &= matches!(it.outcome, Outcome::Committed(_));
-    }
-    (text, has_passed)
+    let ended = Mutex::new((None, Vec::new()));
+    print(Projection::HEADER);
+    let committed = in_parallel(&nights, threads, |&night| {
+        let projection = project(setting, night, at, setting.limit());
+        let is_committed = matches!(projection.outcome, Outcome::Committed(_));
+        let (calm, unprinted) = &mut *ended.lock().expect("printing does not panic");
+        if night == Night::Calm {
+            *calm = Some(projection.time);
+        }
+        unprinted.push((night, projection));
+        if let Some(calm) = *calm {
+            for (night, it) in unprinted.drain(..).rev() {
+                print(format!(
+                    "| `{}` | {:.2} | {it}",
+                    night.name(),
+                    it.time.div_duration_f64(calm)
+                ));
+            }
+        }
+        is_committed
+    });
+    !committed.contains(&false)
 }
 
 fn print(text: impl std::fmt::Display) {

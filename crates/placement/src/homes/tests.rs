@@ -81,7 +81,8 @@ fn claims_every_home(
         schedule.handle(WORKERS[1], JobEvent::Hungry, view, &mut steps);
     }
     let schedule = schedule.expect("it has run");
-    schedule.claims.unclaimed().covers_in(plan.partitioning.home()).next().is_none()
+    let homes = Cover { partitions: plan.partitioning.home(), ..plan.extent().whole() };
+    schedule.claims.unclaimed().within(homes).next().is_none()
 }
 
 #[test]

@@ -65,6 +65,14 @@ pub(super) struct Sample {
     pub bytes: f64,
     waited_seconds: f64,
     blamed_seconds: f64,
+    mildly_blamed_seconds: f64,
+}
+
+/// Whether a flow got far less, and a little less, than its other end could have given it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Blame {
+    pub is_plain: bool,
+    pub is_mild: bool,
 }
 
 /// What all ends in one direction are held against. A pace is the rate of one of an end's flows.
@@ -102,8 +110,8 @@ impl End {
     pub fn compare(&mut self, bytes: f64, waited_seconds: f64, is_to_slow: bool) {
         match (self.limited, is_to_slow) {
             (false, _) => (self.to_sound, self.to_slow) = Default::default(),
-            (true, false) => self.to_sound.add(bytes, waited_seconds, false),
-            (true, true) => self.to_slow.add(bytes, waited_seconds, false),
+            (true, false) => self.to_sound.add(bytes, waited_seconds, Blame::default()),
+            (true, true) => self.to_slow.add(bytes, waited_seconds, Blame::default()),
         }
     }
 
@@ -144,7 +152,10 @@ impl End {
             true => current.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
             false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
         };
-        let is_lagging = is_slower(round.median_pace) && carried < round.typical * TYPICAL_ABOVE;
+        // Half of all links are slower than the median, even when all wait for the same few senders.
+        let is_lagging = is_slower(round.median_pace)
+            && carried < round.typical * TYPICAL_ABOVE
+            && current.is_mildly_blamed();
         self.excused_rounds =
             if is_held_back { self.excused_rounds + u32::from(excuse == Excuse::Brief) } else { 0 };
         let is_excused = match excuse {
@@ -209,14 +220,19 @@ impl End {
 }
 
 impl Sample {
-    pub fn add(&mut self, bytes: f64, waited_seconds: f64, blamed: bool) {
+    pub fn add(&mut self, bytes: f64, waited_seconds: f64, blame: Blame) {
         self.bytes += bytes;
         self.waited_seconds += waited_seconds;
-        self.blamed_seconds += if blamed { waited_seconds } else { 0.0 };
+        self.blamed_seconds += if blame.is_plain { waited_seconds } else { 0.0 };
+        self.mildly_blamed_seconds += if blame.is_mild { waited_seconds } else { 0.0 };
     }
 
     pub fn pace(&self) -> Option<f64> {
         (self.waited_seconds > 0.0).then(|| self.bytes / self.waited_seconds)
+    }
+
+    fn is_mildly_blamed(&self) -> bool {
+        self.mildly_blamed_seconds > self.waited_seconds / 2.0
     }
 
     fn is_blamed(&self) -> bool {

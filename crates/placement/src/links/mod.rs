@@ -17,10 +17,12 @@ use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;
-use end::{End, Excuse, Round};
+use end::{Blame, End, Excuse, Round};
 
 /// A flow this far below what its other end could give it is held back by this end.
 const BLAME_BELOW: f64 = 0.6;
+/// One that is only this far below may be, unless its other end is slow, and so known only roughly.
+const MILD_BLAME_BELOW: f64 = 0.9;
 const BACKLOG_FLOWS_MIN: f64 = 2.5;
 /// Any figure would do: until something is measured, all links count as equal.
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
@@ -51,9 +53,15 @@ impl Links {
         self.inbound[receiver].current.seconds += interval.as_secs_f64();
         for flow in flows {
             let (bytes, waited) = (flow.bytes as f64, f64::from(flow.waited_micros) / 1e6);
-            let is_below = |offer: f64| bytes < waited * offer * BLAME_BELOW;
-            let blame_sender = is_below(self.offer(&self.inbound[receiver]));
-            let blame_receiver = is_below(self.offer(&self.outbound[flow.from]));
+            let blame_against = |other: &End| {
+                let is_below = |part: f64| bytes < waited * self.offer(other) * part;
+                Blame {
+                    is_plain: is_below(BLAME_BELOW),
+                    is_mild: is_below(MILD_BLAME_BELOW) && !other.is_limited(),
+                }
+            };
+            let blame_sender = blame_against(&self.inbound[receiver]);
+            let blame_receiver = blame_against(&self.outbound[flow.from]);
             let is_to_slow = self.inbound[receiver].is_limited();
             self.outbound[flow.from].compare(bytes, waited, is_to_slow);
             self.outbound[flow.from].current.add(bytes, waited, blame_sender);

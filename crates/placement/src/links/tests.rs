@@ -132,3 +132,30 @@ fn slow_links_share_an_uplink_only_if_they_are_fast_to_each_other() {
     assert_eq!(sharing(1.0), [0, 1, 2]);
     assert_eq!(sharing(0.05), []);
 }
+
+#[test]
+fn a_link_that_is_only_a_little_slow_is_found() {
+    let ends = Shuffle::default().run(12, Odd { inbound_speed: 0.7, ..HEALTHY }).slow_ends();
+    assert!(matches!(*ends, [(ODD_ONE, Inbound, 65..=79)]), "{ends:?}");
+}
+
+#[test]
+fn receivers_that_all_wait_for_a_few_slow_senders_are_not_slow() {
+    const SLOW_SENDERS: u32 = 3;
+    let mut shuffle = Shuffle::default().run(8, HEALTHY);
+    for _ in 0..20 {
+        for to in SLOW_SENDERS..WORKERS {
+            // No two receivers have quite the same luck.
+            let bytes = BYTES_PER_SECOND / f64::from(100 + to) * ROUND.as_secs_f64();
+            let (bytes, waited_micros) = (bytes as u64, ROUND.as_micros() as u32);
+            let flows =
+                (0..SLOW_SENDERS).map(|from| Flow { from: WorkerId(from), bytes, waited_micros });
+            shuffle.links.observe(WorkerId(to), ROUND, &Vec::from_iter(flows));
+        }
+        shuffle.now += ROUND;
+        shuffle.links.advance(shuffle.now, ROUND, WORKERS as usize, 0);
+    }
+    let is_sender =
+        |&(worker, way, _): &(WorkerId, _, _)| worker.0 < SLOW_SENDERS && way == Outbound;
+    assert!(shuffle.slow_ends().iter().all(is_sender), "{:?}", shuffle.slow_ends());
+}

@@ -165,8 +165,11 @@ impl Senders {
                 continue;
             }
             for holder in state.holders(view).filter(|&holder| !state.is_begun_by(holder)) {
-                // A receiver that is cut off from the assignee needs a second source.
-                if holder == assignee || self.workers[assignee].doubted {
+                if holder == assignee && !state.scanned_by.is_empty() {
+                    // Until this scan is done, every receiver waits at the source that it replaces.
+                    self.workers[holder].queue.push_front(at);
+                } else if holder == assignee || self.workers[assignee].doubted {
+                    // A receiver that is cut off from the assignee needs a second source.
                     self.workers[holder].queue.push_back(at);
                 } else if !state.is_begun() {
                     self.workers[holder].stealable.push(at);

@@ -1,5 +1,5 @@
 use lazyjoin_model::{
-    Estimate, JobId, Part, Partitioning, Schema, Split, SplitId, SplitTotals, Tally,
+    Estimate, JobId, Part, Partitioning, Region, Schema, Split, SplitId, SplitTotals, Tally,
 };
 
 use super::*;
@@ -55,7 +55,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
 /// Carves until nothing is left, and so shows that the claims tile the join.
 fn carve_all(sizes: &Sizes, pass_over: f64) -> (Vec<Cover>, Region) {
     let (mut left, mut covers) = (Region::of(EXTENT.whole()), Vec::new());
-    while let Some(cover) = sizes.carve(&left, EXTENT.whole(), CLAIM_BYTES, pass_over) {
+    while let Some(cover) = sizes.carve(left.covers(), CLAIM_BYTES, pass_over) {
         assert!(!cover.is_empty() && left.encloses(cover), "{cover:?} is not free");
         left.remove(cover);
         covers.push(cover);

@@ -8,6 +8,8 @@ use super::crew::READER;
 
 const SLOW_PART: f64 = 0.05;
 const SLOW_SPEED: f64 = 0.1;
+const FLICKERS: u32 = 20;
+const FLICKER_PART: f64 = 0.004;
 const RACK_WORKERS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -22,6 +24,8 @@ pub enum Night {
     Uneven,
     /// Each of the five has a fifth of its rate, even towards the other four.
     Rack,
+    /// Twenty times, other links are slow for a moment. The testbed has no such night.
+    Flicker,
     Crash,
     Pause,
     Failover,
@@ -72,6 +76,13 @@ impl Night {
                 }
             }
             Night::Rack => set(0.0, &victims[..RACK_WORKERS], [1.0 / RACK_WORKERS as f64; 2]),
+            Night::Flicker => {
+                for (turn, slow) in (1..=FLICKERS).zip(victims.chunks(slow.len())) {
+                    let at = f64::from(turn) / f64::from(FLICKERS + 1);
+                    set(at, slow, [SLOW_SPEED; 2]);
+                    set(at + FLICKER_PART, slow, [1.0; 2]);
+                }
+            }
             Night::Pause => {
                 set(at / 2.0, &victims[..1], [0.0; 2]);
                 set(at / 2.0 + 0.5, &victims[..1], [1.0; 2]);
