@@ -40,6 +40,22 @@ same 20 KB for a pair. Its limit is 28.8 s. Each is a single run, on virtual mac
 - **Loans** (`placement/senders/loans.rs`). With 5% of workers slow, one file in 400 has both its holders slow. Serving a file of 125 KB in 700 pulls
   costs about four times the file. So the file is copied once to a healthy worker, who scans it. Files at full size are far too large to qualify.
 
+## Then on 400 workers
+
+The model hid five more faults. These are single runs on 400 workers with 8 MB each at 2 Mbit/s, whose limit is 58 s.
+
+| Fault | Seen as | Cure |
+|---|---|---|
+| During the scan, pulls bring a few rows from busy senders. Forty sound inbound links were rated at a tenth. | calm in 126 s | No inbound link is judged while a quarter of the workers compute. |
+| Three copies, held up at their other ends, convicted a sender. Its files were lent, and every claim waited for the loans. | calm in 133 s | A sender is convicted only with twelve or more waiting at it. |
+| With a larger least window, copies kept queues longer than the gate's 200 ms, and starved the answers. | calm not done in 150 s | The gate allows 700 ms. Calm then took 100 s. |
+| A loan was ended whenever its lender fell silent, and after three tries the file was served as before. | `slow-both` not done in 260 s | Only a lender that is down ends a loan. |
+| A worker that is slow inbound sent its loan quickly, was rated sound, got its splits back, and was swamped again. | `slow-in` at 17% after 126 s | A swamped worker is spared for five minutes, both ways. |
+
+Two delay-based controls on one link compete, and the one that tolerates less delay loses. We should have seen that before trying it.
+
+The last cure has a price: in a crowd on links under 8 Mbit/s, a swamped link that recovers goes unused for those five minutes.
+
 ## Wrong guesses
 
 - *More pulls in flight would hide the round trips.* They lengthened the queues, and more links were misjudged.
