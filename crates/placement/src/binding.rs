@@ -54,6 +54,7 @@ impl Schedule {
         if !receiver.hungry
             || is_resting
             || self.senders.is_lending(worker)
+            || (view.fleet.links().is_spared(worker) && !self.shares.are_fixed())
             || is_due_home
             || receiver.cut_off
             || !view.fleet.takes_work(worker)

@@ -28,8 +28,10 @@ const BACKLOG_FLOWS_MIN: f64 = 2.5;
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 /// This rank stays with the healthy links even when half of all links are slow.
 const NEAR_BEST: f64 = 0.84;
-/// In a crowd, a round goes on until a good link has carried this. Over a few packets, any link can look slow.
+/// Over a few packets any link can look slow, so in a crowd a round lasts until a good one has
+/// carried this.
 const ROUND_BYTES_MIN: f64 = 200e3;
+const ROUND_MAX: Duration = Duration::from_secs(2);
 const FALL_FACTOR: f64 = 3.0;
 /// Below this rate, the few packets that keep a link full are a long wait for what comes behind.
 const LONG_QUEUES_BELOW: f64 = 1e6;
@@ -37,7 +39,6 @@ const LONG_QUEUES_BELOW: f64 = 1e6;
 /// receivers that forms at it.
 const LINE_FLOWS_MIN: f64 = 12.0;
 const SENDING_HARD_ABOVE: f64 = 0.6;
-const ROUND_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub struct Links {
@@ -113,14 +114,8 @@ impl Links {
         let is_scanning = 4 * computing > workers;
         for (worker, end) in self.inbound.iter_mut() {
             let is_sending_hard = self.outbound[worker].carrying() > typical * SENDING_HARD_ABOVE;
-            end.close_round(
-                inward,
-                if has_long_queues && (is_sending_hard || is_scanning) {
-                    Excuse::Lasting
-                } else {
-                    Excuse::None
-                },
-            );
+            let is_excused = has_long_queues && (is_sending_hard || is_scanning);
+            end.close_round(inward, if is_excused { Excuse::Lasting } else { Excuse::None });
             end.log(worker, Direction::Inbound, typical);
         }
         for (worker, end) in self.outbound.iter_mut() {
@@ -152,6 +147,10 @@ impl Links {
         self.outbound[worker] = End::default();
     }
 
+    pub fn is_spared(&self, worker: WorkerId) -> bool {
+        self.outbound[worker].is_spared()
+    }
+
     pub fn shares_uplink(&self, worker: WorkerId) -> bool {
         self.outbound[worker].is_faster_to_the_slow()
     }
@@ -171,8 +170,7 @@ impl Links {
     /// The link's rate over the typical one; at most 1.
     pub fn speed(&self, worker: WorkerId, direction: Direction) -> f64 {
         // Either direction may be what swamped it, and it now carries too little to tell which.
-        let is_spared = self.outbound[worker].is_spared();
-        let direction = if is_spared { Direction::Outbound } else { direction };
+        let direction = if self.is_spared(worker) { Direction::Outbound } else { direction };
         (self.end(worker, direction).rate(self.typical()) / self.typical()).clamp(0.005, 1.0)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use lazyjoin_model::{SegmentId, Sides, Tally, WorkerId};
+use lazyjoin_model::{CROWD_WORKERS_MIN, SegmentId, Sides, Tally, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Event, JobEvent, Written};
@@ -113,7 +113,10 @@ impl Dispatcher {
         {
             pull.filter = Some((job.brief.big_side, bytes.clone()));
         }
-        let weight = if pull.rows[job.brief.big_side].is_empty() { 0.0 } else { weight };
+        // Pulls of the small side alone say little, except in a crowd, where enough can swamp a sender.
+        let is_telling =
+            !pull.rows[job.brief.big_side].is_empty() || self.roster.len() >= CROWD_WORKERS_MIN;
+        let weight = if is_telling { weight } else { 0.0 };
         let peer = (Some(from) != self.me).then(|| Peer { weight, ..self.peer(from) });
         let (meter, counters) = (Meter::default(), job.counters.clone());
         let work = transfer::pull(self.node.clone(), peer, pull, meter.clone(), counters);
