@@ -82,7 +82,11 @@ Doubling stays, for a shortage that passes, but only where it could save more th
 | 1000003362 | at partition 21 of 32 after 12,394 s | ends at 11,863 s | 10,791 s, 10 scans |
 | 1000005907 | at partition 26 of 33 after 2,174 s | ends at 1,684 s | 1,546 s, 11 scans |
 
-Bisecting loses where the first half was all that fitted: up to three more scans overflow. And the first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
+Bisecting loses where the first half was all that fitted. That made seed 1000002813 crawl, alone of 6,000: it tried 34, 28 and 25 partitions, and only 22 had fitted.
+So a try that fails now puts off the next for four windows, and none is made unless it could save half a scan. That seed ends at 3,621 s, against 4,403 s before any of this.
+Seed 1000001149 pays for the caution, with 1,467 s in place of 1,205 s. Then 4,000 ordinary seeds, 2,000 with departures and 6,000 sluggish ones passed.
+
+Two wastes remain. A claim that is lost after its window has moved on costs a whole scan. And the first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
 
 ## A failed scan that counted twice
 

@@ -17,6 +17,8 @@ pub(crate) struct Room {
     overflow_bytes: Option<f64>,
     /// The room before it last grew, until a window has fitted.
     fallback_bytes: Option<f64>,
+    /// Whether the last overflow was of a try, after which the next must wait as a doubling does.
+    has_missed: bool,
     /// The windows since the room last changed, and whether it has doubled since the last overflow.
     fitted: u32,
     is_doubled: bool,
@@ -29,6 +31,7 @@ impl Room {
             bytes,
             overflow_bytes: None,
             fallback_bytes: None,
+            has_missed: false,
             fitted: 0,
             is_doubled: false,
             doubling_gap: DOUBLING_GAP_MIN,
@@ -38,6 +41,7 @@ impl Room {
     pub fn note_overflow(&mut self, window_bytes: f64) {
         let fallback = self.fallback_bytes.take().filter(|&it| it < window_bytes);
         self.bytes = fallback.unwrap_or(window_bytes / 2.0);
+        self.has_missed = fallback.is_some();
         self.overflow_bytes = Some(window_bytes.min(self.overflow_bytes.unwrap_or(f64::MAX)));
         self.doubling_gap <<= u32::from(std::mem::take(&mut self.is_doubled));
         self.fitted = 0;
@@ -51,15 +55,26 @@ impl Room {
 
     /// Tries a larger room, if one is worth trying for the input that is left.
     pub fn widen(&mut self, most_bytes: f64, left_bytes: f64) {
-        let (bytes, doubled) = (self.bytes, most_bytes.min(2.0 * self.bytes));
-        let scans_saved = left_bytes / bytes - left_bytes / doubled;
-        let wider = match self.overflow_bytes.map(|overflow| overflow.min(most_bytes)) {
-            Some(overflow) if overflow > CLOSE_ENOUGH * bytes => bytes.midpoint(overflow),
-            _ if self.fitted >= self.doubling_gap && scans_saved > 1.0 => {
+        let (bytes, has_waited) = (self.bytes, self.fitted >= self.doubling_gap);
+        let scans_saved = |wider: f64| left_bytes / bytes - left_bytes / wider;
+        let overflow = self.overflow_bytes.map(|overflow| overflow.min(most_bytes));
+        let wider = match overflow.filter(|&overflow| overflow > CLOSE_ENOUGH * bytes) {
+            Some(overflow) => {
+                // It is as likely to fit as not.
+                let between = bytes.midpoint(overflow);
+                if (self.has_missed && !has_waited) || scans_saved(between) < 0.5 {
+                    return;
+                }
+                between
+            }
+            None => {
+                let doubled = most_bytes.min(2.0 * bytes);
+                if !has_waited || scans_saved(doubled) <= 1.0 {
+                    return;
+                }
                 self.is_doubled = true;
                 doubled
             }
-            _ => return,
         };
         (self.bytes, self.fallback_bytes, self.fitted) = (wider, Some(bytes), 0);
     }
@@ -90,6 +105,11 @@ mod tests {
     fn a_guess_that_is_a_little_too_large_costs_few_scans() {
         assert!(scans(32, 7.0, |_| 6) <= 32u32.div_ceil(6) + 2);
         assert!(scans(33, 5.0, |_| 4) <= 33u32.div_ceil(4) + 2);
+    }
+
+    #[test]
+    fn a_short_join_loses_one_try_if_half_was_all_that_fitted() {
+        assert!(scans(121, 45.0, |_| 22) <= 121u32.div_ceil(22) + 2);
     }
 
     #[test]
