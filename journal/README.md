@@ -37,6 +37,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [A leader that workers cannot reach](handing-over.md)
 - [Patience, and the checks that were restored](patience.md)
 - [Connections](connections.md)
+- [A connection for each pair, a pool, or QUIC](transport.md)
 - [What a client may claim](client.md)
 
 ## Using it

@@ -233,9 +233,6 @@ pub struct WorkerArgs {
     /// After SIGTERM, the longest that it stays to hand over its part of running joins
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = parse_duration)]
     pub drain_time: Duration,
-    /// What carries data between workers: pairs, pool or quic, with any settings
-    #[arg(long, hide = true, env = "LAZYJOIN_TRANSPORT", default_value = "pairs")]
-    pub transport: lazyjoin_wire::Scheme,
 }
 
 /// What one worker may use.

@@ -71,7 +71,6 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
         bandwidth_bytes_per_second: args.bandwidth,
         machine: args.machine,
         rack: args.rack,
-        transport: args.transport,
     };
     allowance.run(async |signal| {
         let life = async {

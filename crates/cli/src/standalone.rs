@@ -134,7 +134,6 @@ async fn with_nodes<T>(
         scratch_bytes: allowance.scratch_bytes,
         threads: allowance.threads,
         bandwidth_bytes_per_second: None,
-        transport: Default::default(),
         machine: None,
         rack: None,
     };

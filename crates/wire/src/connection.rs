@@ -8,8 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::quic::Stream;
-use crate::socket::{Sent, Socket, Transport};
+use crate::socket::{Socket, Transport};
 use crate::{Cap, Meter, Purpose, Receiver, Role, Sender, Unacknowledged, WireError};
 
 /// A [`Sender`] and a [`Receiver`], whose methods say what each promises. Nothing here times out:
@@ -17,13 +16,8 @@ use crate::{Cap, Meter, Purpose, Receiver, Role, Sender, Unacknowledged, WireErr
 pub struct Connection {
     sender: Sender,
     receiver: Receiver,
-    carrier: Carrier,
+    socket: Arc<Socket>,
     peer: Peer,
-}
-
-enum Carrier {
-    Socket(Arc<Socket>),
-    Stream(Arc<Stream>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,40 +30,8 @@ pub(crate) struct Peer {
 impl Connection {
     pub(crate) fn new(transport: Box<dyn Transport>, socket: Arc<Socket>, peer: Peer) -> Self {
         let (read, write) = tokio::io::split(transport);
-        let sender = Sender::new(write, Some(socket.clone()));
-        Self { sender, receiver: Receiver::new(read), carrier: Carrier::Socket(socket), peer }
-    }
-
-    pub(crate) fn over_stream(
-        transport: Box<dyn Transport>,
-        stream: Arc<Stream>,
-        peer: Peer,
-    ) -> Self {
-        let (read, write) = tokio::io::split(transport);
-        let sender = Sender::new(write, None);
-        Self { sender, receiver: Receiver::new(read), carrier: Carrier::Stream(stream), peer }
-    }
-
-    /// Whether it is a QUIC stream, which carries one request.
-    pub fn is_stream(&self) -> bool {
-        matches!(self.carrier, Carrier::Stream(_))
-    }
-
-    /// Lets a stream's end travel with its last bytes.
-    pub fn finish_stream(&self) {
-        if let Carrier::Stream(stream) = &self.carrier {
-            stream.finish();
-        }
-    }
-
-    /// Ends if a peer that should say nothing speaks or hangs up.
-    pub async fn interruption(&mut self) -> Result<(), WireError> {
-        match &self.carrier {
-            Carrier::Socket(_) => self.receiver.recv_bytes().await.map(drop),
-            Carrier::Stream(stream) => {
-                stream.stopped().await.map(drop).map_err(|_| WireError::Closed)
-            }
-        }
+        let sender = Sender::new(write, socket.clone());
+        Self { sender, receiver: Receiver::new(read), socket, peer }
     }
 
     /// The role of the peer.
@@ -87,26 +49,16 @@ impl Connection {
 
     /// From now on counts this connection's bytes on `meter`, and on no earlier one.
     pub fn attach_meter(&self, meter: Meter) {
-        match &self.carrier {
-            Carrier::Socket(socket) => socket.attach_meter(meter),
-            Carrier::Stream(stream) => *stream.meter.lock().unwrap() = Some(meter),
-        }
+        self.socket.attach_meter(meter);
     }
 
     /// From now on this connection's bytes count against `cap`. Only the first call has an effect.
     pub fn attach_cap(&self, cap: &Cap) {
-        if let Carrier::Socket(socket) = &self.carrier {
-            socket.attach_cap(cap);
-        }
+        self.socket.attach_cap(cap);
     }
 
     pub fn unacknowledged(&self) -> Unacknowledged {
-        Unacknowledged(match &self.carrier {
-            Carrier::Socket(socket) => Sent::Socket(Arc::downgrade(socket)),
-            Carrier::Stream(stream) => {
-                Sent::Stream(futures::future::maybe_done(stream.stopped()).into())
-            }
-        })
+        Unacknowledged(Arc::downgrade(&self.socket))
     }
 
     pub fn set_frame_limit(&mut self, bytes_max: usize) {

@@ -55,8 +55,7 @@ impl Security {
 
         let mut opening = Preamble::new(purpose, self.knock()).0.to_vec();
         let handshake = self.tls.as_ref().map(|tls| {
-            let connector = tls.connector_for(address);
-            let connector = connector.with_alpn(vec![purpose.alpn()]);
+            let connector = tls.connector.with_alpn(vec![purpose.alpn()]);
             connector.connect_with(Role::Node.server_name(), socket.io(), |session| {
                 session.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
                 session.write_tls(&mut opening).expect("a vector takes any write");

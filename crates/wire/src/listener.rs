@@ -33,7 +33,6 @@ const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(5);
 pub struct Listener {
     address: SocketAddr,
     admitted: mpsc::Receiver<Connection>,
-    admit: mpsc::Sender<Connection>,
     acceptor: JoinSet<()>,
 }
 
@@ -44,27 +43,11 @@ impl Listener {
         let address = listener.local_addr().map_err(failed)?;
         let seats = (options::descriptor_limit() / DESCRIPTOR_SHARE).clamp(1, SEATS_MAX) as usize;
         let (admit, admitted) = mpsc::channel(16);
-        let door = Door {
-            security,
-            strangers: Lobby::new(seats),
-            handshakes: Lobby::new(seats),
-            admit: admit.clone(),
-        };
+        let door =
+            Door { security, strangers: Lobby::new(seats), handshakes: Lobby::new(seats), admit };
         let mut acceptor = JoinSet::new();
         acceptor.spawn(Arc::new(door).accept_all(listener));
-        Ok(Self { address, admitted, admit, acceptor })
-    }
-
-    /// Listens on the same number for QUIC, whose streams are then accepted like connections.
-    pub fn open_quic(
-        &mut self,
-        security: &Security,
-        scheme: crate::Scheme,
-    ) -> Result<Arc<crate::Quic>, WireError> {
-        let quic = crate::Quic::bind(self.address, security, scheme, self.admit.clone())
-            .map_err(|cause| WireError::Bind { address: self.local_address(), cause })?;
-        self.acceptor.spawn(quic.clone().accept_all());
-        Ok(quic)
+        Ok(Self { address, admitted, acceptor })
     }
 
     /// The address really bound, which tells the port when port 0 was asked for.

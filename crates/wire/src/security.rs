@@ -1,10 +1,9 @@
 //! Who this process is, and whom it believes.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::fmt;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest;
@@ -37,8 +36,6 @@ pub(crate) struct Tls {
     pub knock: Knock,
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
-    /// Every node has the same name, so each address needs its own store of tickets.
-    pub resuming: Option<Mutex<HashMap<String, TlsConnector>>>,
 }
 
 impl Security {
@@ -65,25 +62,6 @@ impl Security {
         let credentials = Authority::generate().issue(Role::Node);
         let tls = Tls::new(&credentials, Role::Node).expect("fresh credentials are usable");
         Self { tls: Some(Arc::new(tls)) }
-    }
-
-    /// The same credentials, with TLS sessions that are resumed if `resumes`.
-    pub fn resuming(self, resumes: bool) -> Self {
-        let Some(tls) = self.tls.as_ref().filter(|_| resumes) else { return self };
-        let mut server = ServerConfig::clone(tls.acceptor.config());
-        server.send_tls13_tickets = 1;
-        server.session_storage = rustls::server::ServerSessionMemoryCache::new(4096);
-        let (connector, acceptor) = (tls.connector.clone(), Arc::new(server).into());
-        let resuming = Some(Mutex::default());
-        Self {
-            tls: Some(Arc::new(Tls {
-                role: tls.role,
-                knock: tls.knock,
-                connector,
-                acceptor,
-                resuming,
-            })),
-        }
     }
 
     pub fn role(&self) -> Role {
@@ -148,17 +126,7 @@ impl Tls {
         server.alpn_protocols = Purpose::ALL.map(Purpose::alpn).into();
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { role, knock, connector, acceptor, resuming: None })
-    }
-
-    pub fn connector_for(&self, address: &lazyjoin_model::Address) -> TlsConnector {
-        let Some(connectors) = &self.resuming else { return self.connector.clone() };
-        let fresh = || {
-            let mut client = ClientConfig::clone(self.connector.config());
-            client.resumption = Resumption::in_memory_sessions(16);
-            Arc::new(client).into()
-        };
-        connectors.lock().unwrap().entry(address.0.clone()).or_insert_with(fresh).clone()
+        Ok(Self { role, knock, connector, acceptor })
     }
 }
 

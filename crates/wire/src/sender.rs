@@ -14,14 +14,14 @@ pub(crate) const HEADER_BYTES: usize = 4;
 /// Dropping it ends the stream: the peer reads what was flushed, then [`WireError::Closed`].
 pub struct Sender {
     stream: WriteHalf<Box<dyn Transport>>,
-    socket: Option<Arc<Socket>>,
+    socket: Arc<Socket>,
     queued: Vec<u8>,
     /// Set while a write is under way, and so left set by one that was cancelled or failed.
     torn: bool,
 }
 
 impl Sender {
-    pub(crate) fn new(stream: WriteHalf<Box<dyn Transport>>, socket: Option<Arc<Socket>>) -> Self {
+    pub(crate) fn new(stream: WriteHalf<Box<dyn Transport>>, socket: Arc<Socket>) -> Self {
         Self { stream, socket, queued: Vec::new(), torn: false }
     }
 
@@ -79,7 +79,7 @@ impl Sender {
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.socket.iter().for_each(|socket| drop(socket.stop_writing()));
+        self.socket.stop_writing().ok();
     }
 }
 

@@ -7,13 +7,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
-use futures::future::MaybeDone;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::cap::Turns;
-use crate::quic::Stopped;
 use crate::{Cap, Meter, Purpose, options};
 
 /// rustls asks for 4 KiB at a time, which would be a system call each.
@@ -132,27 +130,12 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 }
 
 /// Looks at what a connection has sent, without keeping it open.
-pub struct Unacknowledged(pub(crate) Sent);
-
-pub(crate) enum Sent {
-    Socket(Weak<Socket>),
-    Stream(Mutex<MaybeDone<Stopped>>),
-}
+pub struct Unacknowledged(pub(crate) Weak<Socket>);
 
 impl Unacknowledged {
     /// Whether the peer's kernel has acknowledged every byte. Not if the connection is closed.
     pub fn is_empty(&self) -> bool {
-        match &self.0 {
-            Sent::Socket(socket) => socket
-                .upgrade()
-                .is_some_and(|socket| options::unacknowledged_bytes(&socket.stream) == 0),
-            Sent::Stream(stopped) => {
-                let mut stopped = stopped.lock().unwrap_or_else(PoisonError::into_inner);
-                let _ = Pin::new(&mut *stopped)
-                    .poll(&mut Context::from_waker(std::task::Waker::noop()));
-                matches!(*stopped, MaybeDone::Done(Ok(None)))
-            }
-        }
+        self.0.upgrade().is_some_and(|socket| options::unacknowledged_bytes(&socket.stream) == 0)
     }
 }
 

@@ -30,7 +30,6 @@ pub struct Config {
     /// By default, the advertised host.
     pub machine: Option<String>,
     pub rack: Option<String>,
-    pub transport: lazyjoin_wire::Scheme,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -62,9 +62,6 @@ impl Conversation {
         while let Ok(request) = timeout(2 * IDLE_MAX, self.connection.recv()).await {
             // Boxed, so that an idle connection does not carry a request's state.
             Box::pin(self.answer(request?)).await?;
-            if self.connection.is_stream() {
-                break;
-            }
         }
         Ok(())
     }
@@ -132,7 +129,7 @@ impl Conversation {
         tokio::select! {
             biased;
             () = self.node.outflow.admit(self.connection.unacknowledged()) => Ok(()),
-            heard = self.connection.interruption() => heard.and(Err(broken(std::io::ErrorKind::InvalidData))),
+            heard = self.connection.recv_bytes() => heard.and(Err(broken(std::io::ErrorKind::InvalidData))),
         }
     }
 

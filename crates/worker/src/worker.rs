@@ -43,7 +43,6 @@ impl Worker {
         if config.coordinators.is_empty() {
             return Err(WorkerError::NoCoordinators);
         }
-        let security = security.resuming(config.transport.resumes);
         let disk = Arc::new(Disk::new(config.data.clone()));
         let (reporter, damage) = mpsc::unbounded_channel();
         let (settings, keys) = (config.clone(), security.clone());
@@ -52,23 +51,16 @@ impl Worker {
             let (lock, free_bytes) = take_data_folder(&disk)?;
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
-            let links = Links::new(
-                keys,
-                settings.bandwidth_bytes_per_second.map(Cap::new),
-                settings.transport,
-            );
+            let links = Links::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
             Ok::<_, WorkerError>((
                 lock,
                 Node::new(budget, disk, settings.input, links, reporter, runtime),
             ))
         });
-        let (_data_lock, mut node) = opening.await?;
+        let (_data_lock, node) = opening.await?;
 
         let listen = Address(config.listen);
-        let mut listener = Listener::bind(&listen, security.clone()).await?;
-        if config.transport.is_quic {
-            node.links.quic = Some(listener.open_quic(&security, config.transport)?);
-        }
+        let listener = Listener::bind(&listen, security.clone()).await?;
         let picked = || listen.0.ends_with(":0").then(|| listener.local_address());
         let address = config.advertise.or_else(picked).unwrap_or(listen);
         let machine = config.machine.unwrap_or_else(|| address.host().to_owned());

@@ -1,13 +1,13 @@
 //! Connections to other workers' data ports, kept between requests and between jobs.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, WorkerId};
 use lazyjoin_protocol::data::{DataRequest, Grant, Piece};
 use lazyjoin_protocol::session::Flow;
-use lazyjoin_wire::{Cap, Connection, Meter, Purpose, Quic, Scheme, Security, WireError};
+use lazyjoin_wire::{Cap, Connection, Meter, Purpose, Security, WireError};
 use tokio::time::timeout;
 
 use super::Setback;
@@ -15,14 +15,14 @@ use super::gauges::Gauges;
 use crate::pool::lock;
 
 pub const IDLE_MAX: Duration = Duration::from_secs(300);
+/// One for each worker of the largest cluster, where a handshake costs as much as a pull.
+const IDLE_CONNECTIONS_MAX: usize = 1100;
 /// Silence is counted in these steps and not by the clock, so a paused worker blames nobody.
 const SILENCE_STEP: Duration = Duration::from_millis(500);
 
 pub struct Links {
     security: Security,
     cap: Option<Cap>,
-    scheme: Scheme,
-    pub quic: Option<Arc<Quic>>,
     /// The most recently used is last.
     idle: Mutex<VecDeque<Idle>>,
     gauges: Mutex<Gauges>,
@@ -67,15 +67,8 @@ struct Watch<'a> {
 }
 
 impl Links {
-    pub fn new(security: Security, cap: Option<Cap>, scheme: Scheme) -> Links {
-        Links {
-            security,
-            cap,
-            scheme,
-            quic: None,
-            idle: Mutex::default(),
-            gauges: Mutex::default(),
-        }
+    pub fn new(security: Security, cap: Option<Cap>) -> Links {
+        Links { security, cap, idle: Mutex::default(), gauges: Mutex::default() }
     }
 
     /// Sends `request`, and returns once the answer has begun. `meter` counts what arrives.
@@ -92,18 +85,9 @@ impl Links {
             connection.attach_meter(meter.clone());
             self.cap(&connection);
             connection.send(request).await?;
-            if matches!(request, DataRequest::Pull(_)) {
-                connection.finish_stream();
-            }
             Ok((connection.recv().await?, connection))
         };
         let asking = async {
-            if let Some(quic) = &self.quic {
-                return begin(Box::new(
-                    quic.open(address, peer.strikes >= self.scheme.strikes_max).await?,
-                ))
-                .await;
-            }
             // A connection may have died while it was idle, which says nothing of the peer now.
             if let Some(connection) = self.take_idle(peer.id) {
                 match begin(connection).await {
@@ -157,11 +141,8 @@ impl Links {
     }
 
     fn keep_idle(&self, peer: WorkerId, connection: Box<Connection>) {
-        if connection.is_stream() {
-            return;
-        }
         let mut idle = lock(&self.idle);
-        if idle.len() == self.scheme.idle_connections_max {
+        if idle.len() == IDLE_CONNECTIONS_MAX {
             idle.pop_front();
         }
         idle.push_back(Idle { peer, connection, since: Instant::now() });

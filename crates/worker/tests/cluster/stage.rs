@@ -67,7 +67,6 @@ impl Stage {
             scratch_bytes: None,
             threads: 2,
             bandwidth_bytes_per_second: None,
-            transport: Default::default(),
             machine: None,
             rack: None,
         }
