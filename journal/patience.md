@@ -86,7 +86,11 @@ Bisecting loses where the first half was all that fitted. That made seed 1000002
 So a try that fails now puts off the next for four windows, and none is made unless it could save half a scan. That seed ends at 3,621 s, against 4,403 s before any of this.
 Seed 1000001149 pays for the caution, with 1,467 s in place of 1,205 s. Then 4,000 ordinary seeds, 2,000 with departures and 6,000 sluggish ones passed.
 
-Two wastes remain. A claim that is lost after its window has moved on costs a whole scan. And the first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
+Three of the next 3,000 sluggish seeds failed: 1000006015, 1000007176 and 1000007619. The window moved on once its claims were fetched, and each claim that was then lost cost a whole scan.
+In 1000007176 the window went back and forth for a worker with a failing disk, until the join failed. Now it waits for the claims of a worker that has ever failed, or is wedged, to be written.
+Healthy workers still join while the next scan runs. All three pass.
+
+One waste remains. The first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
 
 ## A failed scan that counted twice
 

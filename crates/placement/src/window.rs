@@ -7,6 +7,7 @@
 use lazyjoin_model::{Cover, Extent, How, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
+use crate::claims::Open;
 use crate::room::Room;
 use crate::senders::Scope;
 use crate::{Schedule, Step, View};
@@ -103,7 +104,17 @@ impl Schedule {
             self.milestones += u64::from(self.window.fruit.1 <= FRUITLESS_WINDOWS_MAX);
         }
         let fetching = || self.claims.counted().filter(|open| open.is_fetching());
-        let is_used = fetching().next().is_some() || !self.is_window_claimed();
+        // A claim that is lost once its runs have been dropped costs a whole scan.
+        let is_suspect =
+            |worker| view.fleet.last_fault(worker).is_some() || view.fleet.is_wedged(worker);
+        let is_at_risk = |open: &Open| {
+            !open.is_written()
+                && is_suspect(open.worker)
+                && self.window.cover.overlaps(open.claim.cover)
+        };
+        let is_used = fetching().next().is_some()
+            || !self.is_window_claimed()
+            || self.claims.counted().any(is_at_risk);
         if is_used && !self.window.is_too_large {
             return;
         }

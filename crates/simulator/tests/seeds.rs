@@ -55,6 +55,7 @@ fn seeds_that_once_found_a_defect_pass() {
     let hears_of_a_dropped_scan = 1_000_002_583;
     let (crawls_at_three_of_six, crawls_at_two_of_four) = (1_000_003_362, 1_000_005_907);
     let bisects_in_vain = 1_000_002_813;
+    let loses_claims_behind_the_window = 1_000_007_176;
     let rescans_onto_a_full_disk = 1_000_003_213;
     let retires_through_a_busy_holder = 500_017_078;
     for seed in [
@@ -64,6 +65,7 @@ fn seeds_that_once_found_a_defect_pass() {
         crawls_at_three_of_six,
         crawls_at_two_of_four,
         bisects_in_vain,
+        loses_claims_behind_the_window,
         rescans_onto_a_full_disk,
         retires_through_a_busy_holder,
     ] {
