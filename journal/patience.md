@@ -88,7 +88,9 @@ Seed 1000001149 pays for the caution, with 1,467 s in place of 1,205 s. Then 4,0
 
 Three of the next 3,000 sluggish seeds failed: 1000006015, 1000007176 and 1000007619. The window moved on once its claims were fetched, and each claim that was then lost cost a whole scan.
 In 1000007176 the window went back and forth for a worker with a failing disk, until the join failed. Now it waits for the claims of a worker that has ever failed, or is wedged, to be written.
-Healthy workers still join while the next scan runs. All three pass.
+Healthy workers still join while the next scan runs. All three pass. So did the first 4,000 ordinary seeds, 2,000 with departures and 1,500 sluggish ones.
+
+**Of 3,500 sluggish seeds from 1000005000, one still fails.** Seed 1000006271 exceeds its bound of 5,814 s. It passed before this last change, and has not been traced.
 
 One waste remains. The first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
 
