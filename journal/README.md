@@ -57,6 +57,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The simulator, the model check and the projection](simulator.md)
 - [Stand-ins: modelled workers at full size](stand-ins.md)
 - [What broke at full size](full-size.md)
+- [Slow senders at full size](slow-senders.md)
 - [The chaos run](chaos.md)
 - [Power loss on separate machines](power-loss.md)
 - [First runs on separate machines](fleet.md)

@@ -46,6 +46,7 @@ I had feared that repeating popular parcels in every worker's segments would swe
   early and the last two seconds had idle links.
 - Letting others claim the home of a slow owner relieved nothing, since they pulled it through the same link. Its splits are now moved first.
 - A home used to wait for its owner's whole scan. With an 11 s scan the links were half idle. Scanned parts are now claimed early when the worker is hungry.
+- With a thousand homes, and with a slow owner, see [slow senders at full size](slow-senders.md).
 
 ## Limits
 

@@ -21,6 +21,7 @@ what a cluster with too few cores looks like.
 | 5 | Probe by 12% over what was really carried, and by more each round that it keeps up. | Steady to within a few points; 203 moves. A link at about 0.7 was now missed for 34 s, and held up the end by 7 s. |
 | 6 | Five rounds of being a little slower than the median also count. | Kept. |
 | 7 | Do not time pulls that hold only the small table's rows. | Those last one round trip whatever the link. They had rated healthy receivers at 2%, and kept them there. |
+| 8 | Step 6 counts only flows that got less than their other ends offered. | At full size it had blamed half of the receivers for [waiting on slow senders](slow-senders.md). |
 
 ## A slow inbound link looks slow outbound
 

@@ -47,6 +47,15 @@ pub struct Portion {
     splits: Vec<u32>,
 }
 
+impl Portion {
+    /// Whether one of its single splits now has another source. A real worker gives up such a pull.
+    pub fn has_moved(&self, job: &Job) -> bool {
+        self.splits
+            .iter()
+            .any(|&split| job.tables[BIG].source(split).is_none_or(|it| it.0 != self.from))
+    }
+}
+
 impl Fetching {
     pub fn new(claim: Claim, job: &Job, workers: usize) -> Fetching {
         let (extent, cover) = (job.brief.extent, claim.cover);

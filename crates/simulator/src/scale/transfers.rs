@@ -166,8 +166,12 @@ impl Transfers {
     pub fn finish_pulls(&mut self, job: &Job, is_gone: &[bool]) -> Vec<Portion> {
         let is_unlisted =
             |from| job.tables.left.part_of(from) + job.tables.right.part_of(from) < 1e-12;
-        let is_over =
-            |it: &mut Transfer<_>| it.bytes_left <= 0.0 || is_gone[it.from] || is_unlisted(it.from);
+        let is_over = |it: &mut Transfer<(_, Portion)>| {
+            it.bytes_left <= 0.0
+                || is_gone[it.from]
+                || is_unlisted(it.from)
+                || it.of.1.has_moved(job)
+        };
         let mut whole = Vec::new();
         for Transfer { of: (id, portion), bytes_left, .. } in self.pulls.extract_if(.., is_over) {
             // A claim that lacked no more than rounding explains has not waited for it.
