@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use lazyjoin_model::{Address, WorkerId};
 use lazyjoin_protocol::data::{DataRequest, Grant, Piece};
 use lazyjoin_protocol::session::Flow;
@@ -140,7 +141,11 @@ impl Links {
         idle.remove(newest).map(|idle| idle.connection)
     }
 
-    fn keep_idle(&self, peer: WorkerId, connection: Box<Connection>) {
+    fn keep_idle(&self, peer: WorkerId, mut connection: Box<Connection>) {
+        // TLS gives up its read buffer only when a read finds nothing. Anything else ends the connection.
+        if connection.recv_bytes().now_or_never().is_some() {
+            return;
+        }
         let mut idle = lock(&self.idle);
         if idle.len() == IDLE_CONNECTIONS_MAX {
             idle.pop_front();
