@@ -91,6 +91,11 @@ impl Leader {
             if let Run::Join(join) = run {
                 join.end_history(&mut self.cluster);
                 self.cluster.outbox.broadcast(Order::Close(*job));
+                for rival in self.runs.values_mut() {
+                    if let Run::Join(rival) = rival {
+                        rival.schedule.note_rival_ended();
+                    }
+                }
             }
             if self
                 .cluster

@@ -23,6 +23,8 @@ pub(crate) struct Room {
     fitted: u32,
     is_doubled: bool,
     doubling_gap: u32,
+    /// Whether scratch has been freed since the last overflow. Until the next, every window doubles.
+    is_freed: bool,
 }
 
 impl Room {
@@ -35,6 +37,7 @@ impl Room {
             fitted: 0,
             is_doubled: false,
             doubling_gap: DOUBLING_GAP_MIN,
+            is_freed: false,
         }
     }
 
@@ -44,7 +47,7 @@ impl Room {
         self.has_missed = fallback.is_some();
         self.overflow_bytes = Some(window_bytes.min(self.overflow_bytes.unwrap_or(f64::MAX)));
         self.doubling_gap <<= u32::from(std::mem::take(&mut self.is_doubled));
-        self.fitted = 0;
+        (self.fitted, self.is_freed) = (0, false);
     }
 
     pub fn note_fitted(&mut self) {
@@ -53,9 +56,14 @@ impl Room {
         self.overflow_bytes.take_if(|overflow| *overflow <= self.bytes);
     }
 
+    /// Another job's runs are gone, so what overflowed beside them says nothing any more.
+    pub fn note_freed(&mut self) {
+        *self = Room { is_freed: true, ..Room::new(self.bytes) };
+    }
+
     /// Tries a larger room, if one is worth trying for the input that is left.
     pub fn widen(&mut self, most_bytes: f64, left_bytes: f64) {
-        let (bytes, has_waited) = (self.bytes, self.fitted >= self.doubling_gap);
+        let (bytes, has_waited) = (self.bytes, self.is_freed || self.fitted >= self.doubling_gap);
         let scans_saved = |wider: f64| left_bytes / bytes - left_bytes / wider;
         let overflow = self.overflow_bytes.map(|overflow| overflow.min(most_bytes));
         let wider = match overflow.filter(|&overflow| overflow > CLOSE_ENOUGH * bytes) {
@@ -115,6 +123,18 @@ mod tests {
     #[test]
     fn a_lasting_shortage_is_seldom_tried_again() {
         assert!(scans(1000, 19.0, |_| 10) <= 125);
+    }
+
+    #[test]
+    fn the_room_doubles_with_each_window_once_a_rival_has_ended() {
+        let mut room = Room::new(64.0);
+        [64.0, 32.0, 16.0, 8.0, 4.0].into_iter().for_each(|bytes| room.note_overflow(bytes));
+        room.note_freed();
+        for _ in 0..5 {
+            room.note_fitted();
+            room.widen(64.0, 1000.0);
+        }
+        assert_eq!(room.bytes, 64.0);
     }
 
     #[test]

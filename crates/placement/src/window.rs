@@ -84,6 +84,11 @@ impl Schedule {
         self.window.is_too_large
     }
 
+    /// Another join has ended, and has left its scratch to this one.
+    pub fn note_rival_ended(&mut self) {
+        self.window.room.iter_mut().for_each(Room::note_freed);
+    }
+
     pub(crate) fn is_window_claimed(&self) -> bool {
         self.claims.unclaimed().within(self.window.cover).next().is_none()
     }
