@@ -16,6 +16,9 @@ use crate::{Schedule, Step, View};
 /// takes on more than its share. If they prove larger still, the window is halved.
 pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 
+/// That margin, in even shares.
+const SHARES_ALLOWED_FOR: f64 = 1.4;
+
 const FRUITLESS_WINDOWS_MAX: u32 = 2;
 
 #[derive(Clone, Debug)]
@@ -95,7 +98,10 @@ impl Schedule {
 
     pub(crate) fn slide_window(&mut self, view: View, out: &mut Vec<Step>) {
         if self.window.room.is_none() {
-            self.window.room = room_bytes(view).map(Room::new);
+            // One worker must keep all of a split's rows, however much room the others have.
+            let lumps = self.senders.largest_part() * view.roster.staying().count() as f64;
+            let guess = |bytes| Room::new(bytes / (lumps / SHARES_ALLOWED_FOR).max(1.0));
+            self.window.room = room_bytes(view).map(guess);
             let is_short = |room: Room| room.bytes < self.outlook.input_bytes;
             self.window.is_too_large = self.window.room.is_some_and(is_short);
         }

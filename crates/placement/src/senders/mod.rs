@@ -310,6 +310,11 @@ impl Senders {
         self.workers[worker].scanned_bytes as u64
     }
 
+    /// The part of the input that is in its largest split.
+    pub fn largest_part(&self) -> f64 {
+        self.splits.iter().map(|state| state.bytes).fold(0.0, f64::max) / self.total_bytes.max(1.0)
+    }
+
     pub fn moves(&self) -> u64 {
         self.moves
     }
