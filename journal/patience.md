@@ -90,7 +90,11 @@ Three of the next 3,000 sluggish seeds failed: 1000006015, 1000007176 and 100000
 In 1000007176 the window went back and forth for a worker with a failing disk, until the join failed. Now it waits for the claims of a worker that has ever failed, or is wedged, to be written.
 Healthy workers still join while the next scan runs. All three pass. So did the first 4,000 ordinary seeds, 2,000 with departures and 1,500 sluggish ones.
 
-**Of 3,500 sluggish seeds from 1000005000, one still fails.** Seed 1000006271 exceeds its bound of 5,814 s. It passed before this last change, and has not been traced.
+Seed 1000006271 then exceeded its bound of 5,814 s. Its big table is one split, so the first window, sized for all workers' scratch together, was four times too large.
+The first window now allows for the largest split. The seed ends at 5,669 s, which is little to spare. Sluggish seeds 1000000000 to 1000007999 all pass.
+
+The chaos run found one more. Four joins shared 2 MiB of scratch, and one's window fell to 2 of 226 partitions. It stayed near that for 28 windows, though its rivals had ended.
+Now, once another join ends, every window is twice the last until one overflows.
 
 One waste remains. The first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
 

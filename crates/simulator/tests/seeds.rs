@@ -58,7 +58,9 @@ fn seeds_that_once_found_a_defect_pass() {
     let loses_claims_behind_the_window = 1_000_007_176;
     let rescans_onto_a_full_disk = 1_000_003_213;
     let retires_through_a_busy_holder = 500_017_078;
+    let has_its_table_in_one_split = 1_000_006_271;
     for seed in [
+        has_its_table_in_one_split,
         widens_in_vain,
         retires_with_open_claims,
         hears_of_a_dropped_scan,
