@@ -84,7 +84,7 @@ The simulator's oracle is judged from [its journal](simulator.md) alone.
 | Patience and the time limit run from the last new thing sent, joined, copied or covered | Weaker in time, and true to the documents, since resent bytes still do not count. There is no bound on a whole run any more, so a job that crawls passes. |
 | A failure is fair if one scan outlasts the patience and nothing new moved | **Weaker than the promise was.** Enough survives, and the join fails. The promise was narrowed to fit: the guarantees now say that patience must be longer than one scan or join. |
 
-All four that were weaker [have since been made strict](patience.md).
+All four that were weaker [have since been tightened](patience.md). [The third audit](#the-third-audit) says how far.
 
 The history has a fourth, "Accept that a load fails when an upload is truly lost" (`fb3fb4a`), which that journal does not explain. Promise 8 still demands that a load survive one lost worker.
 
@@ -110,3 +110,66 @@ The history has a fourth, "Accept that a load fails when an upload is truly lost
 
 [The audit](../docs/audit.md#runs) has, for each run, the count of every kind of fault that landed and of every mechanism reached.
 In run 4 no worker passed its `--memory` by more than 38 MiB, and scratch peaked at 1.5 of 2 MiB.
+
+## The third audit
+
+It held each restored check against its first version in the history. The list of promises was brought up to date from the documents.
+The engine's code was read only afterwards, to trace failing seeds.
+
+### The restored checks
+
+| Check | As strict as at first? | What was done |
+|---|---|---|
+| A failure is fair if one scan outlasts the patience | Yes. The excuse is gone, and the line is as it was. | |
+| Every stored copy is listed | Yes, and an unlisted copy no longer makes up a shortage. | |
+| No job runs after 1,500 s | Yes. Sluggish seeds get more, but they are new. | |
+| The derived bound is skipped while a join depends on a worker that never heals | Yes, since that bound is new, and the 1,500 s still apply. | |
+| A redo is a second workload | Too generous. Any redo earned it, with a second patience. | Only after a sum that truly was wrong, and only the work. |
+| A ledger with no entry for the patience and 60 s has hung | **No.** It had not been restored at all. | Restored, but for the two cases below. |
+| Steps of scans and joins are progress, for each window, and afresh after a gain | **No.** It loosened that clock further, for every seed, and hid seed 51972. | Steps count only in sluggish seeds. |
+| A retirement ends in 50 s | **No.** Any copy, by any worker, over any link, excused it, and it was then called off. | It must end: in 50 s, or in the time to send the leaver's files twice over the slowest link, if that is longer. |
+| An attach leaves no file out, in the simulator | Stricter. | |
+| The chaos run passes `--allow-absent-workers` after two losses | Yes: it still demands the whole table. But it counted retired machines too. | Only while `status` shows two workers that are not up. |
+| A flipped copy counts as found | Stricter for all other copies. **Weaker** for one that is flipped between its write and the commit. | Left. The engine would have to read the whole result again before each commit. |
+
+The first version of the ledger's clock cannot hold in two cases, which still run from the last thing done for the first time.
+
+- **A link is slowed.** One transfer can outlast the clock, and the join must not fail. Seeds 23806, 63261, 96288 and 99031 broke it, all with a link slowed for good.
+- **Too little survives.** The job goes on scanning, fetching and writing what it can. In four such seeds, with 120 s of patience, it failed 190 to 303 s after its
+  last entry or fault. `simulate seeds` now counts these, as "work that was never logged put off a failure".
+
+The 50 s of a retirement cannot hold either. In seed 500001422 the leaver's file of 61 MB needed two copies in a row, of about 30 s each.
+
+### The bound was wrong
+
+Seed 1000001149 has 3.39 MB of input, whose runs take 4.40 MB. One worker, with 0.85 MB of scratch and one thread, is left to scan nearly all of it. So any schedule scans
+six times, at 135 s each. The bound allowed one scan and one join, three times over, which is six such passes. A perfect schedule would have used all of the slack.
+
+The bound now adds the scans that scratch forces: the runs' bytes over one worker's scratch, rounded up, less one. They are added once, and not three times. With ample scratch that is nothing.
+For this seed it makes 1,696 s of 1,023 s. The engine is not blameless: it gives claims to a worker whose threads hang, and goes back a window for them.
+**The audit changed this check itself, so it needs a second reader.**
+
+### What it found
+
+Running 20,000 seeds with departures and 6,000 sluggish ones, more than before, found most of these. None made a result wrong.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 500014861 | A worker with nobody to hand over to retired with claims open. Nothing freed them, and the join failed although enough survived. | They are revoked. |
+| 1000002385, 1000002583 | A join failed with no fault. As its window narrowed, a heartbeat on its way set a dropped scan's steps as the mark for the new one. | Steps are ignored for 2 s after a gain. |
+| 51972 | A doomed job widened its window, for a gain from before it had narrowed. Narrowing again renewed its patience. | The gain must come after the narrowing. |
+| 1000003362, 1000005907 | They exceed the corrected bound, and do crawl. Halving rounds a window down to half of what fits, and widening goes back to the size that failed. | [Bisect](patience.md#windows-that-crawl). |
+| 1000003213 | A doomed job outlives its patience by one scan. Most likely a split's totals reset the marks, so a repeated scan counted again. | [Keep its mark](patience.md#a-failed-scan-that-counted-twice). |
+| 500017078 | A retirement waits over 50 s for a copy of 7 s. It comes from a holder that is busy with a join, while the leaver idles. | [Ask the leaver](departures.md#a-retirement-starved-by-a-join). |
+
+### Its runs
+
+[The audit](../docs/audit.md#the-third-audit) lists them all, with their commits. Two on 0d8061d broke a promise.
+
+**The full chaos run had three violations of promise 10**, all in one round of cluster 1004. Six joins shared 2 MiB of scratch, and one worker's data port was cut for good.
+Three calls took 102 s, over 150 s and over 150 s, where 90 s are allowed. All kept advancing. One join's window fell to 2 of 226 partitions, and stayed at 2 and then 5 for 28 windows.
+It scanned its input over 40 times, on a machine with a load of 250. The cut worker also kept getting claims, whose copies failed.
+A window [now widens when another join ends](patience.md#windows-that-crawl). That cluster then passed, but at a lower load, so this is weak evidence. The full run was not repeated.
+
+**Seed 52530 failed.** Its two workers are cut from each other for good. The job went from window to window for 578 s, with 120 s of patience, and then failed.
+It is one of those that too little survives for. The derived bound caught it only in the moment between its failure and the reply. It passes on 088bdb2, as do all 100,000, but no cure was aimed at it. There, 22 seeds put off a failure by work that was never logged.

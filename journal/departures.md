@@ -72,7 +72,7 @@ After that, 12,000 seeds passed, in which 6,990 workers retired and 4,363 were d
 drains ran out of time, and 810 retirements were called off. Chaos runs with seeds 1 and 2 made 277 joins, with 34
 drains and 16 retirements among their faults, and found no violation.
 
-Two other seeds blamed a retirement that was only copying over a slow link. The oracle now allows for that.
+Two other seeds blamed a retirement that was only copying over a slow link. The oracle now allows [the time that those bytes need](chaos.md#the-third-audit).
 
 Repairs still count such a found copy without asking.
 

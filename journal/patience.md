@@ -67,7 +67,7 @@ and a run from seed 3,000 were repeated (20000 seeds, 205.7 simulated hours, 0 f
 
 **One sluggish seed of 1,500 still failed.** Seed 1000001149 exceeded the second bound of 1,023 s. Its scratch needs at least seven windows, and each scan takes 140 s.
 The bound has no term for the scans that short scratch forces. But the job also scans once more for one partition that it left behind, and once for a widening that fails.
-The bound has since gained that term, and the seed passes.
+The bound has since [gained that term](chaos.md#the-third-audit), and the seed passes.
 
 ## Windows that crawl
 

@@ -70,7 +70,7 @@ kinds of fault landing in a join some 6,000 to 8,000 times. Seeds refer to the c
 - One scan can outlast a patience of 8 to 20 s. Such a failure is now fair if nothing new moved meanwhile.
 - The model once kept the blocks of an abandoned pull. The ledger's sums caught that.
 
-The first three were wrong calls: they hid defects. [They have been undone](patience.md).
+The first three were wrong calls: they hid defects. [They have been undone](patience.md), the second [only in part](chaos.md#the-third-audit).
 
 ### Known and open
 
