@@ -6,9 +6,9 @@ All figures are projections by [stand-ins](stand-ins.md), with Zipf keys and one
 
 At 64 TB, `slow-both` had not ended after 13 CPU minutes, where a calm night took 3 to 5. Every stack sample was in the search for
 a home's free cells. I took it for a slow search. That was one cause of five, and the least. With only that mended, 400 workers had revoked
-24,000 claims within six minutes, and over 200 inbound links counted as slow where 20 were.
+25,000 claims within six minutes, and over 200 inbound links counted as slow where 20 were.
 
-The smallest size that I tried and that showed it was 100 workers and 4 TB, which takes 20 s of a core. It took 744 s, and now takes 638.
+The smallest size that I tried and that showed it was 100 workers and 4 TB, which takes 20 s of a core. It took 744 s, and 638 after the first cure below.
 200 workers and 8 TB did not show it. It needs a scan of minutes, and the testbed's lasts seconds.
 
 ## Half of all links are slower than the median
@@ -75,6 +75,15 @@ In seed 18815 one cover was issued 59 times. They now stay, and the owner's spli
 After all that, `late` on 100 workers and 50 GB went from a mean of 72 s to 83, over eight seeds. Stand-ins went on pulling a split from a
 slow sender after it had a new source, which a real worker does not. Being wrongly judged slow had freed them. They now give such a pull up, and the
 mean is 66 s. The real run, of older code, took 73.2 s, so that projection is now 13% short.
+
+## At 64 TB now
+
+| Over calm | `slow-both` | `slow-out` | `late` | The leader's CPU seconds, on these and calm |
+|---|--:|--:|--:|--:|
+| 400 workers | 1.07 | 1.05 | 1.05 | 103 to 119 |
+| 1,000 workers | 1.09 | 1.08 | 1.05 | 92 to 99 |
+
+With uniform keys, `slow-both` on 400 workers went from 1.20 to 1.06. [docs/scale.md](../docs/scale.md) has every night.
 
 ## What is left
 
