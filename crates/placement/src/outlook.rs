@@ -87,7 +87,9 @@ impl Schedule {
         let live = view.fleet.live().count().max(1);
 
         let outlook = &mut self.outlook;
-        outlook.claim_bytes = claim_bytes(outlook.input_bytes as u64, live) as f64;
+        // While most workers are silent, or have yet to find a new leader, the rest must not get huge claims.
+        let enrolled = view.roster.staying().count();
+        outlook.claim_bytes = claim_bytes(outlook.input_bytes as u64, enrolled) as f64;
         outlook.overhead_bytes = PULL_OVERHEAD_BYTES * live as f64;
         outlook.share_bytes = outlook.input_bytes / live as f64;
         outlook.unclaimed_bytes = unclaimed - kept;
