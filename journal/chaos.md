@@ -147,7 +147,7 @@ six times, at 135 s each. The bound allowed one scan and one join, three times o
 
 The bound now adds the scans that scratch forces: the runs' bytes over one worker's scratch, rounded up, less one. They are added once, and not three times. With ample scratch that is nothing.
 For this seed it makes 1,696 s of 1,023 s. The engine is not blameless: it gives claims to a worker whose threads hang, and goes back a window for them.
-**The audit changed this check itself, so it needs a second reader.**
+The audit changed this check itself, so it had [a second reader](#the-second-reading).
 
 ### What it found
 
@@ -169,7 +169,27 @@ Running 20,000 seeds with departures and 6,000 sluggish ones, more than before, 
 **The full chaos run had three violations of promise 10**, all in one round of cluster 1004. Six joins shared 2 MiB of scratch, and one worker's data port was cut for good.
 Three calls took 102 s, over 150 s and over 150 s, where 90 s are allowed. All kept advancing. One join's window fell to 2 of 226 partitions, and stayed at 2 and then 5 for 28 windows.
 It scanned its input over 40 times, on a machine with a load of 250. The cut worker also kept getting claims, whose copies failed.
-A window [now widens when another join ends](patience.md#windows-that-crawl). That cluster then passed, but at a lower load, so this is weak evidence. The full run was not repeated.
+A window [now widens when another join ends](patience.md#windows-that-crawl). That cluster then passed, but at a lower load, so this is weak evidence. The full run was [repeated later](#the-second-reading).
 
 **Seed 52530 failed.** Its two workers are cut from each other for good. The job went from window to window for 578 s, with 120 s of patience, and then failed.
 It is one of those that too little survives for. The derived bound caught it only in the moment between its failure and the reply. It passes on 088bdb2, as do all 100,000, but no cure was aimed at it. There, 22 seeds put off a failure by work that was never logged.
+
+## The second reading
+
+Someone who wrote neither the engine nor its checks [repeated the runs](../docs/audit.md#the-audit-repeated) on b41ddc0. None broke a promise: 1,750 joins, 128,000 seeds and the model check.
+
+The same reader held the oracle's changes in 94efbf2 against what they replaced. A throwaway build counted the seeds that need each allowance,
+among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish ones. It changed no verdict.
+
+| Change | Sound? | As strict as what it replaced? |
+|---|---|---|
+| The bound adds forced rescans | Yes. Scratch really can force them, and the old bound left them out. | **No, with short scratch**, and the same otherwise. It assumes one scanner however many are healthy. So 1,516 of the 16,000 seeds get the time, and 2 need it, both sluggish. |
+| Steps count only in sluggish seeds | Yes. It only takes excuses away, and no other seed needed them. | Stricter. Sluggish seeds keep a mark for each window, so a defect like that of 51972 could still hide there. |
+| The ledger's clock is restored | Yes. With an exception it is the clock that it replaced, and without one it is the first. | Stricter, but for the last point below. **Weaker than the first version.** |
+
+- The clock has a third exception: every sluggish seed. It is needed, by 186 of the 2,000.
+- The other two are wider than their reasons. Any slowed link, or any job that cannot finish, excuses every job. One applied at some time in 1,386 of the 14,000 other seeds, and 2 needed it.
+- A job that cannot finish is also exempt from the derived bound. While it does new work, only the 1,500 s of a whole run limit it. So seed 52530 passes and is not cured.
+  Its last entry comes at 3.7 s and its last fault at 6.4 s, and it fails at 489 s, with 120 s of patience. The error is explicit, and the guarantees allow the delay.
+- During a retirement the clock allows the retirement's time in place of a shorter patience. That is a loosening, though each join is still held to its own patience.
+  It applied in 16 of the 4,000 seeds, and none needed it.
