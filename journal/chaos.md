@@ -193,3 +193,5 @@ among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish 
   Its last entry comes at 3.7 s and its last fault at 6.4 s, and it fails at 489 s, with 120 s of patience. The error is explicit, and the guarantees allow the delay.
 - During a retirement the clock allows the retirement's time in place of a shorter patience. That is a loosening, though each join is still held to its own patience.
   It applied in 16 of the 4,000 seeds, and none needed it.
+
+The whole of `chaos run --seed 8 --parallel 14` was then run once more at 82d8a4a, by that change's author and beside the test suite: 1,513 joins, and no violation.
