@@ -43,3 +43,10 @@ have made it `even` under another name. So it gets eight more rounds, about thre
 
 In a calm standard run of 29.1 s, about 6.5 GB on the links account for 26 s. From the utilisation line, about 1.3 s of the rest
 is the start, when nothing is scanned yet; 1.3 s is links at 84 to 97% in between; and 0.5 s is the end.
+
+## Claims are sized by the roster
+
+A claim is a 64th of a share, and a share was the input over the workers heard from lately. So while most were silent, or had yet to find a new leader,
+the rest got huge claims. The test with 100 stand-ins showed it on a busy machine, with 1,203 to 2,578 segments where about 7,500 are usual.
+Starved of CPU on purpose, the old rule gave 1,347 and 7,055 segments in two runs. Dividing by the workers enrolled gave 7,456 to 7,464 in four.
+Workers that are gone but not retired now make claims somewhat smaller, which was not measured.
