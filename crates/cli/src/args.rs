@@ -282,7 +282,7 @@ pub struct AttachArgs {
 pub struct LoadArgs {
     /// The table to make
     pub table: String,
-    /// Parquet files, or folders to search for *.parquet
+    /// Parquet files, or folders to search for them
     #[arg(value_name = "PATH", required = true)]
     pub paths: Vec<PathBuf>,
     #[command(flatten)]

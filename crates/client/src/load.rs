@@ -4,12 +4,14 @@
 //! client names the files, so any error before that is a plain failure.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
 use lazyjoin_model::{
-    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Failure, FileFacts, Labels, Schema, Summary,
+    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Failure, FileFacts, Labels, MARKER_BYTES, Schema, Summary,
+    is_hidden, is_named_parquet, is_table_file,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
 use lazyjoin_rows::{FileError, describe, label, unify};
@@ -29,7 +31,7 @@ pub struct Files {
 }
 
 impl Files {
-    /// Each path is a file, or a folder that is searched for `*.parquet`.
+    /// Each path is a file, or a folder that is searched for Parquet files.
     pub async fn inspect(paths: &[PathBuf]) -> Result<Files, Error> {
         let mut seen = BTreeSet::new();
         let mut found = Vec::new();
@@ -100,16 +102,35 @@ fn search(
         return Ok(1);
     }
     if path.join(DELTA_LOG_FOLDER).exists() {
-        return Err(unreadable(std::io::Error::other(DELTA_OUTSIDE_S3)));
+        return Err(unreadable(io::Error::other(DELTA_OUTSIDE_S3)));
     }
     let entries = fs::read_dir(path).map_err(unreadable)?.map(|entry| Ok(entry?.path()));
     let entries: BTreeSet<PathBuf> = entries.collect::<Result<_, _>>().map_err(unreadable)?;
-    let wanted = entries.iter().filter(|entry| {
-        let name = entry.file_name().unwrap_or_default().to_string_lossy();
-        // Spark and Hive keep unfinished files and their own notes under such names.
-        !name.starts_with(['.', '_']) && (name.ends_with(".parquet") || entry.is_dir())
-    });
-    wanted.map(|entry| search(entry, seen, found)).sum()
+    let mut added = 0;
+    for entry in entries {
+        match is_wanted(&entry) {
+            Ok(true) => added += search(&entry, seen, found)?,
+            Ok(false) => {}
+            Err(cause) => return Err(Error::BadFile { path: entry, cause: FileError::Io(cause) }),
+        }
+    }
+    Ok(added)
+}
+
+fn is_wanted(entry: &Path) -> io::Result<bool> {
+    let name = entry.file_name().unwrap_or_default().to_string_lossy();
+    if is_hidden(&name) {
+        return Ok(false);
+    }
+    let metadata = entry.metadata()?;
+    if metadata.is_dir() || is_named_parquet(&name) {
+        return Ok(true);
+    }
+    let mut head = Vec::new();
+    if metadata.is_file() {
+        File::open(entry)?.take(MARKER_BYTES).read_to_end(&mut head)?;
+    }
+    is_table_file(&name, &head).map_err(io::Error::other)
 }
 
 impl Client {

@@ -5,6 +5,7 @@
 mod cover;
 mod estimate;
 mod failure;
+mod folders;
 mod ids;
 mod job;
 mod join;
@@ -26,6 +27,7 @@ mod units;
 pub use cover::{Cover, Extent};
 pub use estimate::Estimate;
 pub use failure::Failure;
+pub use folders::{MARKER_BYTES, is_hidden, is_named_parquet, is_table_file};
 pub use ids::{Address, ClusterId, Incarnation, JobId, Mark, SegmentId, SplitId, WorkerId};
 pub use job::{JobRequest, JoinRequest, Outcome, Redundancy, Site, Work};
 pub use join::{How, JoinSpec, KeyPair, Policy};

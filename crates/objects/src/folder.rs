@@ -3,8 +3,11 @@
 use std::pin::pin;
 use std::time::SystemTime;
 
-use futures::TryStreamExt;
-use lazyjoin_model::{Intent, JOB_FOLDER_PREFIX, JobId, Leftovers, Object, Url};
+use futures::{StreamExt, TryStreamExt, stream};
+use lazyjoin_model::{
+    Intent, JOB_FOLDER_PREFIX, JobId, Leftovers, MARKER_BYTES, Object, Url, is_hidden,
+    is_named_parquet, is_table_file,
+};
 use lazyjoin_protocol::Fault;
 use object_store::{Error, ObjectMeta, ObjectStoreExt};
 
@@ -15,6 +18,8 @@ use crate::{Bucket, Result};
 
 /// More than a table can have, so that a listing stays within a message.
 const LISTING_BYTES_MAX: usize = 128 << 20;
+/// Every object of a table from Hive or Trino must be looked into.
+const LOOKS_AT_ONCE: usize = 64;
 
 impl Bucket {
     /// The files of an input, with their sizes. Of a Delta table, only the latest version's.
@@ -31,7 +36,7 @@ impl Bucket {
                     "`{table}` in it is a Delta table; name that"
                 )));
             }
-            if live.as_mut().map_or_else(|| is_input(&relative), |live| live.remove(&relative)) {
+            if live.as_mut().map_or_else(|| is_visible(&relative), |live| live.remove(&relative)) {
                 listing_bytes += meta.location.as_ref().len() + size_of::<(Object, u64)>();
                 files.push(listed(folder.join(&relative), meta)?);
             }
@@ -43,6 +48,11 @@ impl Bucket {
             return Err(Fault::Unreadable(format!(
                 "its log names `{lacking}`, which is not there"
             )));
+        }
+        if live.is_none() {
+            let looks = stream::iter(files).map(|file| self.if_table_file(file));
+            let looks = looks.buffered(LOOKS_AT_ONCE);
+            files = looks.try_filter_map(|file| std::future::ready(Ok(file))).try_collect().await?;
         }
         if files.is_empty() && !folder.key().is_empty() {
             match self.store.head(&path(folder)?).await {
@@ -83,6 +93,18 @@ impl Bucket {
         self.delete(unwanted.into_iter().map(|entry| entry.meta.location).collect()).await
     }
 
+    async fn if_table_file(&self, (object, size): (Object, u64)) -> Result<Option<(Object, u64)>> {
+        let key = object.url.key();
+        let name = key.rsplit_once('/').map_or(key, |(_, name)| name);
+        let is_wanted = is_named_parquet(name) || {
+            let pieces = self.read(&object, size, 0..size.min(MARKER_BYTES)).await?;
+            let head: Vec<u8> = pieces.map_ok(Vec::from).try_concat().await?;
+            is_table_file(name, &head)
+                .map_err(|why| Fault::Unreadable(format!("`{}`: {why}", object.url)))?
+        };
+        Ok(is_wanted.then_some((object, size)))
+    }
+
     /// A log over someone's plain files would hide them from some readers and not from others.
     async fn check_vacant(&self, table: &Url) -> Result<()> {
         let mut entries = pin!(self.entries(table)?);
@@ -120,10 +142,9 @@ fn listed(url: Url, meta: ObjectMeta) -> Result<(Object, u64)> {
     Ok((Object { url, etag: meta.e_tag.ok_or_else(untagged)? }, meta.size))
 }
 
-/// As under `--input`. What a job has written counts only once a log names it.
-fn is_input(relative: &str) -> bool {
-    relative.ends_with(".parquet")
-        && !relative.split('/').any(|name| name.starts_with(['.', '_']) || is_job_folder(name))
+/// What a job has written counts only once a log names it.
+fn is_visible(relative: &str) -> bool {
+    !relative.split('/').any(|name| is_hidden(name) || is_job_folder(name))
 }
 
 fn is_job_folder(name: &str) -> bool {

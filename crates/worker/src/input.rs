@@ -2,10 +2,13 @@
 //! leads outside the folder gets further. All calls block.
 
 use std::collections::HashSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
-use lazyjoin_model::{DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3};
+use lazyjoin_model::{
+    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, MARKER_BYTES, is_hidden, is_named_parquet, is_table_file,
+};
 use lazyjoin_protocol::Fault;
 
 use crate::disk::read_fault;
@@ -27,14 +30,17 @@ impl Input {
         if self.resolve(&start) == Err(Fault::Missing) {
             return Ok(Vec::new());
         }
-        let (mut files, mut unvisited, mut visited) = (Vec::new(), vec![start], HashSet::new());
+        let (mut files, mut unvisited, mut visited) =
+            (Vec::new(), vec![start.clone()], HashSet::new());
         while let Some(relative) = unvisited.pop() {
             let named = |fault| (relative.clone(), fault);
             let real = self.resolve(&relative).map_err(named)?;
             if real.is_file() {
-                files.push(relative);
+                if relative == start || is_wanted(&relative, &real).map_err(named)? {
+                    files.push(relative);
+                }
             } else if real.is_dir() && visited.insert(real.clone()) {
-                let names = wanted_names(&real).map_err(named)?;
+                let names = visible_names(&real).map_err(named)?;
                 let prefix = if relative.is_empty() { relative } else { relative + "/" };
                 unvisited.extend(names.iter().map(|name| format!("{prefix}{name}")));
             }
@@ -54,18 +60,28 @@ fn normalize(relative: &str) -> Result<String, Fault> {
     Ok(names.collect::<Result<Vec<_>, _>>()?.join("/"))
 }
 
+fn is_wanted(relative: &str, real: &Path) -> Result<bool, Fault> {
+    let name = relative.rsplit_once('/').map_or(relative, |(_, name)| name);
+    if is_named_parquet(name) {
+        return Ok(true);
+    }
+    let mut head = Vec::new();
+    File::open(real)
+        .and_then(|it| it.take(MARKER_BYTES).read_to_end(&mut head))
+        .map_err(read_fault)?;
+    is_table_file(name, &head).map_err(|why| Fault::Unreadable(why.into()))
+}
+
 /// Sorted, so that every worker reaches a folder with two names by the same one.
-fn wanted_names(folder: &Path) -> Result<Vec<String>, Fault> {
+fn visible_names(folder: &Path) -> Result<Vec<String>, Fault> {
     let mut names = Vec::new();
     for entry in fs::read_dir(folder).map_err(read_fault)? {
-        let entry = entry.map_err(read_fault)?;
-        let name = entry.file_name();
+        let name = entry.map_err(read_fault)?.file_name();
         let shown = name.to_string_lossy();
         if shown == DELTA_LOG_FOLDER {
             return Err(Fault::Unreadable(DELTA_OUTSIDE_S3.into()));
         }
-        if shown.starts_with(['.', '_']) || !(shown.ends_with(".parquet") || entry.path().is_dir())
-        {
+        if is_hidden(&shown) {
             continue;
         }
         let not_text = || Fault::Unreadable(format!("the name `{shown}` is not UTF-8"));

@@ -5,6 +5,7 @@ use std::fs;
 use lazyjoin_testbed::Cluster;
 
 use crate::harness::{JOIN, Shell, cluster, parquet_files, spec};
+use crate::s3::Lake;
 use crate::samples::{self, numbers};
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -98,6 +99,32 @@ fn a_loaded_or_attached_table_keeps_its_labels_and_a_join_never_opens_what_they_
         shell.ok(&format!("export out {table}-out"));
         let tables = format!("{SCANS} LEFT JOIN 'days.parquet' USING (day) WHERE {predicate}");
         shell.check_sql(&format!("{table}-out"), &format!("SELECT id, city, crew FROM {tables}"));
+    }
+}
+
+#[test]
+fn parquet_files_count_whatever_their_suffix_and_a_backup_is_refused() {
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
+    let attached = cluster.input_dir(0).join("t");
+    let add = |name: &str| {
+        for folder in [shell.path("t"), attached.clone()] {
+            samples::write(&folder.join(name), [("id", numbers(0..10))]);
+            fs::write(folder.join("README"), "Not a table.").unwrap();
+        }
+    };
+    let taken = ["_day=1/0.parquet", "_day=1/000000_0", "_day=2/3f-a1_data.0.parq"];
+    let left_out = ["_day=2/1.parquet.tmp", "_day=2/.000001_0", "_temporary/000002_0"];
+    taken.into_iter().chain(left_out).for_each(add);
+    s3.put(&shell.path("t"), "t").unwrap();
+    let lines = ["load loaded t", "attach attached t", "attach listed s3://lake/t"];
+    for line in lines {
+        assert_eq!(shell.json(line)["rows"], 10 * taken.len(), "{line}");
+    }
+
+    add("_day=1/0.parquet.bak");
+    s3.put(&shell.path("t"), "t").unwrap();
+    for line in lines {
+        shell.fails(&format!("{line} --replace"), 2, &["0.parquet.bak", "like a backup"]);
     }
 }
 
