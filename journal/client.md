@@ -4,6 +4,10 @@ A scheduler acts on the exit code. Exit 1 says that nothing was published, so it
 
 - The client counts requests that it sent and that no coordinator refused. While that count is zero, giving up is exit 1.
   Otherwise it is exit 3. A paused coordinator never finishes the TLS handshake, so it is sent nothing and causes no doubt.
+- That count knows only this run. A review found two guesses left. A retry under the same `--job-id` that reached no leader
+  exited with 1, though the first try might have committed, and the runbook then advises a new id. And a load whose poll
+  gave up exited with 1, though it might have named its files meanwhile. Now the first is exit 3, and a load says 1 only
+  once its cancel has been answered.
 - Every request is safe to repeat. So the client does not try coordinators in turn, which would cost a timeout for each
   paused one. It asks them all, and takes the first real answer. After that it asks only the leader, until that is two
   seconds late.

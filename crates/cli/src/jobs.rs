@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lazyjoin_client::{Client, Files};
+use lazyjoin_client::{Client, Error, Files};
 use lazyjoin_model::{JobRequest, JoinRequest, Outcome, Summary, Url, Work};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress};
 use serde_json::json;
@@ -39,31 +39,29 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
             async |client: &Client| forecast::report(&request, &client.forecast(&request).await?);
         return cluster.ask(ask);
     }
-    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, cluster)
+    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, &args.job, cluster)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
     let work = Work::Attach { folder: args.subdir, allows_absent: args.allow_absent_workers };
-    run_on_cluster(&request(&args.job, &args.table, work), cluster)
+    run_on_cluster(&request(&args.job, &args.table, work), &args.job, cluster)
 }
 
 /// The job needs no client, so a signal only detaches from it.
-fn run_on_cluster(request: &JobRequest, cluster: &Cluster) -> Result<Report, Stop> {
+fn run_on_cluster(request: &JobRequest, args: &JobArgs, cluster: &Cluster) -> Result<Report, Stop> {
     let (client, name) = (cluster.client()?, &request.name);
     let ending = process::run(1, async |signal| {
         console::remark(format_args!("job {name}"));
         match signal.run_until_cancelled(submit_and_follow(&client, request)).await {
-            Some(summary) => Ok(summary::report(request, &summary?)),
+            Some(Ok(summary)) => Ok(summary::report(request, &summary)),
+            Some(Err(error)) => Err(allow_for_earlier_runs(error, args).into()),
             None => Err(detached(name)),
         }
     });
     ending.map_err(|stop| stop.of_job(name))
 }
 
-pub async fn submit_and_follow(
-    client: &Client,
-    request: &JobRequest,
-) -> Result<Summary, lazyjoin_client::Error> {
+pub async fn submit_and_follow(client: &Client, request: &JobRequest) -> Result<Summary, Error> {
     let mut meter = Meter::new();
     let job = client.submit(request).await?;
     let summary = client.follow(job, |progress| meter.show(progress)).await?;
@@ -85,7 +83,7 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
             client.load(job, &files, |progress| meter.show(progress)).await
         };
         let summary = match signal.run_until_cancelled(load).await {
-            Some(summary) => summary?,
+            Some(summary) => summary.map_err(|error| allow_for_earlier_runs(error, &args.job))?,
             None => match timeout(CANCEL_TIME, client.cancel(name)).await {
                 Ok(Ok(job)) => client.follow(job, |_| {}).await?,
                 _ => return Err(detached(name)),
@@ -109,6 +107,14 @@ pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
         patience: args.patience,
         deadline: None,
         work,
+    }
+}
+
+/// A job that the user has named may be running or committed, though this run reached no leader.
+fn allow_for_earlier_runs(error: Error, args: &JobArgs) -> Error {
+    match (&error, &args.job_id) {
+        (Error::NoLeader { .. }, Some(name)) => error.leaving_unknown(name),
+        _ => error,
     }
 }
 
@@ -139,24 +145,19 @@ pub async fn show(client: &Client, name: &str, file: Option<&Path>) -> Result<Re
 
 pub async fn cancel(client: &Client, name: &str) -> Result<Report, Stop> {
     let job = client.cancel(name).await.map_err(|error| Stop::from(error).of_job(name))?;
-    if matches!(job.state, JobState::Ended(Outcome::Committed(_))) {
-        let table = &job.request.into;
-        let message = format!("too late: job `{name}` has committed table `{table}`");
-        return Err(
-            Stop { state: "committed", kind: "too_late", ..Stop::failed(message) }.of_job(name)
-        );
-    }
-    if matches!(job.state, JobState::Running(_)) {
-        let message = format!(
-            "too late: job `{name}` is publishing `{}`, which cannot be taken back; \
-             `lazyjoin job {name}` shows how it ends",
-            job.request.into
-        );
-        return Err(
-            Stop { state: "running", kind: "too_late", ..Stop::failed(message) }.of_job(name)
-        );
-    }
-    Ok(describe(&job))
+    let table = &job.request.into;
+    let (state, why) = match job.state {
+        JobState::Ended(Outcome::Failed(_)) => return Ok(describe(&job)),
+        JobState::Ended(Outcome::Committed(_)) => {
+            ("committed", format!("has committed table `{table}`"))
+        }
+        JobState::Running(_) => {
+            let advice = format!("`lazyjoin job {name}` shows how it ends");
+            ("running", format!("is publishing `{table}`, which cannot be taken back; {advice}"))
+        }
+    };
+    let stop = Stop::failed(format!("too late: job `{name}` {why}"));
+    Err(Stop { state, kind: "too_late", ..stop }.of_job(name))
 }
 
 /// The first line of the text is `job NAME: STATE`.

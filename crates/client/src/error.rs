@@ -104,7 +104,8 @@ impl Error {
         matches!(self, Error::OutcomeUnknown { .. } | Error::NoLeader { in_doubt: true, .. })
     }
 
-    pub(crate) fn leaving_unknown(self, job: &str) -> Error {
+    /// For an error that keeps the caller from learning how `job` ends.
+    pub fn leaving_unknown(self, job: &str) -> Error {
         Error::OutcomeUnknown { job: job.to_owned(), cause: Box::new(self) }
     }
 

@@ -59,11 +59,14 @@ impl Client {
                 }
                 JobState::Running(progress) => on_progress(&progress),
             }
-            let name = job.request.name.clone();
-            let poll = Request::Job { name: name.clone(), wait: PROGRESS_INTERVAL };
-            let answer = self.ask_about_job(poll, limits_of(&job.request)).await;
-            job = answer.map_err(|error| error.leaving_unknown(&name))?;
+            let answer = self.poll(&job.request).await;
+            job = answer.map_err(|error| error.leaving_unknown(&job.request.name))?;
         }
+    }
+
+    pub(crate) async fn poll(&self, request: &JobRequest) -> Result<JobStatus, Error> {
+        let poll = Request::Job { name: request.name.clone(), wait: PROGRESS_INTERVAL };
+        self.ask_about_job(poll, limits_of(request)).await
     }
 
     pub async fn job(&self, name: &str) -> Result<JobStatus, Error> {

@@ -1,7 +1,7 @@
 //! Making a table of files on this machine.
 //!
-//! A load is a job like any other, whose work the client does. It publishes nothing until the
-//! client names the files, so any error before that is a plain failure.
+//! A load is a job like any other, whose work the client does. A client that cannot go on cancels
+//! it, and only the answer to that cancel shows that nothing was published.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
 use lazyjoin_model::{
-    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Failure, FileFacts, Labels, MARKER_BYTES, Schema, Summary,
-    is_hidden, is_named_parquet, is_table_file,
+    DELTA_LOG_FOLDER, DELTA_OUTSIDE_S3, Failure, FileFacts, JobRequest, Labels, MARKER_BYTES,
+    Outcome, Schema, Summary, TableFile, is_hidden, is_named_parquet, is_table_file,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
 use lazyjoin_rows::{FileError, describe, label, unify};
 
-use crate::jobs::{PROGRESS_INTERVAL, limits_of};
+use crate::jobs::limits_of;
 use crate::upload::Upload;
 use crate::{Client, Error};
 
@@ -37,10 +37,13 @@ impl Files {
         let mut found = Vec::new();
         for path in paths {
             Error::unless_local(path)?;
-            let known = seen.len();
-            if search(path, &mut seen, &mut found)? == 0 && seen.len() > known {
+            let mut files = Vec::new();
+            search(path, &mut BTreeSet::new(), &mut files)?;
+            if files.is_empty() {
                 return Err(Error::NoFiles(path.clone()));
             }
+            let new = files.into_iter().filter(|file| seen.insert(file.real.clone()));
+            found.extend(new.map(|file| file.as_reached));
         }
 
         let read = |path: PathBuf| tokio::task::spawn_blocking(|| (describe(&path), path));
@@ -87,34 +90,35 @@ impl Files {
     }
 }
 
-/// Returns how many files it added. Whatever is reached twice, by links or otherwise, counts once.
-fn search(
-    path: &Path,
-    seen: &mut BTreeSet<PathBuf>,
-    found: &mut Vec<PathBuf>,
-) -> Result<usize, Error> {
+struct Found {
+    as_reached: PathBuf,
+    real: PathBuf,
+}
+
+/// Whatever is reached twice, by links or otherwise, counts once.
+fn search(path: &Path, seen: &mut BTreeSet<PathBuf>, found: &mut Vec<Found>) -> Result<(), Error> {
     let unreadable = |cause| Error::BadFile { path: path.to_owned(), cause: FileError::Io(cause) };
-    if !seen.insert(path.canonicalize().map_err(unreadable)?) {
-        return Ok(0);
+    let real = path.canonicalize().map_err(unreadable)?;
+    if !seen.insert(real.clone()) {
+        return Ok(());
     }
     if !path.is_dir() {
-        found.push(path.to_owned());
-        return Ok(1);
+        found.push(Found { as_reached: path.to_owned(), real });
+        return Ok(());
     }
     if path.join(DELTA_LOG_FOLDER).exists() {
         return Err(unreadable(io::Error::other(DELTA_OUTSIDE_S3)));
     }
     let entries = fs::read_dir(path).map_err(unreadable)?.map(|entry| Ok(entry?.path()));
     let entries: BTreeSet<PathBuf> = entries.collect::<Result<_, _>>().map_err(unreadable)?;
-    let mut added = 0;
     for entry in entries {
         match is_wanted(&entry) {
-            Ok(true) => added += search(&entry, seen, found)?,
+            Ok(true) => search(&entry, seen, found)?,
             Ok(false) => {}
             Err(cause) => return Err(Error::BadFile { path: entry, cause: FileError::Io(cause) }),
         }
     }
-    Ok(added)
+    Ok(())
 }
 
 fn is_wanted(entry: &Path) -> io::Result<bool> {
@@ -145,50 +149,57 @@ impl Client {
         if matches!(job.state, JobState::Ended(_)) {
             return self.follow(job, on_progress).await;
         }
-        let (name, limits) = (&job.request.name, limits_of(&job.request));
-        let upload = Upload::new(self, &job, files);
-        let show_life = async {
-            loop {
-                on_progress(&upload.progress());
-                let poll = Request::Job { name: name.clone(), wait: PROGRESS_INTERVAL };
-                let polled = self.ask_about_job(poll, limits).await?;
-                if matches!(polled.state, JobState::Ended(_)) {
-                    return Ok(polled);
-                }
-            }
-        };
+        let (name, upload) = (&job.request.name, Upload::new(self, &job, files));
+        let work = async { self.name_files(&job.request, files, upload.run().await?).await };
         let outcome = tokio::select! {
-            uploaded = upload.run() => match uploaded {
-                Ok(mut stored) => {
-                    for (file, labels) in stored.iter_mut().zip(&files.labels) {
-                        file.labels = labels.clone();
-                    }
-                    let schema = files.schema.clone();
-                    let loaded = Request::Loaded { name: name.clone(), schema, files: stored };
-                    loop {
-                        match self.ask_about_job(loaded.clone(), limits).await {
-                            Ok(JobStatus { state: JobState::Running(_), .. }) => {}
-                            answer => break answer,
-                        }
-                    }
-                }
-                Err(error) => Err(error),
-            },
-            ended = show_life => ended,
+            ended = work => ended,
+            ended = self.show_life(&job.request, || on_progress(&upload.progress())) => ended,
         };
         let job = match outcome {
             Ok(job) => job,
             Err(error) if error.is_in_doubt() => return Err(error.leaving_unknown(name)),
-            // A job that this cancel does not reach fails by itself, for want of a client.
             Err(error) => match self.cancel(name).await {
-                Ok(job) if is_committed(&job) => job,
-                _ => return Err(error),
+                Ok(job) if matches!(job.state, JobState::Ended(Outcome::Committed(_))) => job,
+                Ok(_) => return Err(error),
+                // The files may have been named, by this client or by another with the same job.
+                Err(_) => return Err(error.leaving_unknown(name)),
             },
         };
         self.follow(job, on_progress).await
     }
-}
 
-fn is_committed(job: &JobStatus) -> bool {
-    matches!(job.state, JobState::Ended(lazyjoin_model::Outcome::Committed(_)))
+    /// The leader fails a load whose client stops asking after it. Returns once the job has ended.
+    async fn show_life(
+        &self,
+        request: &JobRequest,
+        mut on_poll: impl FnMut(),
+    ) -> Result<JobStatus, Error> {
+        loop {
+            on_poll();
+            let job = self.poll(request).await?;
+            if matches!(job.state, JobState::Ended(_)) {
+                return Ok(job);
+            }
+        }
+    }
+
+    /// Names them until the job has ended, since a new leader has not heard of them.
+    async fn name_files(
+        &self,
+        request: &JobRequest,
+        files: &Files,
+        mut stored: Vec<TableFile>,
+    ) -> Result<JobStatus, Error> {
+        for (file, labels) in stored.iter_mut().zip(&files.labels) {
+            file.labels = labels.clone();
+        }
+        let (name, schema) = (request.name.clone(), files.schema.clone());
+        let loaded = Request::Loaded { name, schema, files: stored };
+        loop {
+            let job = self.ask_about_job(loaded.clone(), limits_of(request)).await?;
+            if matches!(job.state, JobState::Ended(_)) {
+                return Ok(job);
+            }
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! What a client says, and how it exits, when a job does not simply run to its end.
 
-use lazyjoin_testbed::Cluster;
+use lazyjoin_testbed::{Cluster, Node};
 
 use crate::harness::{JOIN, Running, Shell, cluster, spec};
 
@@ -55,6 +55,30 @@ fn without_a_quorum_the_outcome_is_unknown() {
     let outcome = join.exits(3);
     assert!(outcome.stderr.contains("lazyjoin job j"));
     assert_eq!(outcome.json().unwrap()["state"], "unknown");
+}
+
+#[test]
+fn a_named_job_is_not_called_failed_for_want_of_a_quorum_to_ask() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load scans scans --job-id l");
+    shell.ok("load parcels parcels");
+    shell.ok(&format!("{JOIN} --job-id j"));
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    let lines = ["load scans scans --job-id l", &format!("{JOIN} --job-id j"), JOIN];
+    let [load, join, unnamed] = lines.map(|line| shell.spawn(line));
+    assert!(load.exits(3).stderr.contains("lazyjoin job l"));
+    assert!(join.exits(3).stderr.contains("lazyjoin job j"));
+    unnamed.exits(1);
+}
+
+#[test]
+fn a_load_that_cannot_cancel_itself_leaves_its_outcome_unknown() {
+    let (cluster, shell) = cluster(2);
+    cluster.pause(Node::Worker(1));
+    let mut load = shell.spawn("load scans scans --patience 10s");
+    load.until(|load| load.stderr().contains('%'));
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    assert!(load.exits(3).stderr.contains("lazyjoin job "));
 }
 
 #[test]

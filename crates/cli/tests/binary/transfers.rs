@@ -27,6 +27,13 @@ fn a_load_leaves_two_copies_of_each_file() {
 }
 
 #[test]
+fn a_file_that_a_load_reaches_twice_counts_once() {
+    let (_cluster, shell) = cluster(2);
+    let loaded = shell.json("load parcels parcels/0.parquet parcels/1.parquet parcels");
+    assert_eq!(loaded["files"], parquet_files(&shell.path("parcels")).len());
+}
+
+#[test]
 fn a_load_goes_round_a_frozen_worker() {
     let (cluster, shell) = cluster(3);
     cluster.pause(Node::Worker(0));
