@@ -2,12 +2,20 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{ClusterId, Table, Url};
+use lazyjoin_model::{ClusterId, Failure, JobId, Table, Url};
 use lazyjoin_protocol::client::{Request, Response, Status, TableStatus, WorkerStatus};
 use lazyjoin_protocol::overview::Overview;
 
 use crate::leader::{Limits, SEARCH_TIME};
 use crate::{Client, Error};
+
+/// What a reader learns by asking again about the version that it reads.
+pub(crate) enum Whereabouts {
+    Known(Table, Vec<WorkerStatus>),
+    /// No leader answers. The holders may come back though the quorum does not.
+    Unknown,
+    Replaced,
+}
 
 impl Client {
     /// Forms the quorum unless it is formed, and waits up to `patience` for its members to start.
@@ -61,7 +69,21 @@ impl Client {
         Err(Error::InObjects(name.to_owned()))
     }
 
-    pub(crate) async fn table_within(
+    pub(crate) async fn whereabouts(
+        &self,
+        name: &str,
+        version: JobId,
+    ) -> Result<Whereabouts, Error> {
+        match self.table(name).await {
+            Ok((table, roster)) if table.job == version => Ok(Whereabouts::Known(table, roster)),
+            Ok(_) => Ok(Whereabouts::Replaced),
+            Err(Error::Failed(Failure::NoSuchTable(name))) => Err(Error::Withdrawn(name)),
+            Err(Error::NoLeader { .. }) => Ok(Whereabouts::Unknown),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn table_within(
         &self,
         name: &str,
         limits: Limits,

@@ -9,17 +9,18 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Failure, Location, Table, TableFile, WorkerId};
+use lazyjoin_model::{Table, TableFile, WorkerId};
 use lazyjoin_protocol::client::{Progress, WorkerState, WorkerStatus};
 use tokio::time::{Instant, sleep};
 
+use crate::catalog::Whereabouts;
 use crate::jobs::PROGRESS_INTERVAL;
-use crate::leader::{Limits, SEARCH_TIME};
-use crate::transfer::{Gauge, Setback, Transfer, blame, stall_time, transfers_at_once};
+use crate::transfer::{
+    Gauge, ROUND_PAUSE, Setback, Transfer, blame, obstacle, stall_time, transfers_at_once,
+};
 use crate::{Client, Error, Staging};
 
 const VERSIONS_MAX: usize = 8;
-const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const OBSTACLES_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,18 +104,13 @@ impl Export<'_> {
             }
 
             sleep(ROUND_PAUSE).await;
-            let newest = match self.client.table_within(self.name, Limits::of(SEARCH_TIME)).await {
-                Ok((newest, _)) if newest.job != table.job => return Ok(Version::Replaced),
-                Ok((newest, newest_roster)) => {
+            let newest = match self.client.whereabouts(self.name, table.job).await? {
+                Whereabouts::Known(newest, newest_roster) => {
                     roster = newest_roster;
                     newest.files
                 }
-                Err(Error::Failed(Failure::NoSuchTable(name))) => {
-                    return Err(Error::Withdrawn(name));
-                }
-                // The holders may come back though the quorum does not.
-                Err(Error::NoLeader { .. }) => Vec::new(),
-                Err(error) => return Err(error),
+                Whereabouts::Unknown => Vec::new(),
+                Whereabouts::Replaced => return Ok(Version::Replaced),
             };
             if progressed.elapsed() > self.patience {
                 return Err(Error::stuck(self.patience, obstacles(&failures)));
@@ -176,13 +172,6 @@ fn obstacles(failures: &[Unfetched]) -> Vec<String> {
         obstacles.push(format!("and {} more files", failures.len() - OBSTACLES_MAX));
     }
     obstacles
-}
-
-pub(crate) fn obstacle(file: &Location, reasons: &[String]) -> String {
-    match reasons.is_empty() {
-        true => format!("no worker holds `{file}`"),
-        false => format!("cannot read `{file}` ({})", reasons.join(", ")),
-    }
 }
 
 struct Round<'a> {

@@ -13,9 +13,10 @@ use futures::stream::FuturesUnordered;
 use lazyjoin_model::Address;
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Error;
+use crate::transfer::{blame, within};
 
 /// How long a request waits for a leader, unless it belongs to a job with a patience of its own.
 pub(crate) const SEARCH_TIME: Duration = Duration::from_secs(14);
@@ -155,12 +156,11 @@ impl Call<'_> {
             _ => self.hold_time() + ANSWER_TIME,
         };
         self.unanswered.fetch_add(1, Relaxed);
-        let reply = timeout(limit, async {
+        let reply = within(limit, address, async {
             connection.send(&self.request).await?;
             connection.recv::<Reply>().await
         });
-        let late = |_| WireError::TimedOut { address: address.clone(), limit };
-        let reply = reply.await.map_err(late)??;
+        let reply = reply.await?;
         if reply != Err(Refusal::Interrupted) {
             self.unanswered.fetch_sub(1, Relaxed);
         }
@@ -223,7 +223,7 @@ impl Search {
     }
 
     fn failed(&mut self, address: &Address, error: WireError) {
-        self.reasons.insert(address.clone(), crate::transfer::blame(address, &error));
+        self.reasons.insert(address.clone(), blame(address, &error));
         if error.is_misconfiguration() {
             self.misconfiguration.get_or_insert((Instant::now(), error));
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use lazyjoin_model::{Address, FileFacts, MIB, SegmentId, TableFile};
+use lazyjoin_model::{Address, FileFacts, Location, MIB, SegmentId, TableFile};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX, Piece};
@@ -18,6 +18,8 @@ use tokio::time::timeout;
 
 use crate::Error;
 
+/// Between the rounds in which a reader tries every holder of a file.
+pub(crate) const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const STALL_TIME_FIRST: Duration = Duration::from_secs(5);
 const STALL_TIME_MAX: Duration = Duration::from_secs(20);
 /// The slowest disk that a worker's last sync of a file is allowed for.
@@ -53,6 +55,23 @@ impl From<WireError> for Setback {
 pub(crate) fn blame(address: &Address, error: &impl ToString) -> String {
     let text = error.to_string();
     if text.contains(&address.0) { text } else { format!("{address}: {text}") }
+}
+
+/// Why no holder has given this file.
+pub(crate) fn obstacle(file: &Location, reasons: &[String]) -> String {
+    match reasons.is_empty() {
+        true => format!("no worker holds `{file}`"),
+        false => format!("cannot read `{file}` ({})", reasons.join(", ")),
+    }
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    node: &Address,
+    step: impl Future<Output = Result<T, WireError>>,
+) -> Result<T, WireError> {
+    let late = |_| WireError::TimedOut { address: node.clone(), limit };
+    timeout(limit, step).await.map_err(late)?
 }
 
 pub(crate) struct Transfer<'a> {
@@ -114,7 +133,7 @@ impl Transfer<'_> {
             sent = self.send_file(&mut sender, path, facts, &mut moved) => {
                 sent?;
                 let sync_time = Duration::from_secs(facts.bytes / SYNC_BYTES_PER_SECOND_MIN);
-                self.within(self.stall_time + sync_time, receiver.recv()).await?
+                within(self.stall_time + sync_time, self.worker, receiver.recv()).await?
             }
         };
         match verdict {
@@ -156,16 +175,7 @@ impl Transfer<'_> {
         &self,
         step: impl Future<Output = Result<T, WireError>>,
     ) -> Result<T, WireError> {
-        self.within(self.stall_time, step).await
-    }
-
-    async fn within<T>(
-        &self,
-        limit: Duration,
-        step: impl Future<Output = Result<T, WireError>>,
-    ) -> Result<T, WireError> {
-        let late = |_| WireError::TimedOut { address: self.worker.clone(), limit };
-        timeout(limit, step).await.map_err(late)?
+        within(self.stall_time, self.worker, step).await
     }
 }
 

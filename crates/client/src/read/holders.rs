@@ -5,19 +5,17 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use lazyjoin_model::{Failure, FileFacts, JobId, Location, Table, TableFile, WorkerId};
+use lazyjoin_model::{FileFacts, JobId, Location, Table, TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{WorkerState, WorkerStatus};
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_rows::{CHUNK_BYTES, ChunkSums};
 use lazyjoin_wire::{Connection, Purpose, WireError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use crate::leader::{Limits, SEARCH_TIME};
-use crate::transfer::{Setback, blame, stall_time};
+use crate::catalog::Whereabouts;
+use crate::transfer::{ROUND_PAUSE, Setback, blame, obstacle, stall_time, within};
 use crate::{Client, Error};
-
-const ROUND_PAUSE: Duration = Duration::from_millis(500);
 
 /// Who holds the files of one version of a table, and how each has served this reader.
 pub(super) struct Holders<'a> {
@@ -63,14 +61,10 @@ impl<'a> Holders<'a> {
     }
 
     async fn refresh(&self) -> Result<(), Error> {
-        match self.client.table_within(self.table, Limits::of(SEARCH_TIME)).await {
-            Ok((table, roster)) if table.job == self.version => self.learn(table, roster),
-            Ok(_) | Err(Error::Failed(Failure::NoSuchTable(_))) => {
-                return Err(Error::Withdrawn(self.table.to_owned()));
-            }
-            // The holders may come back though the quorum does not.
-            Err(Error::NoLeader { .. }) => {}
-            Err(error) => return Err(error),
+        match self.client.whereabouts(self.table, self.version).await? {
+            Whereabouts::Known(table, roster) => self.learn(table, roster),
+            Whereabouts::Unknown => {}
+            Whereabouts::Replaced => return Err(Error::Withdrawn(self.table.to_owned())),
         }
         Ok(())
     }
@@ -141,7 +135,7 @@ impl<'a> Source<'a> {
             sleep(ROUND_PAUSE).await;
             self.holders.refresh().await?;
             if began.elapsed() > self.holders.patience {
-                let obstacle = crate::export::obstacle(self.location, &reasons);
+                let obstacle = obstacle(self.location, &reasons);
                 return Err(Error::stuck(self.holders.patience, vec![obstacle]));
             }
             rounds_before += 1;
@@ -181,11 +175,10 @@ impl<'a> Source<'a> {
 impl Link {
     async fn ask(&mut self, request: &DataRequest, bytes_max: u64) -> Result<Bytes, Setback> {
         let (address, limit) = (&self.worker.address, self.stall_time);
-        let late = |_| WireError::TimedOut { address: address.clone(), limit };
-        timeout(limit, self.connection.send(request)).await.map_err(late)??;
+        within(limit, address, self.connection.send(request)).await?;
         let mut answer = BytesMut::with_capacity(bytes_max as usize);
         loop {
-            match timeout(limit, self.connection.recv()).await.map_err(late)?? {
+            match within(limit, address, self.connection.recv()).await? {
                 Piece::Bytes(bytes) if (answer.len() + bytes.len()) as u64 <= bytes_max => {
                     answer.extend_from_slice(&bytes);
                 }
