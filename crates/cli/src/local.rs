@@ -13,6 +13,7 @@ use lazyjoin_client::Client;
 use lazyjoin_model::Address;
 use lazyjoin_protocol::client::WorkerState;
 use lazyjoin_wire::{Role, Security, Token};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -236,9 +237,9 @@ struct Node {
 
 impl Node {
     async fn stop(&mut self) {
-        if let Some(pid) = self.child.id() {
-            // SAFETY: a child that has an id has not been reaped, so the id is still its own.
-            unsafe { libc::kill(pid as libc::pid_t, libc::SIGTERM) };
+        // A child that has an id has not been reaped, so the id is still its own.
+        if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process(pid, Signal::TERM).ok();
         }
         if timeout(STOP_TIME, self.child.wait()).await.is_err() {
             self.child.kill().await.ok();
@@ -249,17 +250,14 @@ impl Node {
 /// The kernel watches the spawning thread, which here is the main one.
 #[cfg(target_os = "linux")]
 fn end_with_parent(command: &mut Command) {
-    let parent = std::process::id();
-    // SAFETY: the closure makes two system calls, both safe between fork and exec.
-    unsafe {
-        command.pre_exec(move || {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
-            match libc::getppid() as u32 == parent {
-                true => Ok(()),
-                false => Err(io::ErrorKind::BrokenPipe.into()),
-            }
-        });
-    }
+    use rustix::process::{getpid, getppid, set_parent_process_death_signal};
+    let parent = getpid();
+    let hook = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+    };
+    // SAFETY: the hook makes two system calls, both safe between fork and exec.
+    unsafe { command.pre_exec(hook) };
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -76,24 +76,33 @@ pub fn worker(args: WorkerArgs, cluster: &Cluster) -> Result<Report, Stop> {
         let life = async {
             let worker = Worker::start(config, security).await?;
             let site = WorkerSite(worker.pulse());
-            let (drain, shutdown) = (worker.drain(), CancellationToken::new());
-            // On the runtime's own threads, a transfer that ends wakes the dispatcher without a switch.
-            let working = AbortOnDropHandle::new(tokio::spawn(worker.run(shutdown.clone())));
-            let stopping = async {
-                signal.cancelled().await;
-                drain.cancel();
-                sleep(args.drain_time).await;
-                tracing::warn!("--drain-time is up, so others will redo what is left");
-                shutdown.cancel();
-                std::future::pending().await
-            };
-            tokio::select! {
-                ending = beside_http(args.node.http, site, working) => Ok(ending?.expect("a panic ends the process")?),
-                never = stopping => never,
-            }
+            let working = work_until_drained(worker, &signal, args.drain_time);
+            Ok(beside_http(args.node.http, site, working).await??)
         };
         until_stopped(life, &signal, args.drain_time).await
     })
+}
+
+async fn work_until_drained(
+    worker: Worker,
+    signal: &CancellationToken,
+    drain_time: Duration,
+) -> Result<(), WorkerError> {
+    let (drain, shutdown) = (worker.drain(), CancellationToken::new());
+    // On the runtime's own threads, a transfer that ends wakes the dispatcher without a switch.
+    let working = AbortOnDropHandle::new(tokio::spawn(worker.run(shutdown.clone())));
+    let stopping = async {
+        signal.cancelled().await;
+        drain.cancel();
+        sleep(drain_time).await;
+        tracing::warn!("--drain-time is up, so others will redo what is left");
+        shutdown.cancel();
+        std::future::pending().await
+    };
+    tokio::select! {
+        ending = working => ending.expect("a panic ends the process"),
+        never = stopping => never,
+    }
 }
 
 impl From<StartError> for Stop {

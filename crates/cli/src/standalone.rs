@@ -37,75 +37,101 @@ pub fn join(args: &JoinArgs) -> Result<Report, Stop> {
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
     let request = JobRequest { deadline: args.deadline, ..request };
 
-    if Url::is_meant_by(&args.into) {
-        return join_into_s3(&request, join, &inputs, &allowance, args.dry_run);
+    let standalone = Standalone { request, join, inputs, allowance, is_dry_run: args.dry_run };
+    match Url::is_meant_by(&args.into) {
+        true => standalone.join_into_s3(),
+        false => standalone.join_into_folder(out),
     }
-
-    // It outlives the runtime, so that no thread is still writing in it when it is removed.
-    let mut staging = None;
-    allowance.run(async |signal| {
-        let staging =
-            staging.insert(Staging::beside(out, args.job.replace).map_err(explain_output)?);
-        let workspace = staging.workspace();
-        let work = async |client: &Client| {
-            let inner = attach_inputs(client, &request, join, &inputs).await?;
-            let explain = |error| explain(error, &inputs);
-            if args.dry_run {
-                return forecast::report(
-                    &request,
-                    &client.forecast(&inner).await.map_err(explain)?,
-                )
-                .map(|report| (report, None));
-            }
-            let summary = jobs::submit_and_follow(client, &inner).await.map_err(explain)?;
-            let (table, _) = client.table(RESULT_TABLE).await?;
-            Ok((summary::report(&request, &summary), Some(table)))
-        };
-        let joined = signal.run_until_cancelled(with_nodes(&workspace, &allowance, work)).await;
-        let (report, table) = joined.ok_or_else(Stop::interrupted)??;
-        if let Some(table) = table {
-            gather(&table, staging).map_err(|cause| Error::Write { path: out.into(), cause })?;
-            staging.publish().map_err(explain_output)?;
-        }
-        Ok(report)
-    })
 }
 
-fn join_into_s3(
-    request: &JobRequest,
+struct Standalone {
+    /// As the user gave it, with paths where a cluster has tables.
+    request: JobRequest,
     join: JoinRequest,
-    inputs: &Sides<Input>,
-    allowance: &Allowance,
+    inputs: Sides<Input>,
+    allowance: Allowance,
     is_dry_run: bool,
-) -> Result<Report, Stop> {
-    let table = Url::parse(&request.into).map_err(Error::from)?;
-    let workspace = tempfile::Builder::new().prefix("lazyjoin-").tempdir();
-    let workspace =
-        workspace.map_err(|cause| Error::Write { path: std::env::temp_dir(), cause })?;
-    allowance.run(async |signal| {
-        let work = async |client: &Client| {
-            let jobs = async {
-                let work = attach_inputs(client, request, join, inputs).await?.work;
-                let inner = JobRequest { work, ..request.clone() };
-                let explain = |error| explain(error, inputs);
-                if is_dry_run {
-                    return forecast::report(
-                        request,
-                        &client.forecast(&inner).await.map_err(explain)?,
-                    );
+}
+
+impl Standalone {
+    fn join_into_folder(&self, out: &Path) -> Result<Report, Stop> {
+        // It outlives the runtime, so that no thread is still writing in it when it is removed.
+        let mut staging = None;
+        self.allowance.run(async |signal| {
+            let staging =
+                staging.insert(Staging::beside(out, self.request.replace).map_err(explain_output)?);
+            let workspace = staging.workspace();
+            let work = async |client: &Client| {
+                let work = self.attach_inputs(client).await?;
+                let report = self.run(client, &self.inner_job(RESULT_TABLE, work)).await?;
+                if self.is_dry_run {
+                    return Ok((report, None));
                 }
-                let summary = jobs::submit_and_follow(client, &inner).await.map_err(explain)?;
+                Ok((report, Some(client.table(RESULT_TABLE).await?.0)))
+            };
+            let joined = signal.run_until_cancelled(with_nodes(&workspace, &self.allowance, work));
+            let (report, table) = joined.await.ok_or_else(Stop::interrupted)??;
+            if let Some(table) = table {
+                gather(&table, staging)
+                    .map_err(|cause| Error::Write { path: out.into(), cause })?;
+                staging.publish().map_err(explain_output)?;
+            }
+            Ok(report)
+        })
+    }
+
+    /// The job keeps the user's name, which the Delta log records.
+    fn join_into_s3(&self) -> Result<Report, Stop> {
+        let request = &self.request;
+        let table = Url::parse(&request.into).map_err(Error::from)?;
+        let workspace = tempfile::Builder::new().prefix("lazyjoin-").tempdir();
+        let workspace =
+            workspace.map_err(|cause| Error::Write { path: std::env::temp_dir(), cause })?;
+        self.allowance.run(async |signal| {
+            let work = async |client: &Client| {
+                let jobs = async {
+                    let work = self.attach_inputs(client).await?;
+                    self.run(client, &JobRequest { work, ..request.clone() }).await
+                };
+                let stop = match signal.run_until_cancelled(jobs).await {
+                    Some(Ok(report)) => return Ok(report),
+                    Some(Err(stop)) => stop,
+                    None => Stop::interrupted(),
+                };
+                let summary = delta::settle(client, &request.name, &table, stop).await?;
                 Ok(summary::report(request, &summary))
             };
-            let stop = match signal.run_until_cancelled(jobs).await {
-                Some(Ok(report)) => return Ok(report),
-                Some(Err(stop)) => stop,
-                None => Stop::interrupted(),
-            };
-            Ok(summary::report(request, &delta::settle(client, &request.name, &table, stop).await?))
-        };
-        with_nodes(workspace.path(), allowance, work).await
-    })
+            with_nodes(workspace.path(), &self.allowance, work).await
+        })
+    }
+
+    /// Returns the work of joining them.
+    async fn attach_inputs(&self, client: &Client) -> Result<Work, Stop> {
+        let tables = Sides::from_fn(|side| side.to_string());
+        for side in Side::BOTH {
+            let folder = self.inputs[side].from_root.clone();
+            let attach =
+                self.inner_job(&tables[side], Work::Attach { folder, allows_absent: false });
+            let attached = jobs::submit_and_follow(client, &attach).await;
+            attached.map_err(|error| explain(error, &self.inputs))?;
+        }
+        Ok(Work::Join(JoinRequest { tables, ..self.join.clone() }))
+    }
+
+    /// Reports on the job in the user's terms.
+    async fn run(&self, client: &Client, job: &JobRequest) -> Result<Report, Stop> {
+        let explain = |error| explain(error, &self.inputs);
+        if self.is_dry_run {
+            return forecast::report(&self.request, &client.forecast(job).await.map_err(explain)?);
+        }
+        let summary = jobs::submit_and_follow(client, job).await.map_err(explain)?;
+        Ok(summary::report(&self.request, &summary))
+    }
+
+    fn inner_job(&self, table: &str, work: Work) -> JobRequest {
+        let name = format!("{table}-{:016x}", rand::random::<u64>());
+        JobRequest { name, into: table.into(), work, ..self.request.clone() }
+    }
 }
 
 /// Runs `work` against a cluster that lives only as long.
@@ -151,28 +177,6 @@ async fn with_nodes<T>(
         () = coordinator.run(never.clone()) => unreachable!("it runs until its token is cancelled"),
         Err(error) = worker.run(never.clone()) => Err(Stop::failed(error)),
     }
-}
-
-/// Returns the job that joins them.
-async fn attach_inputs(
-    client: &Client,
-    request: &JobRequest,
-    join: JoinRequest,
-    inputs: &Sides<Input>,
-) -> Result<JobRequest, Stop> {
-    let job = |table: String, work| JobRequest {
-        name: format!("{table}-{:016x}", rand::random::<u64>()),
-        into: table,
-        work,
-        ..request.clone()
-    };
-    let tables = Sides::from_fn(|side| side.to_string());
-    for side in Side::BOTH {
-        let folder = inputs[side].from_root.clone();
-        let attach = job(tables[side].clone(), Work::Attach { folder, allows_absent: false });
-        jobs::submit_and_follow(client, &attach).await.map_err(|error| explain(error, inputs))?;
-    }
-    Ok(job(RESULT_TABLE.into(), Work::Join(JoinRequest { tables, ..join })))
 }
 
 /// The worker has synced every segment, so a new name is all that each needs.
