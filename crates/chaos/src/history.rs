@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use strum::VariantArray;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,7 +48,9 @@ pub enum Entry {
 }
 
 /// A way of the engine's that only some joins take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Mechanism {
     /// A segment of popular keys, joined where they lie, was accepted.
@@ -225,11 +228,6 @@ pub enum Goal {
 pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
     let text = fs::read_to_string(path).with_context(|| format!("read {}", path.display()))?;
     Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
-}
-
-impl Mechanism {
-    pub const ALL: [Self; 6] =
-        [Self::Homes, Self::Broadcast, Self::Filter, Self::Windows, Self::HotKeyCut, Self::Resumed];
 }
 
 impl Span {

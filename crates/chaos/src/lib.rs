@@ -6,4 +6,5 @@
 pub mod check;
 pub mod delta;
 pub mod history;
+mod rig;
 pub mod run;

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Parser;
 use lazyjoin_chaos::check::{self, Tally};
 use lazyjoin_chaos::run::stranger::{Mischief, pester};
@@ -28,12 +28,8 @@ enum Chaos {
 
 fn main() -> Result<ExitCode> {
     let tally = match Chaos::parse() {
-        Chaos::Run(mut options) => {
-            options.binary = Some(options.binary.map_or_else(build_engine, Ok)?.canonicalize()?);
-            run::run(&options)?
-        }
-        Chaos::Delta(mut options) => {
-            options.binary = Some(options.binary.map_or_else(build_engine, Ok)?.canonicalize()?);
+        Chaos::Run(options) => run::run(&options)?,
+        Chaos::Delta(options) => {
             return Ok(if delta::run(&options)? { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
         Chaos::Check { histories } => {
@@ -59,18 +55,4 @@ fn main() -> Result<ExitCode> {
     };
     print!("{tally}");
     Ok(if tally.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-/// Builds `lazyjoin` with this program's profile, which puts it beside this program.
-fn build_engine() -> Result<PathBuf> {
-    let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--workspace", "--bin", "lazyjoin", "--profile", profile]);
-    if cfg!(debug_assertions) {
-        // Naming a test resolves features as `cargo test --workspace` does, so nothing is built twice.
-        cargo.args(["--test", "short"]);
-    }
-    let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status().context("start cargo")?;
-    ensure!(status.success(), "cannot build lazyjoin");
-    Ok(std::env::current_exe()?.with_file_name("lazyjoin"))
 }

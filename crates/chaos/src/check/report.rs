@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use strum::VariantArray;
+
 use super::{Record, Violation, answers, check, jobs};
 use crate::history::{Call, End, Entry, Fault, Mechanism, Request, Wait};
 
@@ -95,8 +97,8 @@ impl fmt::Display for Tally {
             writeln!(formatter, "{kind:36} {fired:5} {landed:14}")?;
         }
         writeln!(formatter, "\n{:36} joins   with a fault", "mechanism")?;
-        for what in Mechanism::ALL {
-            let (joins, struck) = self.mechanisms.get(&what).copied().unwrap_or_default();
+        for what in Mechanism::VARIANTS {
+            let (joins, struck) = self.mechanisms.get(what).copied().unwrap_or_default();
             writeln!(formatter, "{:36} {joins:5} {struck:14}", format!("{what:?}"))?;
         }
         writeln!(

@@ -8,8 +8,8 @@ mod round;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
-use std::thread;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
@@ -18,9 +18,11 @@ use lazyjoin_testbed::{Checker, Cluster, ClusterSpec, Expected, Query, Workdir};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use strum::VariantArray;
 
 use self::judge::{Sighting, judge};
-use self::round::{Blow, Round};
+use self::round::{Act, Round};
+use crate::rig::{Rig, at_once};
 
 const HOWS: [&str; 4] = ["inner", "left", "full", "anti"];
 const GATES: [Gate; 4] = [Gate::Inspection, Gate::Commit, Gate::Answer, Gate::Upload];
@@ -35,32 +37,21 @@ pub struct Options {
     clusters: usize,
     #[arg(long, default_value_t = 16)]
     rounds: usize,
-    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
-    seed: u64,
-    /// Lead every round with a fault whose name contains this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    fault: String,
-    /// The engine [default: built from this workspace]
-    #[arg(long)]
-    pub binary: Option<PathBuf>,
-    /// Where the logs of a cluster that broke a promise stay
-    #[arg(long, default_value = "target/chaos")]
-    out: PathBuf,
-    /// Where the nodes' disks go
-    #[arg(long, default_value = "/dev/shm")]
-    work_dir: PathBuf,
+    #[command(flatten)]
+    rig: Rig,
 }
 
 struct Series<'a> {
     options: &'a Options,
+    engine: PathBuf,
     data: Dataset,
     checker: Checker,
     expected: BTreeMap<&'static str, Expected>,
     /// Dealt in turn, so that every fault meets every gate before any does so twice.
-    deck: Vec<(Gate, Blow)>,
+    deck: Vec<(Gate, Act)>,
 }
 
-/// What one cluster came to: a label for each thing that happened, and the promises that broke.
+/// What clusters came to: a label for each thing that happened, and the promises that broke.
 #[derive(Default)]
 struct Findings {
     labels: Vec<String>,
@@ -69,31 +60,33 @@ struct Findings {
 
 /// Returns whether every promise was kept.
 pub fn run(options: &Options) -> Result<bool> {
-    println!("seed {}", options.seed);
-    let is_wanted = |blow: &Blow| format!("{blow:?}").to_lowercase().contains(&options.fault);
-    let blows = Blow::ALL.into_iter().filter(is_wanted);
-    let mut deck: Vec<_> = blows.flat_map(|blow| GATES.map(|gate| (gate, blow))).collect();
-    ensure!(!deck.is_empty(), "no fault is named like `{}`", options.fault);
-    deck.shuffle(&mut StdRng::seed_from_u64(options.seed));
+    let (Rig { seed, fault, work_dir, .. }, engine) = (&options.rig, options.rig.engine()?);
+    println!("seed {seed}");
+    let is_wanted = |act: &Act| format!("{act:?}").to_lowercase().contains(fault);
+    let acts = Act::VARIANTS.iter().copied().filter(is_wanted);
+    let mut deck: Vec<_> = acts.flat_map(|act| GATES.map(|gate| (gate, act))).collect();
+    ensure!(!deck.is_empty(), "no kind of fault is named like `{fault}`");
+    deck.shuffle(&mut StdRng::seed_from_u64(*seed));
 
-    let dir = Workdir::new_in(&options.work_dir)?;
-    let recipe = Nightly { bytes: 2_000_000, files: 8, keys: Keys::Nulls, seed: options.seed };
+    let dir = Workdir::new_in(work_dir)?;
+    let recipe = Nightly { bytes: 2_000_000, files: 8, keys: Keys::Nulls, seed: *seed };
     let (data, checker) = (recipe.generate(dir.path())?, Checker::install()?);
     let expect = |how| Ok((how, checker.expect(&Query::of(&data, how))?));
     let expected = HOWS.into_iter().map(expect).collect::<Result<_>>()?;
-    let series = &Series { options, data, checker, expected, deck };
+    let series = Series { options, engine, data, checker, expected, deck };
 
-    let all = thread::scope(|scope| {
-        let lanes = (0..options.clusters).map(|number| scope.spawn(move || series.cluster(number)));
-        Vec::from_iter(lanes)
-            .into_iter()
-            .map(|lane| lane.join().expect("no panic"))
-            .collect::<Result<Vec<_>>>()
+    let all = Mutex::new(Findings::default());
+    at_once(0..options.clusters, |number| {
+        let found = series.cluster(number)?;
+        let mut all = all.lock().expect("no panic");
+        all.labels.extend(found.labels);
+        all.violations.extend(found.violations);
+        Ok(())
     })?;
+    let Findings { labels, violations } = all.into_inner().expect("no panic");
     let mut counts = BTreeMap::<_, usize>::new();
-    all.iter().flat_map(|it| &it.labels).for_each(|label| *counts.entry(label).or_default() += 1);
+    labels.iter().for_each(|label| *counts.entry(label).or_default() += 1);
     counts.iter().for_each(|(label, count)| println!("{count:6}  {label}"));
-    let violations: Vec<_> = all.iter().flat_map(|it| &it.violations).collect();
     println!("{:6}  violations", violations.len());
     violations.iter().for_each(|violation| println!("{violation}"));
     Ok(violations.is_empty())
@@ -101,50 +94,31 @@ pub fn run(options: &Options) -> Result<bool> {
 
 impl Series<'_> {
     fn cluster(&self, number: usize) -> Result<Findings> {
-        let Options { seed, rounds, .. } = *self.options;
-        let (s3, logs) = (S3::start()?, self.options.out.join(format!("delta-{seed}-{number}")));
-        self.data.tables().into_iter().try_for_each(|table| s3.put(&table.dir, &table.name))?;
+        let Options { rig: Rig { seed, out, .. }, rounds, .. } = self.options;
+        let logs = out.join(format!("delta-{seed}-{number}"));
         let _ = fs::remove_dir_all(&logs);
-        let cluster = Cluster::start(ClusterSpec {
-            env: s3.env(),
-            work_dir: self.options.work_dir.canonicalize()?,
-            log_dir: Some(logs.clone()),
-            timeout: round::HANG_TIME,
-            ..ClusterSpec::new(self.options.binary.as_ref().expect("built by now"), WORKERS)
-        })?;
-        for name in self.data.tables().map(|table| &table.name) {
-            cluster.run(&["attach", name, &format!("s3://{}/{name}", S3::BUCKET)])?.succeeded()?;
-        }
+        let (s3, cluster) = self.start(&logs)?;
 
         let (mut findings, mut tables) = (Findings::default(), BTreeMap::<_, Sighting>::new());
         let mut random = StdRng::seed_from_u64(seed ^ (number as u64) << 32);
-        for index in 0..rounds {
-            let (gate, blow) = self.deck[(number * rounds + index) % self.deck.len()];
+        for index in 0..*rounds {
+            let (gate, act) = self.deck[(number * rounds + index) % self.deck.len()];
             let table = format!("out{}", index / ROUNDS_PER_TABLE);
             let hows = [(); 2].map(|()| HOWS[random.random_range(0..HOWS.len())]);
             let round =
                 Round { cluster: &cluster, s3: &s3, data: &self.data, table: &table, index };
             let sighting = tables.entry(table.clone()).or_default();
-            findings.labels.push(round.play(gate, blow, hows, &mut random, sighting)?);
+            findings.labels.push(round.play(gate, act, hows, &mut random, sighting)?);
         }
 
         // Only now, so that a write that lands late is seen too.
         for (table, mut sighting) in tables {
             sighting.histories.push(s3.history(&table)?);
-            let mut violations = judge(&sighting);
-            for (version, name) in sighting.histories.last().into_iter().flatten().enumerate() {
-                let Some(join) = sighting.joins.iter().find(|join| join.name == *name) else {
-                    continue;
-                };
-                let seen = cluster.dir().join(name);
-                let read = s3.read_delta(&table, version, &seen);
-                let checked =
-                    read.and_then(|()| self.checker.check(&seen, &self.expected[join.how]));
-                violations.extend(checked.err().map(|error| format!("version {version}: {error}")));
-            }
+            let wrong = self.wrong_versions(&s3, &table, &sighting, cluster.dir());
+            let violations = judge(&sighting).into_iter().chain(wrong);
             findings
                 .violations
-                .extend(violations.iter().map(|it| format!("cluster {number}, {table}: {it}")));
+                .extend(violations.map(|it| format!("cluster {number}, {table}: {it}")));
             findings.labels.extend(sighting.joins.iter().map(judge::Join::label));
         }
         drop(cluster);
@@ -152,5 +126,34 @@ impl Series<'_> {
             fs::remove_dir_all(logs)?;
         }
         Ok(findings)
+    }
+
+    /// Both tables are in S3, and attached.
+    fn start(&self, logs: &Path) -> Result<(S3, Cluster)> {
+        let s3 = S3::start()?;
+        self.data.tables().into_iter().try_for_each(|table| s3.put(&table.dir, &table.name))?;
+        let cluster = Cluster::start(ClusterSpec {
+            env: s3.env(),
+            work_dir: self.options.rig.work_dir.canonicalize()?,
+            log_dir: Some(logs.into()),
+            timeout: round::HANG_TIME,
+            ..ClusterSpec::new(&self.engine, WORKERS)
+        })?;
+        for name in self.data.tables().map(|table| &table.name) {
+            cluster.run(&["attach", name, &format!("s3://{}/{name}", S3::BUCKET)])?.succeeded()?;
+        }
+        Ok((s3, cluster))
+    }
+
+    /// Has `deltalake` read each version that a join wrote into `dir`, and DuckDB check its rows.
+    fn wrong_versions(&self, s3: &S3, table: &str, sighting: &Sighting, dir: &Path) -> Vec<String> {
+        let wrong = |(version, name): (usize, &String)| {
+            let join = sighting.joins.iter().find(|join| join.name == *name)?;
+            let seen = dir.join(name);
+            let read = s3.read_delta(table, version, &seen);
+            let checked = read.and_then(|()| self.checker.check(&seen, &self.expected[join.how]));
+            checked.err().map(|error| format!("version {version}: {error}"))
+        };
+        sighting.histories.last().into_iter().flatten().enumerate().filter_map(wrong).collect()
     }
 }

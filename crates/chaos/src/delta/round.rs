@@ -10,6 +10,7 @@ use lazyjoin_testbed::{Client, Cluster, Node};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use super::judge::{Join, Sighting};
 
@@ -18,8 +19,8 @@ pub const HANG_TIME: Duration = Duration::from_secs(240);
 const PATIENCE: &str = "--patience=90s";
 const FAULT_MILLIS_MAX: u64 = 5000;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Blow {
+#[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
+pub enum Act {
     KillLeader,
     PauseLeader,
     /// The leader comes back with an empty disk.
@@ -31,23 +32,6 @@ pub enum Blow {
     Outage,
     Throttle,
     OtherWriter,
-}
-
-impl Blow {
-    pub const ALL: [Blow; 9] = {
-        use Blow::*;
-        [
-            KillLeader,
-            PauseLeader,
-            WipeLeader,
-            KillWorkers,
-            PauseWorkers,
-            Cancel,
-            Outage,
-            Throttle,
-            OtherWriter,
-        ]
-    };
 }
 
 pub struct Round<'a> {
@@ -63,7 +47,7 @@ impl Round<'_> {
     pub fn play(
         &self,
         gate: Gate,
-        first: Blow,
+        first: Act,
         hows: [&'static str; 2],
         random: &mut StdRng,
         sighting: &mut Sighting,
@@ -91,8 +75,8 @@ impl Round<'_> {
             sleep(Duration::from_micros(random.random_range(0..30_000)));
         }
         let more = random.random_range(0..3);
-        for blow in [first].into_iter().chain(Blow::ALL.choose_multiple(random, more).copied()) {
-            self.strike(blow, leader, &names, &mut cancels, random, sighting)?;
+        for act in [first].into_iter().chain(Act::VARIANTS.choose_multiple(random, more).copied()) {
+            self.strike(act, leader, &names, &mut cancels, random, sighting)?;
             sleep(Duration::from_millis(random.random_range(0..100)));
         }
         // The held request lands while the faults last, or after them.
@@ -127,7 +111,7 @@ impl Round<'_> {
 
     fn strike(
         &self,
-        blow: Blow,
+        act: Act,
         leader: Node,
         names: &[String; 2],
         cancels: &mut Vec<(usize, Client)>,
@@ -136,23 +120,23 @@ impl Round<'_> {
     ) -> Result<()> {
         let cluster = self.cluster;
         let victims = Vec::from_iter(cluster.workers().filter(|_| random.random_bool(0.7)));
-        match blow {
-            Blow::KillLeader => cluster.kill(leader),
-            Blow::PauseLeader => cluster.pause(leader),
-            Blow::WipeLeader => cluster.wipe(leader)?,
-            Blow::KillWorkers => victims.into_iter().for_each(|worker| cluster.kill(worker)),
-            Blow::PauseWorkers => victims.into_iter().for_each(|worker| cluster.pause(worker)),
-            Blow::Cancel => {
+        match act {
+            Act::KillLeader => cluster.kill(leader),
+            Act::PauseLeader => cluster.pause(leader),
+            Act::WipeLeader => cluster.wipe(leader)?,
+            Act::KillWorkers => victims.into_iter().for_each(|worker| cluster.kill(worker)),
+            Act::PauseWorkers => victims.into_iter().for_each(|worker| cluster.pause(worker)),
+            Act::Cancel => {
                 for (at, name) in names.iter().enumerate() {
                     cancels.push((at, cluster.spawn(&["cancel", name])?));
                 }
             }
-            Blow::Outage => self.s3.set_mood(Mood::Gone)?,
-            Blow::Throttle => {
+            Act::Outage => self.s3.set_mood(Mood::Gone)?,
+            Act::Throttle => {
                 self.s3.set_mood([Mood::Throttling, Mood::Busy][random.random_range(0..2)])?
             }
             // It may lose the race itself, and then it has written nothing.
-            Blow::OtherWriter => {
+            Act::OtherWriter => {
                 let wrote = self.s3.write_delta(&self.data.right.dir, self.table).is_ok();
                 sighting.other_writes += usize::from(wrote);
             }

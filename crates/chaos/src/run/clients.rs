@@ -10,6 +10,7 @@ use lazyjoin_testbed::Query;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use super::narrowing::narrow;
 use super::scale::Scale;
@@ -33,6 +34,19 @@ pub enum Outlook {
     Fatal,
 }
 
+/// What a client does. A wrecking storm meets only the first three.
+#[derive(Clone, Copy, VariantArray)]
+enum Plot {
+    JoinAndRead,
+    SubmitTwice,
+    RaceForATable,
+    ReplaceWhileRead,
+    Cancel,
+    KillTheClient,
+    DropWhileRead,
+    ChangeAnInput,
+}
+
 pub struct Clients<'a> {
     pub stage: &'a Stage<'a>,
     pub outlook: Outlook,
@@ -52,18 +66,18 @@ impl Clients<'_> {
         let second = Make { replace: random.random_bool(0.7), ..self.join(&table, random)? };
         let (soon, later) = (millis(random, 0..150), millis(random, 0..5000));
         let coin: bool = random.random();
-        let scenario = match self.outlook {
+        let plot: i32 = match self.outlook {
             Outlook::Survivable => random.random_range(0..8),
             Outlook::Wrecking => random.random_range(0..3),
             Outlook::Fatal => return Ok(Box::new(move || self.submit(&first))),
         };
         // A result is exported before anything races to replace or drop it, or it would often go unread.
-        Ok(match scenario {
-            0 => Box::new(move || {
+        Ok(match Plot::VARIANTS[plot as usize] {
+            Plot::JoinAndRead => Box::new(move || {
                 self.submit(&first)?;
                 self.export(&table, Twist::CountCopies)
             }),
-            1 => Box::new(move || {
+            Plot::SubmitTwice => Box::new(move || {
                 race(
                     || self.submit(&first),
                     if coin { soon } else { later },
@@ -71,27 +85,27 @@ impl Clients<'_> {
                 )?;
                 self.submit(&first)
             }),
-            2 => Box::new(move || {
+            Plot::RaceForATable => Box::new(move || {
                 race(|| self.submit(&first), soon, || self.submit(&second))?;
                 self.export(&table, Twist::CountCopies)
             }),
-            3 => Box::new(move || {
+            Plot::ReplaceWhileRead => Box::new(move || {
                 self.submit(&first)?;
                 self.export(&table, Twist::None)?;
                 let read_often = || (0..3).try_for_each(|_| self.export(&table, Twist::None));
                 race(|| self.submit(&Make { replace: true, ..second }), later / 4, read_often)
             }),
-            4 => Box::new(move || {
+            Plot::Cancel => Box::new(move || {
                 let cancel = || self.ask(Request::Cancel { job: first.job.clone() });
                 race(|| self.submit(&first), later, cancel)?;
                 self.export(&table, Twist::None)?;
                 if coin { self.submit(&first) } else { self.submit(&second) }
             }),
-            5 => Box::new(move || {
+            Plot::KillTheClient => Box::new(move || {
                 self.submit_with(&first, Twist::KillAfter(if coin { soon } else { later / 2 }))?;
                 if coin { self.submit(&second) } else { self.submit(&first) }
             }),
-            6 => Box::new(move || {
+            Plot::DropWhileRead => Box::new(move || {
                 self.submit(&first)?;
                 self.export(&table, Twist::None)?;
                 self.export(&table, Twist::KillAfter(soon * 3))?;
@@ -101,7 +115,7 @@ impl Clients<'_> {
                     || self.ask(Request::Drop { table: table.clone() }),
                 )
             }),
-            _ => self.changing_input(first, later / 3, coin)?,
+            Plot::ChangeAnInput => self.changing_input(first, later / 3, coin)?,
         })
     }
 
@@ -236,16 +250,5 @@ fn race(
         let first = scope.spawn(first);
         thread::sleep(delay);
         second().and(first.join().expect("no panic"))
-    })
-}
-
-/// Does `work` on every item at once.
-pub fn at_once<T: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<()> + Sync,
-) -> Result<()> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("no panic"))
     })
 }

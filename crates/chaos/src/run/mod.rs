@@ -31,6 +31,7 @@ use self::stage::Stage;
 use self::stock::{Stock, hash};
 use self::storm::Kind;
 use crate::check::{self, Tally};
+use crate::rig::{Rig, at_once};
 
 const JOINS: usize = 500;
 const LARGE_JOINS: usize = 400;
@@ -59,27 +60,16 @@ pub struct Options {
     /// How many storms each cluster meets
     #[arg(long, default_value_t = 6)]
     rounds: usize,
-    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
-    seed: u64,
     /// Run only the cluster with this number
     #[arg(long)]
     cluster: Option<usize>,
-    /// Build every storm around a kind of fault whose name contains this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    fault: String,
-    /// The engine [default: built from this workspace]
-    #[arg(long)]
-    pub binary: Option<PathBuf>,
-    /// Where histories and logs go. The logs of a cluster that kept every promise are deleted
-    #[arg(long, default_value = "target/chaos")]
-    out: PathBuf,
-    /// Where the nodes' disks go
-    #[arg(long, default_value = "/dev/shm")]
-    work_dir: PathBuf,
+    #[command(flatten)]
+    rig: Rig,
 }
 
 struct Run<'a> {
     options: &'a Options,
+    engine: PathBuf,
     stock: Stock,
     tally: Mutex<Tally>,
 }
@@ -94,51 +84,64 @@ struct Series {
     begun: Mutex<(usize, usize)>,
 }
 
-pub fn run(options: &Options) -> Result<Tally> {
-    println!("seed {}", options.seed);
-    let wanted = |kind: &Kind| storm::name(*kind).contains(&options.fault);
-    let mut deck: Vec<Kind> = storm::kinds().into_iter().filter(wanted).collect();
-    deck.shuffle(&mut StdRng::seed_from_u64(options.seed));
-    let aimed: Vec<Kind> = storm::AIMED.into_iter().filter(wanted).collect();
-    let mut large_deck = aimed.clone();
-    for (index, kinds) in deck.chunks(STORMS_PER_AIMED).enumerate() {
-        large_deck.extend(kinds.iter().chain(aimed.iter().cycle().nth(index)));
-    }
-    let departures: Vec<Kind> = storm::DEPARTURES.into_iter().filter(wanted).collect();
-    ensure!(
-        !large_deck.is_empty() || !departures.is_empty(),
-        "no kind of fault is named like `{}`",
-        options.fault
-    );
+/// The kinds of fault that lead the storms of each kind of cluster.
+struct Decks {
+    small: Vec<Kind>,
+    large: Vec<Kind>,
+    departing: Vec<Kind>,
+}
 
+pub fn run(options: &Options) -> Result<Tally> {
+    let (rig, engine) = (&options.rig, options.rig.engine()?);
+    println!("seed {}", rig.seed);
+    let Decks { small, large, departing } = Decks::shuffled(rig)?;
     let large_joins = options.large_joins.unwrap_or(options.joins.map_or(LARGE_JOINS, |_| 0));
     let narrow_joins = options.narrow_joins.unwrap_or(options.joins.map_or(NARROW_JOINS, |_| 0));
     let departure_joins =
         options.departure_joins.unwrap_or(options.joins.map_or(DEPARTURE_JOINS, |_| 0));
     let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it) != Scale::Small);
-    let listed = if with_large { &large_deck } else { &deck };
+    let listed = if with_large { &large } else { &small };
     let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
-    let stock = Stock::new(&options.work_dir, options.seed, with_large)?;
-    let run = Run { options, stock, tally };
+    let stock = Stock::new(&rig.work_dir, rig.seed, with_large)?;
+    let run = Run { options, engine, stock, tally };
     let series = [
-        Series::new(FIRST_LARGE, large_joins, large_deck.clone()),
-        Series::new(0, options.joins.unwrap_or(JOINS), deck.clone()),
-        Series::new(FIRST_NARROW + FIRST_LARGE, narrow_joins.min(large_joins), large_deck),
-        Series::new(FIRST_NARROW, narrow_joins, deck),
-        Series::new(FIRST_DEPARTING, departure_joins, departures),
+        Series::new(FIRST_LARGE, large_joins, large.clone()),
+        Series::new(0, options.joins.unwrap_or(JOINS), small.clone()),
+        Series::new(FIRST_NARROW + FIRST_LARGE, narrow_joins.min(large_joins), large),
+        Series::new(FIRST_NARROW, narrow_joins, small),
+        Series::new(FIRST_DEPARTING, departure_joins, departing),
     ];
     match options.cluster {
         Some(number) => {
             let own = series.iter().filter(|it| it.first <= number).max_by_key(|it| it.first);
             run.cluster(number, &own.expect("one series starts at 0").deck)?;
         }
-        None => clients::at_once(0..options.parallel, |lane| {
+        None => at_once(0..options.parallel, |lane| {
             // Large clusters need much more CPU, so only some lanes begin with them.
             let order = if lane % 2 == 0 { [1, 4, 0, 3, 2] } else { [0, 1, 2, 3, 4] };
             order.into_iter().try_for_each(|index| run.series(&series[index]))
         })?,
     }
     Ok(run.tally.into_inner().expect("no panic"))
+}
+
+impl Decks {
+    fn shuffled(Rig { seed, fault, .. }: &Rig) -> Result<Self> {
+        let wanted = |kind: &Kind| storm::name(*kind).contains(fault);
+        let mut small: Vec<Kind> = storm::kinds().into_iter().filter(wanted).collect();
+        small.shuffle(&mut StdRng::seed_from_u64(*seed));
+        let aimed: Vec<Kind> = storm::AIMED.into_iter().filter(wanted).collect();
+        let mut large = aimed.clone();
+        for (index, kinds) in small.chunks(STORMS_PER_AIMED).enumerate() {
+            large.extend(kinds.iter().chain(aimed.iter().cycle().nth(index)));
+        }
+        let departing: Vec<Kind> = storm::DEPARTURES.into_iter().filter(wanted).collect();
+        ensure!(
+            !large.is_empty() || !departing.is_empty(),
+            "no kind of fault is named like `{fault}`"
+        );
+        Ok(Self { small, large, departing })
+    }
 }
 
 impl Series {
@@ -174,13 +177,12 @@ impl Run<'_> {
     /// Returns how many joins it submitted.
     fn cluster(&self, number: usize, deck: &[Kind]) -> Result<usize> {
         ensure!(!deck.is_empty(), "that kind of fault needs a cluster with large tables");
-        let Options { seed, rounds, .. } = *self.options;
-        let out = self.options.out.join(format!("{seed}-{number}"));
+        let Options { rig, rounds, .. } = self.options;
+        let seed = rig.seed;
+        let out = rig.out.join(format!("{seed}-{number}"));
         let _ = fs::remove_dir_all(&out);
         fs::create_dir_all(&out)?;
-        let (scale, memory_bytes) = (Scale::of(number), 16 << 20 << (number % 2));
-        let mut stage = Stage::start(self.options, &self.stock, scale, memory_bytes, &out)?;
-        stage.narrows = number >= FIRST_NARROW;
+        let stage = Stage::start(number, &self.engine, &self.stock, &rig.work_dir, &out)?;
 
         let mut told = BTreeSet::new();
         let mut tell = || {

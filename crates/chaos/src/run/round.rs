@@ -13,11 +13,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::clients::{Clients, Outlook, Script, at_once};
+use super::clients::{Clients, Outlook, Script};
 use super::stage::{Stage, Twist};
 use super::storm::{self, Act, Kind, Strike, Target};
 use crate::check::answers::{self, JobState};
 use crate::history::{Damage, Entry, Fault, Goal, Request, Wait};
+use crate::rig::at_once;
 
 pub const CLIENTS: usize = 4;
 /// The default `--patience`, since the documents give no other bound on a recovery.
@@ -26,16 +27,9 @@ pub const WAIT_MAX: Duration = Duration::from_secs(120);
 const IDLE_DISK_BYTES_MAX: u64 = 16 << 10;
 
 /// The cluster did not recover, so further rounds would only repeat that. The history says how.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster did not recover")]
 pub struct Stuck;
-
-impl std::fmt::Display for Stuck {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("the cluster did not recover")
-    }
-}
-
-impl std::error::Error for Stuck {}
 
 impl Stage<'_> {
     pub fn open(&self) -> Result<()> {

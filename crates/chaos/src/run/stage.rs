@@ -13,10 +13,9 @@ use anyhow::Result;
 use lazyjoin_testbed::network::{Links, Network};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
-use super::Options;
 use super::disk::{Disk, Flip, contents_under, contents_unflipped};
 use super::lookout::{LOG_FILTER, Lookout};
-use super::scale::Scale;
+use super::scale::{FIRST_NARROW, Scale};
 use super::stock::{Pair, Stock};
 use crate::history::{Call, End, Entry, Folder, Request, Source, Span};
 
@@ -63,13 +62,15 @@ pub enum Twist {
 }
 
 impl<'a> Stage<'a> {
+    /// Its number says what kind of cluster it is.
     pub fn start(
-        options: &Options,
+        number: usize,
+        engine: &Path,
         stock: &'a Stock,
-        scale: Scale,
-        memory_bytes: u64,
+        work_dir: &Path,
         out: &Path,
     ) -> Result<Self> {
+        let (scale, memory_bytes) = (Scale::of(number), 16 << 20 << (number % 2));
         let mut env = vec![("LD_PRELOAD".into(), stock.shim.display().to_string())];
         if scale != Scale::Small {
             let more = std::env::var("LAZYJOIN_LOG").map(|more| format!(",{more}"));
@@ -82,10 +83,10 @@ impl<'a> Stage<'a> {
             env,
             worker_args: scratch.into_iter().collect(),
             links: Some(Links::new(scale.link_rate(), 1500)),
-            work_dir: options.work_dir.canonicalize()?,
+            work_dir: work_dir.canonicalize()?,
             log_dir: Some(out.join("logs")),
             timeout: CALL_TIME_MAX,
-            ..ClusterSpec::new(options.binary.as_ref().expect("built by now"), WORKERS)
+            ..ClusterSpec::new(engine, WORKERS)
         })?;
         let roster = Roster {
             workers: (0..WORKERS).collect(),
@@ -96,7 +97,7 @@ impl<'a> Stage<'a> {
             cluster,
             stock,
             scale,
-            narrows: false,
+            narrows: number >= FIRST_NARROW,
             lookout: Mutex::default(),
             flips: Mutex::default(),
             roster: Mutex::new(roster),
