@@ -1,4 +1,4 @@
-//! Clients. Each runs its errands in order, and sends a request again until it is answered.
+//! Clients. Each runs its operations in order, and sends a request again until it is answered.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -20,8 +20,8 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Client {
     pub cue: Cue,
-    errands: VecDeque<Errand>,
-    /// The next request of the first errand, if that has begun.
+    operations: VecDeque<Operation>,
+    /// The next request of the first operation, if that has begun.
     request: Option<Request>,
     /// The ticket of the last sending, and its time.
     sent: Option<(Ticket, Duration)>,
@@ -30,8 +30,8 @@ pub struct Client {
 }
 
 #[derive(Clone)]
-pub enum Errand {
-    /// Follows the job to its end. The client gives up its other errands unless the job commits.
+pub enum Operation {
+    /// Follows the job to its end. The client gives up its other operations unless the job commits.
     Run(JobRequest, Vec<Rc<Content>>),
     /// Submits the job, uploads its files if it has any, and dies.
     Abandon(JobRequest, Vec<Rc<Content>>),
@@ -44,26 +44,26 @@ pub enum Errand {
 }
 
 impl Client {
-    pub fn new(cue: Cue, errands: impl IntoIterator<Item = Errand>) -> Client {
-        let errands = errands.into_iter().collect();
-        Client { cue, errands, request: None, sent: None, uploaded: None }
+    pub fn new(cue: Cue, operations: impl IntoIterator<Item = Operation>) -> Client {
+        let operations = operations.into_iter().collect();
+        Client { cue, operations, request: None, sent: None, uploaded: None }
     }
 
     pub fn is_done(&self) -> bool {
-        self.errands.is_empty()
+        self.operations.is_empty()
     }
 }
 
-impl Errand {
+impl Operation {
     fn first_request(&self) -> Request {
         match self {
-            Errand::Run(request, _) | Errand::Abandon(request, _) => {
+            Operation::Run(request, _) | Operation::Abandon(request, _) => {
                 Request::Submit(Box::new(request.clone()))
             }
-            Errand::Cancel(name) => Request::Cancel(name.clone()),
-            Errand::Read(table) | Errand::Drop(table) => Request::Table(table.clone()),
-            Errand::Status => Request::Status,
-            &Errand::Retire(host, losses) => Request::Retire(address(host), Some(losses)),
+            Operation::Cancel(name) => Request::Cancel(name.clone()),
+            Operation::Read(table) | Operation::Drop(table) => Request::Table(table.clone()),
+            Operation::Status => Request::Status,
+            &Operation::Retire(host, losses) => Request::Retire(address(host), Some(losses)),
         }
     }
 }
@@ -73,12 +73,12 @@ impl World {
         let stage = &mut self.stage;
         for client in &mut self.clients {
             let is_waiting = client.sent.is_some_and(|(_, at)| stage.now < at + REPLY_TIMEOUT);
-            let Some(errand) = client.errands.front() else { continue };
+            let Some(operation) = client.operations.front() else { continue };
             if is_waiting || !stage.is_due(client.cue) {
                 continue;
             }
             let Some(term) = self.quorum.find(0, stage) else { continue };
-            let request = client.request.get_or_insert_with(|| errand.first_request()).clone();
+            let request = client.request.get_or_insert_with(|| operation.first_request()).clone();
             if matches!(&request, Request::Submit(it) if matches!(it.work, Work::Join(_))) {
                 stage.reach(Moment::JoinSubmitted);
             }
@@ -95,18 +95,18 @@ impl World {
         self.judge_reply(ticket, &reply);
         let is_asker = |client: &Client| client.sent.is_some_and(|(sent, _)| sent == ticket);
         let Some(at) = self.clients.iter().position(is_asker) else { return };
-        let next = match (self.clients[at].errands[0].clone(), reply) {
-            (Errand::Run(_, files), Ok(Response::Job(job))) => self.follow(at, &job, &files),
-            (Errand::Abandon(_, files), Ok(Response::Job(job))) => {
+        let next = match (self.clients[at].operations[0].clone(), reply) {
+            (Operation::Run(_, files), Ok(Response::Job(job))) => self.follow(at, &job, &files),
+            (Operation::Abandon(_, files), Ok(Response::Job(job))) => {
                 self.stage.facts.abandoned.insert(job.id);
                 self.upload(&job, &files);
                 None
             }
-            (Errand::Drop(table), Ok(Response::Table(found, _))) => {
+            (Operation::Drop(table), Ok(Response::Table(found, _))) => {
                 Some(Request::Drop { table, version: found.job })
             }
             (
-                Errand::Retire(host, _),
+                Operation::Retire(host, _),
                 Ok(Response::Retirement(Retirement::UnderWay { obstacle, .. })),
             ) => Some(match self.calls_off_retirement(&address(host), obstacle.is_some()) {
                 true => Request::Retire(address(host), None),
@@ -116,7 +116,7 @@ impl World {
         };
         let client = &mut self.clients[at];
         if next.is_none() {
-            client.errands.pop_front();
+            client.operations.pop_front();
             client.uploaded = None;
         }
         (client.request, client.sent) = (next, None);
@@ -127,7 +127,7 @@ impl World {
         match (&job.state, &job.request.work) {
             (JobState::Ended(outcome), _) => {
                 if !matches!(outcome, Outcome::Committed(_)) {
-                    self.clients[at].errands.clear();
+                    self.clients[at].operations.clear();
                 }
                 None
             }

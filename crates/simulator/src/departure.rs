@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::client::{Client, Errand};
+use crate::client::{Client, Operation};
 use crate::fault::{Incident, Kind};
 use crate::scenario::Scenario;
 use crate::stage::{Cue, Moment};
@@ -33,7 +33,7 @@ impl Scenario {
                 continue;
             }
             let losses = if random.random_ratio(1, 4) { Losses::Accepted } else { Losses::Refused };
-            self.clients.push(Client::new(cue, [Errand::Retire(host, losses)]));
+            self.clients.push(Client::new(cue, [Operation::Retire(host, losses)]));
             let later = Cue {
                 delay: cue.delay + Duration::from_millis(random.random_range(0..6000)),
                 ..cue

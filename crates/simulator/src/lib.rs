@@ -20,7 +20,7 @@ pub mod scale;
 mod scenario;
 mod session;
 mod stage;
-mod survey;
+mod sweep;
 mod worker;
 mod world;
 
@@ -32,7 +32,7 @@ pub use check::{Bounds, Checked, Counterexample, check};
 pub use departure::DEPARTURE_SEEDS;
 pub use oracle::{Promise, Violation};
 pub use scenario::SLUGGISH_SEEDS_FROM;
-pub use survey::{Survey, in_parallel, survey};
+pub use sweep::{Sweep, in_parallel, sweep};
 
 use crate::scenario::Scenario;
 use crate::world::World;

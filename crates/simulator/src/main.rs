@@ -1,3 +1,5 @@
+//! The commands of the simulator. Each exits with 1 if a promise was broken or a join failed.
+
 use std::io::Write;
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -8,7 +10,7 @@ use lazyjoin_model::Outcome;
 use lazyjoin_simulator::scale::{
     Night, Projection, Rehearsal, Rehearsed, Setting, calibrate, project, rehearse,
 };
-use lazyjoin_simulator::{Bounds, check, in_parallel, run, survey};
+use lazyjoin_simulator::{Bounds, check, in_parallel, run, sweep};
 
 /// Runs the real leader on a virtual clock.
 #[derive(Parser)]
@@ -62,8 +64,8 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (text, has_passed) = match command {
         Command::Seeds { count, from } => {
-            let survey = survey(from..from + count, threads);
-            (survey.to_string(), survey.violations.is_empty())
+            let sweep = sweep(from..from + count, threads);
+            (sweep.to_string(), sweep.violations.is_empty())
         }
         Command::Replay { seed } => {
             let report = run(seed, true);

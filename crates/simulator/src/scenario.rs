@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::client::{Client, Errand};
+use crate::client::{Client, Operation};
 use crate::data::{self, Content, KEY, Skew};
 use crate::fault::{Incident, Kind};
 use crate::host::HostSpec;
@@ -132,36 +132,38 @@ impl Dealer {
             (self.table("left", "left", bytes.left), self.table("right", "right", bytes.right));
         let join = self.join("first", ["left", "right"], "out");
         let mut main =
-            vec![left, right, Errand::Run(join.clone(), vec![]), Errand::Read("out".into())];
+            vec![left, right, Operation::Run(join.clone(), vec![]), Operation::Read("out".into())];
         if !self.is_scratch_scarce && self.one_in(12) {
-            main.push(Errand::Run(self.join("chained", ["out", "right"], "further"), vec![]));
+            main.push(Operation::Run(self.join("chained", ["out", "right"], "further"), vec![]));
         }
         let mut clients =
             vec![Client::new(Cue { after: Moment::Start, delay: Duration::ZERO }, main)];
         for number in 0..self.pick(&[0, 0, 0, 1, 1, 2, 4]) {
             let (name, table) = (format!("extra-{number}"), self.pick(&["left", "right", "out"]));
-            let errands = match self.random.random_range(0..9) {
-                0 => vec![Errand::Run(join.clone(), vec![])],
-                1 | 2 => vec![Errand::Cancel(join.name.clone())],
-                3 => vec![Errand::Run(self.join(&name, ["left", "right"], "out"), vec![])],
-                4 => vec![Errand::Abandon(self.join(&name, ["right", "right"], &name), vec![])],
-                5 => vec![Errand::Drop(table.into())],
+            let operations = match self.random.random_range(0..9) {
+                0 => vec![Operation::Run(join.clone(), vec![])],
+                1 | 2 => vec![Operation::Cancel(join.name.clone())],
+                3 => vec![Operation::Run(self.join(&name, ["left", "right"], "out"), vec![])],
+                4 => vec![Operation::Abandon(self.join(&name, ["right", "right"], &name), vec![])],
+                5 => vec![Operation::Drop(table.into())],
                 6 => vec![self.table(&name, table, bytes.right)],
                 7 => {
                     let request = self.request(&name, &name, Work::Load);
-                    vec![Errand::Abandon(request, self.files(bytes.right))]
+                    vec![Operation::Abandon(request, self.files(bytes.right))]
                 }
-                _ => (0..10).flat_map(|_| [Errand::Read(table.into()), Errand::Status]).collect(),
+                _ => (0..10)
+                    .flat_map(|_| [Operation::Read(table.into()), Operation::Status])
+                    .collect(),
             };
-            clients.push(Client::new(self.cue(), errands));
+            clients.push(Client::new(self.cue(), operations));
         }
         clients
     }
 
-    fn table(&mut self, name: &str, into: &str, bytes: u64) -> Errand {
+    fn table(&mut self, name: &str, into: &str, bytes: u64) -> Operation {
         let files = self.files(bytes);
         if self.one_in(3) {
-            return Errand::Run(self.request(name, into, Work::Load), files);
+            return Operation::Run(self.request(name, into, Work::Load), files);
         }
         let (folder, copies) = (format!("{name}/"), self.pick(&[1, 2, 2, 2, 2]));
         for (number, content) in files.into_iter().enumerate() {
@@ -170,7 +172,10 @@ impl Dealer {
             holders.truncate(copies);
             self.inputs.push((format!("{folder}{number}"), content, holders));
         }
-        Errand::Run(self.request(name, into, Work::Attach { folder, allows_absent: false }), vec![])
+        Operation::Run(
+            self.request(name, into, Work::Attach { folder, allows_absent: false }),
+            vec![],
+        )
     }
 
     fn files(&mut self, bytes: u64) -> Vec<Rc<Content>> {

@@ -1,29 +1,29 @@
 //! A sample of the seeds. `simulate seeds` runs many more.
 
-use lazyjoin_simulator::{SLUGGISH_SEEDS_FROM, run, survey};
+use lazyjoin_simulator::{SLUGGISH_SEEDS_FROM, run, sweep};
 
 const SEEDS: u64 = 3000;
 
 #[test]
 fn every_promise_holds_through_every_kind_of_fault() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let survey = survey(0..SEEDS, threads);
-    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+    let sweep = sweep(0..SEEDS, threads);
+    assert!(sweep.violations.is_empty(), "{sweep}\nSee why with `simulate replay SEED`.");
 
-    let landed = survey.counts.keys().filter(|what| what.starts_with("fault during a join"));
-    assert_eq!(landed.count(), lazyjoin_simulator::FAULT_KINDS, "{survey}");
+    let landed = sweep.counts.keys().filter(|what| what.starts_with("fault during a join"));
+    assert_eq!(landed.count(), lazyjoin_simulator::FAULT_KINDS, "{sweep}");
     for rare in ["Redo", "Retire", "TooLarge", "a window slid", "Join failed: Mismatch"] {
-        assert!(survey.counts.keys().any(|what| what.ends_with(rare)), "no seed met `{rare}`");
+        assert!(sweep.counts.keys().any(|what| what.ends_with(rare)), "no seed met `{rare}`");
     }
 }
 
 #[test]
 fn scans_and_joins_may_outlast_the_patience_but_may_not_hang() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let survey = survey(SLUGGISH_SEEDS_FROM..SLUGGISH_SEEDS_FROM + SEEDS / 10, threads);
-    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+    let sweep = sweep(SLUGGISH_SEEDS_FROM..SLUGGISH_SEEDS_FROM + SEEDS / 10, threads);
+    assert!(sweep.violations.is_empty(), "{sweep}\nSee why with `simulate replay SEED`.");
     for met in ["ThreadsHung", "Join failed: Stuck", "Join committed"] {
-        assert!(survey.counts.keys().any(|what| what.ends_with(met)), "no seed met `{met}`");
+        assert!(sweep.counts.keys().any(|what| what.ends_with(met)), "no seed met `{met}`");
     }
 }
 
@@ -40,10 +40,10 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
 fn every_promise_holds_while_workers_drain_and_retire() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let first = lazyjoin_simulator::DEPARTURE_SEEDS.start;
-    let survey = survey(first..first + SEEDS / 5, threads);
-    assert!(survey.violations.is_empty(), "{survey}\nSee why with `simulate replay SEED`.");
+    let sweep = sweep(first..first + SEEDS / 5, threads);
+    assert!(sweep.violations.is_empty(), "{sweep}\nSee why with `simulate replay SEED`.");
     for path in ["was dismissed", "Some(Refused)", "Some(Accepted)"] {
-        assert!(survey.counts.keys().any(|what| what.ends_with(path)), "no seed met `{path}`");
+        assert!(sweep.counts.keys().any(|what| what.ends_with(path)), "no seed met `{path}`");
     }
 }
 

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use lazyjoin_model::Outcome;
 
 use super::{Night, Setting, project};
-use crate::survey::in_parallel;
+use crate::sweep::in_parallel;
 
 const REAL_RUNS: &str = include_str!("../../real-runs.txt");
 const TOLERANCE: f64 = 0.15;

@@ -11,8 +11,9 @@ use super::fetching::{Fetching, Portion};
 use super::sources::Job;
 use crate::network::Demand;
 
-/// As in a real worker.
+/// A real worker has 16. The model was calibrated with this many.
 const COPIES_IN_FLIGHT: usize = 6;
+/// As in a real worker.
 const PULLS_READY: usize = 4;
 const PULLS_WHEN_IDLE: f64 = 2.0;
 const STRAGGLER_SECONDS_MIN: f64 = 0.2;
