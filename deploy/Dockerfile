@@ -1,5 +1,5 @@
 # From the repository's root: docker build --file deploy/Dockerfile --tag lazyjoin:0.1.0 .
-# Checked by hadolint only. It has never been built here, for want of a container runtime.
+# Checked by hadolint only. No test builds it.
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .

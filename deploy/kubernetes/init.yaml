@@ -1,4 +1,4 @@
-# Checked against the Kubernetes 1.37 schemas, and by running its command lines. Never applied to a cluster here.
+# Checked against the Kubernetes 1.37 schemas, and by running its command lines. Not tested on a real cluster.
 apiVersion: batch/v1
 kind: Job
 metadata:
