@@ -44,7 +44,9 @@ The founding goes ahead only if no worker reports a mark beyond that log, and on
    This is for clusters that have lost most of their workers.
 
 `init` is a founding with nothing to go on. It needs every coordinator present and blank, and no
-mark from any worker.
+mark from any worker. Only the first seat founds it, when any coordinator says that it was asked to.
+At first whoever was asked founded. A client asks all at once, so a chaos run's logs show three eras
+founded within a millisecond. None had a majority, and a fourth followed 2 s later.
 
 An era's number is the high bits of its terms, so terms are about 10^18 and grow in leaps.
 

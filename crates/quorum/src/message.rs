@@ -58,10 +58,12 @@ pub(crate) struct Status {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Place {
-    /// `era` is the one on its disk.
     Outside {
         offer: Offer,
+        /// The one on its disk.
         era: Option<Era>,
+        /// Whether an operator has lately asked it for a new cluster.
+        wants_init: bool,
     },
     Inside(Inside),
 }
@@ -84,6 +86,10 @@ impl Status {
             Place::Outside { offer, .. } => Some(offer),
             Place::Inside(_) => None,
         }
+    }
+
+    pub fn wants_init(&self) -> bool {
+        matches!(self.place, Place::Outside { wants_init: true, .. })
     }
 
     pub fn inside(&self) -> Option<&Inside> {

@@ -123,7 +123,8 @@ impl<M: Machine> Node<M> {
                 let memory = self.memory.lock();
                 let offer =
                     outsider.offer(memory.has_caught_up, &memory.marks, memory.since.elapsed());
-                let place = Place::Outside { offer, era: outsider.era };
+                let wants_init = Instant::now() < *self.init_wanted_until.lock();
+                let place = Place::Outside { offer, era: outsider.era, wants_init };
                 Some(Status { identity: outsider.identity, place })
             }
         };

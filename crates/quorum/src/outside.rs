@@ -120,7 +120,8 @@ impl<M: Machine> Node<M> {
             let offers: Vec<_> = outsiders.iter().filter_map(|it| it.offer().cloned()).collect();
             let may_found = match founder(seats.count(), &offers) {
                 Prospect::Founder(at) => outsiders[at].identity == identity,
-                Prospect::Blank => Instant::now() < *self.init_wanted_until.lock(),
+                // A client asks every coordinator at once, and rival eras would split the majority.
+                Prospect::Blank => identity.seat() == 0 && statuses.iter().any(Status::wants_init),
                 Prospect::Blocked(obstacle) => {
                     let kind = Some(std::mem::discriminant(&obstacle));
                     if began.elapsed() > 2 * LISTEN_MIN

@@ -91,7 +91,7 @@ fn a_join_outlasts_a_frozen_leader() {
 }
 
 #[test]
-fn init_waits_for_the_coordinators() {
+fn init_waits_for_the_coordinators_and_only_one_of_them_founds() {
     let cluster = Cluster::prepare(spec(2)).unwrap();
     let shell = Shell::empty().on(&cluster);
     let init = shell.spawn("init");
@@ -99,4 +99,6 @@ fn init_waits_for_the_coordinators() {
     cluster.coordinators().for_each(|node| cluster.start_node(node).unwrap());
     init.exits(0);
     shell.ok("status");
+    let logs = String::from_iter(cluster.coordinators().map(|node| cluster.log(node)));
+    assert_eq!(logs.matches("founding an era").count(), 1, "{logs}");
 }
