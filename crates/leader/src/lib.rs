@@ -5,59 +5,59 @@
 //!
 //! Nothing here outlives the term. The next leader starts from the catalog, and from what the
 //! workers say that they hold.
+//!
+//! # A join, from submit to commit
+//!
+//! 1. `requests` hands it to `submit`, which has `planning` look at its tables, and logs the plan.
+//! 2. `runs` starts it, once that entry is in the log and fewer than four other joins run.
+//! 3. `sessions` brings the workers' events to `join`. That passes them to placement's schedule,
+//!    and turns the schedule's steps into orders and entries of the ledger.
+//! 4. `join::commit` has the holders confirm their copies, and logs the commit.
+//! 5. `log` holds back the client's reply until nothing can undo that.
+//! 6. `custody` looks after the table from then on.
+//!
+//! An `attach` or a `load` takes the place of steps 3 and 4. All work on one `cluster`.
 
 mod attach;
-mod commit;
+mod cluster;
 mod custody;
 mod departures;
 mod forecast;
 mod gathering;
-mod history;
 mod join;
 mod load;
 mod log;
-mod marks;
 mod objects;
 mod outbox;
 mod overview;
-mod patience;
 mod planning;
 mod requests;
 mod runs;
+mod sessions;
 mod status;
 mod submit;
 mod succession;
-mod summary;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{
-    Address, ClusterId, JobId, Mark, Member, Seating, SegmentId, Timestamp, Url, WorkerId,
-};
-use lazyjoin_placement::Fleet;
-use lazyjoin_protocol::client::{Reply, Request, WorkerState};
-use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Holdings, Order};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use lazyjoin_catalog::{Batch, Catalog};
+use lazyjoin_model::{Address, ClusterId, JobId, Mark, Seating, SegmentId, Timestamp, WorkerId};
+use lazyjoin_protocol::client::{Reply, Request};
+use lazyjoin_protocol::session::{Capacity, Event, Holdings, Order};
 
+use crate::cluster::Cluster;
 use crate::custody::Custody;
 use crate::gathering::Gathering;
-use crate::log::Log;
 use crate::objects::Tidying;
-use crate::outbox::{Outbox, Topic};
-use crate::patience::Advances;
 use crate::requests::Poll;
 use crate::runs::Run;
 use crate::submit::Submission;
-use crate::succession::{Succession, coordinators};
+use crate::succession::Succession;
 
 /// How often the leader shows that it lives, and how often idle workers do.
 const IDLE_PACE: Duration = Duration::from_millis(500);
-/// Workers that are started together enrol within this of each other.
-const ENROLMENT_GAP: Duration = Duration::from_millis(300);
 const RATES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 
 pub struct Leader {
@@ -77,6 +77,7 @@ pub struct Leader {
     /// Members of the roster that the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
     enrolled_at: Option<Duration>,
+    /// When the pace was last announced, and what it was.
     paced: Option<(Duration, Duration)>,
     busy_at: Duration,
 }
@@ -125,24 +126,10 @@ pub enum Action {
     Confirm,
 }
 
-/// What every part of the leader works on.
-struct Cluster {
-    log: Log,
-    fleet: Fleet,
-    outbox: Outbox,
-    random: StdRng,
-    /// The job that is next to publish into each table in S3.
-    turns: BTreeMap<Url, JobId>,
-    advances: Advances,
-    began_at: Timestamp,
-}
-
 impl Leader {
     /// `catalog` must have every entry of earlier terms. Time counts from this call.
     pub fn new(settings: Settings, catalog: Catalog) -> Leader {
-        let (random, began_at) = (StdRng::seed_from_u64(settings.seed), settings.began_at);
         Leader {
-            settings,
             runs: BTreeMap::new(),
             custody: Custody::new(&catalog),
             tidying: Tidying::default(),
@@ -156,37 +143,9 @@ impl Leader {
             enrolled_at: None,
             paced: None,
             busy_at: Duration::ZERO,
-            cluster: Cluster {
-                log: Log::new(catalog),
-                fleet: Fleet::default(),
-                outbox: Outbox::default(),
-                random,
-                turns: BTreeMap::new(),
-                advances: Advances::default(),
-                began_at,
-            },
+            cluster: Cluster::new(catalog, &settings),
+            settings,
         }
-    }
-
-    /// Begins a session, in place of any other with the worker at that address.
-    pub fn welcome(&mut self, now: Duration, hello: Hello) -> WorkerId {
-        self.cluster.fleet.set_now(now);
-        let member =
-            Member { address: hello.address, site: hello.site, incarnation: hello.incarnation };
-        let roster = self.cluster.catalog().roster();
-        let known = roster.find(&member.address);
-        let worker = roster.id_for(&member.address);
-        if roster.get(worker) != Some(&member) {
-            tracing::info!(%worker, address = %member.address, "a worker has started");
-            self.cluster.log.apply_surely(Command::Enrol(member));
-        }
-        if known.is_none() {
-            self.enrolled_at = Some(now);
-            self.newcomers.push(worker);
-        }
-        self.end_session(worker);
-        self.greeted.insert(worker, hello.capacity);
-        worker
     }
 
     pub fn handle(&mut self, now: Duration, input: Input) {
@@ -222,14 +181,7 @@ impl Leader {
     fn tick(&mut self) {
         self.cluster.fleet.tick();
         self.gathering.tick(self.cluster.fleet.now());
-        for worker in self.cluster.outbox.sessions() {
-            // It would otherwise be sent orders without end. If it wakes, it will call again.
-            if self.cluster.fleet.state(worker) == WorkerState::Down {
-                tracing::warn!(%worker, address = %self.cluster.address(worker), "a worker is down");
-                self.end_session(worker);
-                self.cluster.outbox.push(Action::EndSession(worker));
-            }
-        }
+        self.hang_up_on_the_down();
         self.announce_peers();
         self.set_pace();
         self.review_runs();
@@ -255,134 +207,4 @@ impl Leader {
             outbox.broadcast(Order::Pace(pace));
         }
     }
-
-    fn begin_session(&mut self, worker: WorkerId, holdings: Holdings) {
-        let Some(capacity) = self.greeted.remove(&worker) else { return };
-        self.announce_peers();
-        let is_last = self.gathering.arrive(worker, self.cluster.fleet.now());
-        let cluster = &mut self.cluster;
-        cluster.fleet.connect(worker, capacity);
-        cluster.fleet.set_retiring(worker, !cluster.catalog().roster().stays(worker));
-        cluster.outbox.begin_session(worker);
-        cluster.outbox.order(worker, Order::Pace(cluster.fleet.pace()));
-        let everyone = cluster.catalog().roster().iter().map(|(member, _)| member);
-        cluster.outbox.order(worker, peers(cluster.log.catalog(), everyone.collect()));
-        if let Some(order) = cluster.catalog().seating().map(coordinators) {
-            cluster.outbox.order(worker, order);
-        }
-        cluster.log.show_mark(worker, &mut cluster.outbox);
-        self.custody.take_inventory(worker);
-        self.adopt(worker, holdings);
-        if is_last {
-            self.review_runs();
-        }
-    }
-
-    fn end_session(&mut self, worker: WorkerId) {
-        self.greeted.remove(&worker);
-        self.cluster.fleet.disconnect(worker);
-        self.cluster.outbox.end_session(worker);
-        self.custody.forget(worker);
-        self.proofs.remove(&worker);
-    }
-
-    fn announce_peers(&mut self) {
-        if !self.newcomers.is_empty() {
-            let order = peers(self.cluster.catalog(), std::mem::take(&mut self.newcomers));
-            self.cluster.outbox.broadcast(order);
-        }
-    }
-
-    /// Whether workers are still arriving, so that a job begun now would overlook some.
-    fn is_gathering(&self) -> bool {
-        let now = self.cluster.fleet.now();
-        let needed = if self.settings.one_copy { 1 } else { 2 };
-        let is_short = !self.gathering.is_complete() || self.cluster.fleet.live().count() < needed;
-        let is_growing = self.enrolled_at.is_some_and(|at| now < at + ENROLMENT_GAP);
-        (is_short && !self.gathering.has_ended()) || (is_growing && !self.settings.one_copy)
-    }
-
-    fn event(&mut self, worker: WorkerId, event: Event) {
-        let cluster = &mut self.cluster;
-        cluster.fleet.note_outcome(worker, &event);
-        match event {
-            Event::Heartbeat(heartbeat) => {
-                cluster.fleet.hear(worker, &heartbeat);
-                self.custody.hear(worker, &heartbeat, cluster);
-                for run in self.runs.values_mut() {
-                    match run {
-                        Run::Join(join) => join.hear(worker, &heartbeat, cluster),
-                        Run::Load(load) => load.hear(worker, &heartbeat, cluster),
-                        _ => {}
-                    }
-                }
-            }
-            Event::Job(job, event) => {
-                if let Some(run) = self.runs.get_mut(&job).and_then(Run::as_join) {
-                    run.handle(worker, event, cluster);
-                }
-            }
-            Event::Copied(segment, result) => match self.runs.get_mut(&segment.job) {
-                Some(Run::Join(join)) => join.copied(worker, segment, result, cluster),
-                Some(Run::Load(load)) => load.copied(worker, segment, result, cluster),
-                _ => self.custody.copied(worker, segment, result, cluster),
-            },
-            Event::Lost(segment) => self.lost(worker, segment),
-            Event::Answer(number, answer) => {
-                if let Some(topic) = cluster.outbox.answered(worker, number) {
-                    self.answer(worker, topic, answer);
-                }
-            }
-        }
-    }
-
-    fn lost(&mut self, worker: WorkerId, segment: SegmentId) {
-        self.proofs.entry(worker).or_default().remove(&segment);
-        // A request that was held up in the network can ask for an orphan that is rightly gone.
-        if self.cluster.catalog().credits(worker, segment) {
-            tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
-        }
-        match self.runs.get_mut(&segment.job) {
-            Some(Run::Join(join)) => join.lost(worker, segment, &mut self.cluster),
-            Some(Run::Load(load)) => load.lost(worker, &[segment]),
-            _ => self.custody.lost(worker, segment, &mut self.cluster),
-        }
-    }
-
-    fn answer(&mut self, worker: WorkerId, topic: Topic, answer: Answer) {
-        let cluster = &mut self.cluster;
-        match topic {
-            Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
-            Topic::Keep => {}
-            Topic::Tidy(job) => self.tidying.answer(worker, job, answer, cluster),
-            Topic::Sample(ticket, surveyed) => self.sampled(ticket, surveyed, answer),
-            Topic::Preview(ticket) => self.previewed(ticket, worker, answer),
-            Topic::Proof(asked) => self.proved(worker, asked, answer),
-            Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),
-            Topic::Inventory(credited) => {
-                for segment in self.custody.inventory(worker, credited, answer, cluster) {
-                    self.lost(worker, segment);
-                }
-            }
-            Topic::Job(job, subject) => {
-                if let Some(run) = self.runs.get_mut(&job) {
-                    run.answer(worker, subject, answer, cluster);
-                }
-            }
-        }
-    }
-}
-
-impl Cluster {
-    fn catalog(&self) -> &Catalog {
-        self.log.catalog()
-    }
-
-    fn address(&self, worker: WorkerId) -> Address {
-        self.catalog().roster()[worker].address.clone()
-    }
-}
-
-fn peers(catalog: &Catalog, workers: Vec<WorkerId>) -> Order {
-    Order::Peers(workers.into_iter().map(|id| (id, catalog.roster()[id].address.clone())).collect())
 }

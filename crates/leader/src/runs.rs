@@ -1,7 +1,6 @@
 //! Starts and stops the work for each job that the catalog says is running.
 
-use lazyjoin_catalog::Command;
-use lazyjoin_model::{Failure, JobId, Url, Work, WorkerId};
+use lazyjoin_model::{JobId, Url, Work, WorkerId};
 use lazyjoin_protocol::session::{Answer, Holdings, Order};
 
 use crate::attach::Attach;
@@ -89,7 +88,7 @@ impl Leader {
             let name = run.as_join().map(|join| join.name.as_str());
             tracing::info!(%job, name, "a job has ended");
             if let Run::Join(join) = run {
-                join.end_history(&mut self.cluster);
+                join.end_chronicle(&mut self.cluster);
                 self.cluster.outbox.broadcast(Order::Close(*job));
                 for rival in self.runs.values_mut() {
                     if let Run::Join(rival) = rival {
@@ -122,7 +121,7 @@ impl Leader {
             } else if let Run::Join(join) = run
                 && self.cluster.catalog().jobs().intent(job).is_some()
             {
-                join.end_history(&mut self.cluster);
+                join.end_chronicle(&mut self.cluster);
                 let intent = self.cluster.catalog().jobs().intent(job).expect("it was just seen");
                 self.cluster.outbox.broadcast(Order::Close(job));
                 *run = Run::Publishing(Publishing::new(job, intent, &self.cluster));
@@ -200,27 +199,6 @@ impl Leader {
         for holdings in held {
             self.cluster.outbox.order(worker, Order::Close(holdings.job));
             self.custody.sweep_soon(holdings.job, worker, &self.cluster);
-        }
-    }
-}
-
-impl Cluster {
-    /// Does nothing if the job has ended, or is bound to publish.
-    pub(crate) fn fail(&mut self, job: JobId, failure: Failure) {
-        let jobs = self.catalog().jobs();
-        if let Some(running) = jobs.running(job).filter(|_| jobs.intent(job).is_none()) {
-            tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
-            self.log.apply_surely(Command::Fail(job, failure));
-        }
-    }
-
-    /// Applies a command that ends the job, one way or the other.
-    pub(crate) fn conclude(&mut self, job: JobId, command: Command) {
-        match self.log.apply(command) {
-            Ok(()) => {}
-            // Another job has made the table in the meantime.
-            Err(lazyjoin_catalog::Denial::Request(failure)) => self.fail(job, failure),
-            Err(denial) => unreachable!("job {job} was checked beforehand: {denial}"),
         }
     }
 }

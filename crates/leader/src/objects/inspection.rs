@@ -101,7 +101,7 @@ impl Join {
         }
         drop(segments);
         tracing::info!(%job, table = %inspection.table, intent.version, "a job is bound to publish");
-        let summary = Box::new(self.record.summary(&self.schedule, view));
+        let summary = Box::new(self.figures.summary(&self.schedule, view));
         cluster.conclude(job, Command::Intend { job, intent, summary });
     }
 }

@@ -1,7 +1,7 @@
 //! Progress inside one scan or one join, which may well outlast the patience.
 //!
-//! Each piece of work has a high-water mark: the most steps that any attempt at it has taken. Only
-//! steps beyond that are progress. An attempt that is doomed passes the mark now and then by chance,
+//! Each piece of work has a *high water*: the most steps that any attempt at it has taken. Only
+//! steps beyond that are progress. An attempt that is doomed passes it now and then by chance,
 //! so it must also stay beyond it for a while.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,25 +10,25 @@ use std::time::Duration;
 use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
 
 #[derive(Default)]
-pub(crate) struct Marks {
+pub(super) struct HighWaters {
     /// Steps compare only on one worker, and a split has few holders.
-    scans: BTreeMap<(SplitId, WorkerId), Mark>,
+    scans: BTreeMap<(SplitId, WorkerId), HighWater>,
     failed_scans: BTreeSet<(SplitId, WorkerId)>,
     /// By first partition, so that a new claim is held against its neighbours only.
-    joins: BTreeMap<u32, BTreeMap<SegmentId, (Cover, Mark)>>,
+    joins: BTreeMap<u32, BTreeMap<SegmentId, (Cover, HighWater)>>,
     partitions_max: u32,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Mark {
+pub(super) struct HighWater {
     steps_max: u64,
-    /// The steps of the present attempt, and since when it has been setting the mark.
+    /// The steps of the present attempt, and since when it has been the furthest.
     steps: u64,
     passed_at: Option<Duration>,
 }
 
-impl Marks {
-    pub fn of_scan(&mut self, split: SplitId, worker: WorkerId) -> &mut Mark {
+impl HighWaters {
+    pub fn of_scan(&mut self, split: SplitId, worker: WorkerId) -> &mut HighWater {
         self.scans.entry((split, worker)).or_default()
     }
 
@@ -36,30 +36,31 @@ impl Marks {
         self.failed_scans.insert((split, worker));
     }
 
-    /// The marks of the scans that have failed, and no others.
-    pub fn into_failures(self) -> Marks {
-        let Marks { mut scans, failed_scans, .. } = self;
+    /// Those of the scans that have failed, and no others.
+    pub fn into_failures(self) -> HighWaters {
+        let HighWaters { mut scans, failed_scans, .. } = self;
         scans.retain(|scan, _| failed_scans.contains(scan));
-        Marks { scans, failed_scans, ..Marks::default() }
+        HighWaters { scans, failed_scans, ..HighWaters::default() }
     }
 
-    /// A new claim inherits the marks of all that had any of its cells.
-    pub fn of_join(&mut self, claim: SegmentId, cover: Cover) -> &mut Mark {
-        let mut first = Mark::default();
+    /// A new claim inherits the highest of all that had any of its cells.
+    pub fn of_join(&mut self, claim: SegmentId, cover: Cover) -> &mut HighWater {
+        let mut first = HighWater::default();
         let Span { start, end } = cover.partitions;
         if !self.joins.get(&start).is_some_and(|claims| claims.contains_key(&claim)) {
             let near = self.joins.range(start.saturating_sub(self.partitions_max)..end);
             let near = near.flat_map(|(_, claims)| claims.values());
             let earlier = near.filter(|(other, _)| other.overlaps(cover));
-            first.steps_max = earlier.map(|(_, mark)| mark.steps_max).max().unwrap_or(0);
+            first.steps_max =
+                earlier.map(|(_, high_water)| high_water.steps_max).max().unwrap_or(0);
             self.partitions_max = self.partitions_max.max(cover.partitions.len());
         }
         &mut self.joins.entry(start).or_default().entry(claim).or_insert((cover, first)).1
     }
 }
 
-impl Mark {
-    /// If these steps set the mark, returns for how long this attempt has been setting it.
+impl HighWater {
+    /// If these steps are the most yet, returns for how long this attempt has been the furthest.
     pub fn note(&mut self, steps: u64, now: Duration) -> Option<Duration> {
         if steps < std::mem::replace(&mut self.steps, steps) {
             self.passed_at = None;
@@ -77,7 +78,7 @@ mod tests {
 
     use super::*;
 
-    /// The last of 1,000 seconds in which an attempt had been setting the mark for 20.
+    /// The last of 1,000 seconds in which an attempt had been the furthest for 20.
     fn last_progress(mut note: impl FnMut(u64, Duration) -> Option<Duration>) -> Option<u64> {
         let lasts = |&second: &u64| {
             note(second, Duration::from_secs(second)) >= Some(Duration::from_secs(20))
@@ -86,8 +87,8 @@ mod tests {
     }
 
     fn of_one_scan(steps_at: impl Fn(u64) -> u64) -> Option<u64> {
-        let mut mark = Mark::default();
-        last_progress(|second, now| mark.note(steps_at(second), now))
+        let mut high_water = HighWater::default();
+        last_progress(|second, now| high_water.note(steps_at(second), now))
     }
 
     #[test]
@@ -102,14 +103,14 @@ mod tests {
     }
 
     #[test]
-    fn a_join_is_held_to_the_mark_of_its_cells_whatever_its_claim() {
+    fn a_join_is_held_to_the_high_water_of_its_cells_whatever_its_claim() {
         let last_with = |partition_of: fn(u64) -> u32| {
-            let mut marks = Marks::default();
+            let mut high_waters = HighWaters::default();
             last_progress(|second, now| {
                 let claim = SegmentId { job: JobId(0), serial: second / 100 };
                 let partitions = Span::single(partition_of(claim.serial));
                 let cover = Cover { partitions, splits: Sides::from_fn(|_| Span::single(0)) };
-                marks.of_join(claim, cover).note(second % 100, now)
+                high_waters.of_join(claim, cover).note(second % 100, now)
             })
         };
         assert_eq!(last_with(|_| 0), Some(99));

@@ -1,5 +1,12 @@
 //! A running join: connects its schedule to the ledger and to the workers.
 
+mod chronicling;
+mod commit;
+mod headway;
+mod high_water;
+mod patience;
+mod summary;
+
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Command, Denial};
@@ -11,11 +18,12 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Brief, Heartbeat, JobEvent, JobHoldings, Order};
 use rand::Rng;
 
+use self::commit::Committer;
+pub(crate) use self::patience::Advances;
+use self::patience::Evidence;
+use self::summary::Figures;
 use crate::Cluster;
-use crate::commit::Committer;
 use crate::objects::Inspection;
-use crate::patience::Evidence;
-use crate::summary::Record;
 use crate::watch::Watch;
 
 /// Every serial of a job that is being redone is at least this, and every earlier one is less.
@@ -30,15 +38,15 @@ pub(crate) struct Join {
     pub job: JobId,
     pub name: String,
     policy: Policy,
-    pub brief: Arc<Brief>,
+    brief: Arc<Brief>,
     pub schedule: Schedule,
-    pub committer: Committer,
+    committer: Committer,
     /// The last step of a join into S3, in place of the committer's.
     pub inspection: Option<Inspection>,
-    pub record: Record,
+    pub figures: Figures,
     pub chronicler: Chronicler,
     pub watch: Watch,
-    pub evidence: Evidence,
+    evidence: Evidence,
     /// How often the ledger has gained.
     gains: usize,
 }
@@ -49,17 +57,17 @@ impl Join {
         let (Work::Join(request), Some(join)) = (&running.request.work, &running.join) else {
             unreachable!("the job is a join")
         };
-        let tables = cluster.view(job).expect("it is running").tables;
+        let view = cluster.view(job).expect("it is running");
         let brief = Arc::new(Brief {
             job,
             spec: request.spec.clone(),
-            schemas: tables.map(|t| t.schema.clone()),
+            schemas: view.tables.map(|table| table.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
             destination: running.request.destination(),
             big_side: join.plan.estimates.big_side(),
         });
-        let segments = cluster.view(job).expect("it is running").ledger.segments().len();
+        let segments = view.ledger.segments().len();
         let (home, popular) = (brief.partitioning.home(), brief.partitioning.popular.len());
         let name = running.request.name.clone();
         tracing::info!(%job, name, extent = ?brief.extent, ?home, popular, %policy, segments, "a join starts");
@@ -72,7 +80,7 @@ impl Join {
             committer: Committer::default(),
             inspection: None,
             chronicler: cluster.chronicler(job),
-            record: Record::new(watch.started_at),
+            figures: Figures::new(watch.started_at),
             watch,
             evidence: Evidence::default(),
             gains: 0,
@@ -111,7 +119,7 @@ impl Join {
 
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.drive(cluster, Schedule::review);
-        self.keep_history(cluster);
+        self.keep_chronicle(cluster);
         self.try_commit(cluster);
         self.review_patience(cluster);
     }
@@ -122,14 +130,14 @@ impl Join {
         self.schedule.hear(worker, heartbeat, view);
         self.count_flows(worker, heartbeat, view);
         if let Some(&(_, traffic)) = heartbeat.traffic.iter().find(|(job, _)| *job == self.job) {
-            self.record.note_traffic(worker, traffic);
+            self.figures.note_traffic(worker, traffic);
         }
     }
 
     pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
         tracing::trace!(%worker, ?event);
         self.hear_event(worker, &event, cluster);
-        self.record.note_event(&event, cluster.fleet.now());
+        self.figures.note_event(&event, cluster.fleet.now());
         self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
     }
 
@@ -188,7 +196,7 @@ impl Join {
     fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
         let is_totals = matches!(entry, Entry::Totals(..));
         let is_gain = is_totals || matches!(entry, Entry::Accept(..) | Entry::AddCopy(..));
-        self.record.note_entry(&entry, cluster.fleet.now());
+        self.figures.note_entry(&entry, cluster.fleet.now());
         self.gains += usize::from(matches!(entry, Entry::Accept(..) | Entry::AddCopy(..)));
         cluster.log.apply(Command::Enter(self.job, entry))?;
 
@@ -225,32 +233,4 @@ fn new_schedule(job: JobId, how: How, policy: Policy, cluster: &mut Cluster) -> 
     let floor = if join.ledger.was_redone() { REDO_SERIAL_MIN } else { 0 };
     let view = cluster.view(job).expect("the join is running");
     Schedule::new(job, &join.plan, how, policy, floor + block * SERIALS_PER_SCHEDULE, view)
-}
-
-impl Cluster {
-    /// Absent once the join has ended.
-    pub(crate) fn view(&self, job: JobId) -> Option<View<'_>> {
-        let catalog = self.catalog();
-        let join = catalog.jobs().join(job)?;
-        let table = |&input| &catalog.tables().version(input).expect("inputs are kept").table;
-        Some(View {
-            fleet: &self.fleet,
-            roster: catalog.roster(),
-            ledger: &join.ledger,
-            tables: join.plan.inputs.map(table),
-        })
-    }
-
-    /// For the steps that concern no job in particular.
-    pub(crate) fn carry_out(&mut self, step: Step) {
-        match step {
-            Step::Order(worker, order) => self.outbox.order(worker, order),
-            Step::Broadcast(order) => self.outbox.broadcast(order),
-            Step::Strike(worker, fault) => {
-                tracing::info!(%worker, fault, "a worker gets no new work for a while");
-                self.fleet.strike(worker, fault);
-            }
-            Step::Enter(_) | Step::Fail(_) => unreachable!("only a join takes these steps"),
-        }
-    }
 }

@@ -12,8 +12,8 @@ use lazyjoin_model::{FileFacts, SegmentId, WorkerId};
 use lazyjoin_placement::View;
 use lazyjoin_protocol::session::{Answer, Question};
 
+use super::Join;
 use crate::Cluster;
-use crate::join::Join;
 use crate::outbox::{Subject, Topic};
 
 const DOUBT_AFTER: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ const ATTEMPT_GAP: Duration = Duration::from_millis(50);
 const ATTEMPT_GAP_PER_SEGMENT: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
-pub(crate) struct Committer {
+pub(super) struct Committer {
     confirmations: Confirmations,
     /// The holders that owe an answer, and since when.
     asked: BTreeMap<WorkerId, Duration>,
@@ -74,7 +74,7 @@ impl Join {
             }
             Ok(_) => {
                 let confirmations = committer.confirmations.clone();
-                let mut summary = Box::new(self.record.summary(&self.schedule, view));
+                let mut summary = Box::new(self.figures.summary(&self.schedule, view));
                 summary.warnings.extend(self.missed_deadline(cluster));
                 cluster.conclude(job, Command::Commit { job, confirmations, summary });
             }

@@ -9,16 +9,16 @@ use lazyjoin_placement::{Schedule, View};
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::JobEvent;
 
-pub(crate) struct Record {
+pub(crate) struct Figures {
     started_at: Duration,
     phases: Phases,
     /// What each worker reported before it last restarted, and since.
     traffic: BTreeMap<WorkerId, (Traffic, Traffic)>,
 }
 
-impl Record {
-    pub fn new(started_at: Duration) -> Record {
-        Record { started_at, phases: Phases::default(), traffic: BTreeMap::new() }
+impl Figures {
+    pub fn new(started_at: Duration) -> Figures {
+        Figures { started_at, phases: Phases::default(), traffic: BTreeMap::new() }
     }
 
     pub fn note_event(&mut self, event: &JobEvent, now: Duration) {

@@ -10,17 +10,13 @@ use lazyjoin_placement::{Fleet, View};
 use lazyjoin_protocol::client::{Direction, Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
 
+use super::Join;
 use crate::Cluster;
-use crate::join::Join;
 
 /// Longer than any gap between heartbeats.
-const MARK_FRESH_FOR: Duration = Duration::from_secs(3);
+const RISE_FRESH_FOR: Duration = Duration::from_secs(3);
 
 impl Cluster {
-    pub(crate) fn timestamp(&self) -> Timestamp {
-        self.began_at + self.fleet.now()
-    }
-
     pub(crate) fn chronicler(&self, job: JobId) -> Chronicler {
         let (catalog, now) = (self.catalog(), self.timestamp());
         let saved = catalog.annals().get(job).cloned();
@@ -51,7 +47,7 @@ impl Join {
         }
     }
 
-    pub(crate) fn keep_history(&mut self, cluster: &mut Cluster) {
+    pub(crate) fn keep_chronicle(&mut self, cluster: &mut Cluster) {
         let now = cluster.timestamp();
         let Some(view) = cluster.view(self.job) else { return };
         if self.chronicler.is_look_due(now) {
@@ -63,7 +59,7 @@ impl Join {
     }
 
     /// For a join that has just ended, or has only to publish its result in S3.
-    pub(crate) fn end_history(&mut self, cluster: &mut Cluster) {
+    pub(crate) fn end_chronicle(&mut self, cluster: &mut Cluster) {
         let (now, fraction) = (cluster.timestamp(), self.chronicler.chronicle().fraction());
         let look = self.look_at_cluster(&cluster.fleet, cluster.catalog().roster());
         self.chronicler.look(now, &Look { fraction, ..look });
@@ -82,8 +78,8 @@ impl Join {
             is_scanning: progress.phase == Phase::Scanning,
             is_computing: self
                 .evidence
-                .marked_at
-                .is_some_and(|at| view.fleet.now() < at + MARK_FRESH_FOR),
+                .risen_at
+                .is_some_and(|at| view.fleet.now() < at + RISE_FRESH_FOR),
             time_left: progress.time_left,
             hot_partitions: self.schedule.hot_partitions(view),
             ..self.look_at_cluster(view.fleet, view.roster)
@@ -106,7 +102,7 @@ impl Join {
         });
         Look {
             moves: self.schedule.moves(),
-            traffic: self.record.traffic(),
+            traffic: self.figures.traffic(),
             typical_bytes_per_second: fleet.typical_rate(),
             workers: workers.collect(),
             addresses,

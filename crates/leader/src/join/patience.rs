@@ -10,21 +10,21 @@ use lazyjoin_model::{JobId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Computation, Heartbeat, JobEvent};
 
+use super::Join;
+use super::headway::Headway;
+use super::high_water::HighWaters;
 use crate::Cluster;
-use crate::join::Join;
-use crate::marks::Marks;
-use crate::watch::Headway;
 
-/// Two heartbeats at the slowest pace. Any longer, and doomed attempts that each set a mark and end
-/// could put off the failure between them.
+/// Two heartbeats at the slowest pace. Any longer, and doomed attempts that each get a little
+/// further and end could put off the failure between them.
 const PROMISING_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Evidence {
+pub(super) struct Evidence {
     headway: Headway,
-    marks: Marks,
-    /// When a scan or a join last set a mark, which may yet turn out to be progress.
-    pub marked_at: Option<Duration>,
+    high_waters: HighWaters,
+    /// When a scan or a join last passed its high water, which may yet turn out to be progress.
+    pub risen_at: Option<Duration>,
     gained_at: Duration,
     /// At each, the count of steps starts afresh, through no fault of anyone.
     milestones: u64,
@@ -57,13 +57,13 @@ impl Join {
 
     /// That one split has been scanned is no reason to think better of a scan that failed.
     pub fn note_totals(&mut self, cluster: &mut Cluster) {
-        let failures = std::mem::take(&mut self.evidence.marks).into_failures();
+        let failures = std::mem::take(&mut self.evidence.high_waters).into_failures();
         self.note_gain(cluster);
-        self.evidence.marks = failures;
+        self.evidence.high_waters = failures;
     }
 
     pub fn forget_records(&mut self) {
-        (self.evidence.headway, self.evidence.marks) = Default::default();
+        (self.evidence.headway, self.evidence.high_waters) = Default::default();
     }
 
     fn advance(&mut self, at: Duration, cluster: &mut Cluster) {
@@ -82,7 +82,7 @@ impl Join {
             self.advance(at, cluster);
         }
         let is_promising = self.evidence.headway.is_record(steps)
-            || self.evidence.marked_at.is_some_and(|at| now < at + spell.min(PROMISING_FOR));
+            || self.evidence.risen_at.is_some_and(|at| now < at + spell.min(PROMISING_FOR));
         if self.watch.has_expired(cluster) && !is_promising {
             let view = cluster.view(self.job).expect("it is running");
             let mut obstacles = self.schedule.obstacles(view);
@@ -98,18 +98,18 @@ impl Join {
     pub fn hear_progress(&mut self, worker: WorkerId, beat: &Heartbeat, cluster: &mut Cluster) {
         let (job, now, spell) = (self.job, cluster.fleet.now(), self.watch.spell());
         // A beat that was on its way as the window narrowed tells of scans that have been dropped.
-        // Their steps would be a mark that the new scans could not reach within the patience.
+        // Their steps would be more than the new scans could reach within the patience.
         let is_fresh = now >= self.evidence.gained_at + spell.min(PROMISING_FOR);
         for &(what, steps) in beat.computing.iter().filter(|it| is_fresh && it.0.job() == job) {
-            let mark = match what {
-                Computation::Scan(_, split) => self.evidence.marks.of_scan(split, worker),
+            let high_water = match what {
+                Computation::Scan(_, split) => self.evidence.high_waters.of_scan(split, worker),
                 Computation::Join(claim) => match self.schedule.cover_of(claim) {
-                    Some(cover) => self.evidence.marks.of_join(claim, cover),
+                    Some(cover) => self.evidence.high_waters.of_join(claim, cover),
                     None => continue,
                 },
             };
-            let Some(lasted) = mark.note(steps, now) else { continue };
-            self.evidence.marked_at = Some(now);
+            let Some(lasted) = high_water.note(steps, now) else { continue };
+            self.evidence.risen_at = Some(now);
             if lasted >= spell {
                 self.advance(now, cluster);
             }
@@ -125,7 +125,7 @@ impl Join {
     pub fn hear_event(&mut self, worker: WorkerId, event: &JobEvent, cluster: &Cluster) {
         use JobEvent::{ClaimFailed, ScanFailed};
         if let ScanFailed(split, _) = event {
-            self.evidence.marks.note_failed_scan(*split, worker);
+            self.evidence.high_waters.note_failed_scan(*split, worker);
         }
         // Scratch is shared too, and is given back when the other job ends.
         if let ScanFailed(_, Fault::ScratchFull) | ClaimFailed(_, Fault::ScratchFull) = event {

@@ -1,0 +1,66 @@
+//! Progress of a whole join that its ledger does not show yet.
+//!
+//! Work that fails and is tried again makes the count of steps rise and fall, and now and then sets
+//! a record by chance. So a record counts only once it has stood for a whole spell of time.
+
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct Headway {
+    spell: Option<Spell>,
+    /// The highest count in the last spell, and in all those before it.
+    last_high: f64,
+    record: f64,
+}
+
+struct Spell {
+    began_at: Duration,
+    low: f64,
+    high: f64,
+}
+
+impl Headway {
+    /// Whether this count may yet turn out to be progress.
+    pub fn is_record(&self, steps: f64) -> bool {
+        steps > self.record
+    }
+
+    /// Returns when a record was set, once that has stood for `lasting`.
+    pub fn note(&mut self, steps: f64, now: Duration, lasting: Duration) -> Option<Duration> {
+        let spell = self.spell.get_or_insert(Spell { began_at: now, low: steps, high: steps });
+        (spell.low, spell.high) = (spell.low.min(steps), spell.high.max(steps));
+        let Spell { began_at, low, high } =
+            self.spell.take_if(|it| now - it.began_at >= lasting)?;
+        let has_stood = low > self.record;
+        self.record = self.record.max(std::mem::replace(&mut self.last_high, high));
+        has_stood.then_some(began_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::JobId;
+
+    use super::*;
+    use crate::watch::Watch;
+
+    /// When a job with 100 s of patience last advanced, after 1,000 s of these steps.
+    fn advanced_at_seconds(steps_at: impl Fn(u64) -> u64) -> u64 {
+        let spell = Watch::new(JobId(0), Duration::from_secs(100), Duration::ZERO).spell();
+        let mut headway = Headway::default();
+        let note =
+            |second| headway.note(steps_at(second) as f64, Duration::from_secs(second), spell);
+        (0..1000).filter_map(note).max().unwrap_or_default().as_secs()
+    }
+
+    #[test]
+    fn work_that_creeps_or_comes_in_bursts_is_progress() {
+        assert!(advanced_at_seconds(|second| second) > 950);
+        assert!(advanced_at_seconds(|second| second / 70) > 900);
+    }
+
+    #[test]
+    fn work_that_is_thrown_away_is_not_progress_even_if_each_try_gets_further() {
+        assert!(advanced_at_seconds(|second| 5 + second % 7 * second) < 50);
+    }
+}
