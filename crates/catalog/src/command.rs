@@ -106,10 +106,13 @@ impl Command {
     /// Whether a client may be told of it, or data deleted because of it. Such a command must
     /// outlast any accident of the coordinators' disks, so workers witness it first.
     pub fn is_momentous(&self) -> bool {
-        use Command::{Commit, Drop, Fail, Intend, Lead, Publish, Settle};
-        matches!(self, Lead | Commit { .. } | Publish { .. } | Fail(..) | Drop { .. })
-            || matches!(self, Intend { .. } | Settle { .. })
-            || matches!(self, Command::SetRetiring(..) | Command::Retire(_) | Command::Reseat(_))
+        use Command::*;
+        match self {
+            Lead | SetRetiring(..) | Retire(_) | Reseat(_) | Drop { .. } => true,
+            Commit { .. } | Publish { .. } | Fail(..) | Intend { .. } | Settle { .. } => true,
+            HandOver | Enrol(_) | Submit { .. } | Enter(..) | SetHolder { .. } => false,
+            Tidied(_) | Chronicle { .. } => false,
+        }
     }
 }
 

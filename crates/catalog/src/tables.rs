@@ -47,6 +47,11 @@ impl Version {
         Ok(version)
     }
 
+    /// Whether its files are in the workers' own stores.
+    pub fn is_stored(&self) -> bool {
+        self.redundancy.is_some()
+    }
+
     pub fn stored(&self, segment: SegmentId) -> Option<&TableFile> {
         Some(&self.table.files[self.position(segment)?])
     }
@@ -63,6 +68,11 @@ impl Tables {
 
     pub fn all_named(&self) -> impl Iterator<Item = (&str, &Version)> {
         self.names.iter().map(|(name, job)| (name.as_str(), &self.versions[job]))
+    }
+
+    /// A version that was replaced or dropped has none.
+    pub fn name_of(&self, version: JobId) -> Option<&str> {
+        self.names.iter().find(|&(_, &job)| job == version).map(|(name, _)| name.as_str())
     }
 
     pub fn version(&self, job: JobId) -> Option<&Version> {

@@ -103,14 +103,14 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     node.term.send_replace(Some(Term { cluster, number: term, calls: sender }));
 
     let lane = node.quorum_lane.handle();
-    let (mut errands, mut batch, mut tick_at) = (JoinSet::new(), Vec::new(), Instant::now());
+    let (mut awaited, mut taken, mut tick_at) = (JoinSet::new(), Vec::new(), Instant::now());
     loop {
         for action in shell.leader.take_actions() {
             match action {
                 Action::Log(batch) => {
-                    drop(errands.spawn_on(log(node.quorum.clone(), term, batch), lane))
+                    drop(awaited.spawn_on(log(node.quorum.clone(), term, batch), lane))
                 }
-                Action::Confirm => drop(errands.spawn_on(confirm(node.quorum.clone(), term), lane)),
+                Action::Confirm => drop(awaited.spawn_on(confirm(node.quorum.clone(), term), lane)),
                 Action::Order(worker, order) => shell.send(worker, order),
                 Action::EndSession(worker) => drop(shell.lines.remove(&worker)),
                 Action::Reply(ticket, reply) => shell.reply(ticket, *reply),
@@ -125,9 +125,9 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
                 }
                 tick_at = Instant::now() + shell.leader.tick_interval();
             }
-            Some(input) = errands.join_next() => shell.handle(input.expect("an errand panicked")),
-            _ = calls.recv_many(&mut batch, CALLS_AT_ONCE_MAX) => {
-                batch.drain(..).for_each(|call| shell.take(call));
+            Some(input) = awaited.join_next() => shell.handle(input.expect("a call on the quorum panicked")),
+            _ = calls.recv_many(&mut taken, CALLS_AT_ONCE_MAX) => {
+                taken.drain(..).for_each(|call| shell.take(call));
             }
         }
     }

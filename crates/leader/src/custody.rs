@@ -7,30 +7,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command};
-use lazyjoin_model::{Checksum, JobId, Location, Policy, SegmentId, WorkerId};
-use lazyjoin_placement::{Copies, Shares, Step};
+use lazyjoin_model::{Checksum, JobId, SegmentId, WorkerId};
+use lazyjoin_placement::Step;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::WorkerState;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question};
 
 use crate::outbox::Topic;
+use crate::repairs::Repairs;
 use crate::{Action, Cluster};
 
 /// Time for the workers to stop an ended job's claims, whose segments would else be overlooked.
 const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const REPAIR_REVIEW_GAP: Duration = Duration::from_millis(500);
-/// Few enough to leave most of each link to running jobs.
-const REPAIRS_PER_WORKER: usize = 3;
 
 pub(crate) struct Custody {
     /// The workers that have listed their store in their present session.
     shown: BTreeSet<WorkerId>,
     inventories_due: BTreeSet<WorkerId>,
-    repairs: Copies,
+    repairs: Repairs,
     repairs_reviewed_at: Duration,
-    /// The tables, and the workers whose copies did not count, when no file was last short. Going
-    /// through all files again can wait until one of those changes, or a copy is lost.
-    settled: Option<(Vec<JobId>, Vec<WorkerId>)>,
     newest_tombstone: Option<JobId>,
     /// When each worker is due to list what it has of a job.
     sweeps: BTreeMap<(JobId, WorkerId), Duration>,
@@ -42,9 +37,8 @@ impl Custody {
         Custody {
             shown: BTreeSet::new(),
             inventories_due: BTreeSet::new(),
-            repairs: Copies::default(),
+            repairs: Repairs::default(),
             repairs_reviewed_at: Duration::ZERO,
-            settled: None,
             newest_tombstone: catalog.tables().tombstones().next_back(),
             sweeps: BTreeMap::new(),
         }
@@ -55,13 +49,13 @@ impl Custody {
     }
 
     pub fn is_repairing(&self) -> bool {
-        self.repairs.wanted().len() > 0
+        self.repairs.copies.wanted().len() > 0
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
-        self.settled = None;
         self.shown.remove(&worker);
-        self.repairs.forget(worker);
+        self.repairs.copies.forget(worker);
+        self.repairs.unsettle();
     }
 
     /// Has the worker list its store, at the next review.
@@ -151,63 +145,12 @@ impl Custody {
     }
 
     fn repair(&mut self, cluster: &mut Cluster) {
-        let (catalog, fleet, mut steps) = (cluster.catalog(), &cluster.fleet, Vec::new());
-        // A worker that is only silent, or has yet to list its store, most likely has its copies.
-        let counts = |&holder: &WorkerId| {
-            fleet.state(holder) != WorkerState::Down && !fleet.is_disk_stalled(holder)
-        };
-        let workers = catalog.roster().iter().map(|(worker, _)| worker);
-        let uncounted =
-            workers.filter(|worker| !counts(worker) || !catalog.roster().stays(*worker));
-        let versions = catalog.tables().versions().map(|version| version.table.job);
-        let standing = Some((versions.collect(), uncounted.collect()));
-        if self.settled == standing {
-            return;
-        }
-        self.settled = standing;
-        let mut short = BTreeMap::new();
-        for version in catalog.tables().versions() {
-            let Some(redundancy) = version.redundancy else { continue };
-            for file in &version.table.files {
-                let holders = || file.holders.iter().copied().filter(counts);
-                let staying = || holders().filter(|&holder| catalog.roster().stays(holder));
-                if let Location::Store(segment) = file.location
-                    && !catalog.roster().spreads(redundancy, staying())
-                {
-                    self.settled = None;
-                    if !holders().any(|holder| fleet.delivers(holder)) {
-                        continue;
-                    }
-                    // The holders that stay are many, so the leaver's one link is not waited for.
-                    let sources = match staying().any(|holder| fleet.delivers(holder)) {
-                        true => Vec::from_iter(staying()),
-                        false => Vec::from_iter(holders()),
-                    };
-                    if let Some(leaver) = holders().find(|&it| !catalog.roster().stays(it)) {
-                        self.repairs.turn_to(segment, leaver, fleet, &mut steps);
-                    }
-                    short.insert(segment, (file.facts, redundancy, sources));
-                }
-            }
-        }
-        for segment in Vec::from_iter(self.repairs.wanted()) {
-            if !short.contains_key(&segment) || self.repairs.is_hopeless(segment) {
-                self.repairs.end(segment, None, &mut steps);
-                short.remove(&segment);
-            }
-        }
-        let repairs_max = REPAIRS_PER_WORKER * fleet.live().count();
-        for (segment, (facts, redundancy, holders)) in short {
-            if self.repairs.is_wanted(segment) || self.repairs.wanted().len() < repairs_max {
-                self.repairs.want(segment, facts, redundancy, holders);
-            }
-        }
-        self.repairs.review(fleet, catalog.roster(), &Shares::new(Policy::Lazy), &mut steps);
+        let steps = self.repairs.review(cluster);
         self.carry_out(steps, cluster);
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
-        self.repairs.hear(worker, heartbeat, cluster.fleet.now());
+        self.repairs.copies.hear(worker, heartbeat, cluster.fleet.now());
     }
 
     pub fn copied(
@@ -229,12 +172,12 @@ impl Custody {
             // The file may be there, and only its sync have failed.
             self.sweep_soon(segment.job, worker, cluster);
         }
-        self.repairs.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
+        self.repairs.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
         self.carry_out(steps, cluster);
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
-        self.settled = None;
+        self.repairs.unsettle();
         cluster.log.apply_surely(Command::SetHolder { segment, worker, holds: false });
     }
 

@@ -211,9 +211,8 @@ impl Leader {
     }
 
     fn explain_stranding(&self, version: &Version, file: &TableFile) -> String {
-        let mut named = self.cluster.catalog().tables().all_named();
-        let table = match named.find(|(_, it)| it.table.job == version.table.job) {
-            Some((name, _)) => format!("table `{name}`"),
+        let table = match self.cluster.catalog().tables().name_of(version.table.job) {
+            Some(name) => format!("table `{name}`"),
             None => "a table that a join is reading".into(),
         };
         let is_down = |&holder: &WorkerId| self.cluster.fleet.state(holder) == WorkerState::Down;

@@ -31,6 +31,7 @@ mod objects;
 mod outbox;
 mod overview;
 mod planning;
+mod repairs;
 mod requests;
 mod runs;
 mod sessions;

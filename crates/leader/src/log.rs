@@ -232,10 +232,9 @@ impl Log {
     /// With a manifest beside its data, even the loss of every coordinator's disk leaves the table
     /// there to be found.
     fn keep_manifest(&self, job: JobId, fleet: &Fleet, outbox: &mut Outbox) -> Vec<WorkerId> {
-        let stored = self.catalog.tables().version(job).filter(|it| it.redundancy.is_some());
+        let stored = self.catalog.tables().version(job).filter(|it| it.is_stored());
         let Some(version) = stored else { return Vec::new() };
-        let name = self.catalog.tables().all_named().find(|(_, it)| it.table.job == job);
-        let name = name.map(|(name, _)| name);
+        let name = self.catalog.tables().name_of(job);
         let workers = self.catalog.roster().addresses().collect();
         let manifest = serde_json::to_string(&Manifest { name, table: &version.table, workers });
         let manifest: Arc<str> = manifest.expect("a manifest has no maps").into();

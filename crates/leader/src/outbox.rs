@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_ledger::Revision;
-use lazyjoin_model::{JobId, SegmentId, Side, WorkerId};
+use lazyjoin_model::{JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Order, Question};
 
+use crate::planning::Asked;
 use crate::{Action, Ticket};
 
 #[derive(Default)]
@@ -22,9 +23,8 @@ pub(crate) enum Topic {
     /// The mark covers the log up to this sequence.
     Witness(u64),
     Keep,
-    /// For the request that waits under this ticket.
-    /// With the side, for a survey.
-    Sample(Ticket, Option<Side>),
+    /// For the plan of the request that waits under this ticket.
+    Plan(Ticket, Asked),
     /// For the dry run that waits under this ticket, about its table in S3.
     Preview(Ticket),
     /// With the copies that the worker was credited with when it was asked.

@@ -42,6 +42,13 @@ enum Look {
     Sample,
 }
 
+/// One question of a look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Asked {
+    Survey(Side),
+    Sample,
+}
+
 /// A plan, and what it was made from.
 pub(crate) struct Planned<'a> {
     pub plan: Plan,
@@ -69,17 +76,19 @@ impl Planning {
         }
     }
 
-    /// `surveyed` is the side, if the question was a survey.
-    pub fn hear(&mut self, surveyed: Option<Side>, answer: Answer) {
-        let Some((look, wanted, _)) = &mut self.look else { return };
-        match (*look, surveyed, answer) {
-            (Look::Survey, Some(side), Answer::Surveyed(found)) => self.surveys[side].push(found),
-            (Look::Sample, None, Answer::Sampled(sample)) => self.samples.push(sample),
-            (Look::Survey, Some(side), Answer::Failed { fault: Fault::Predicate(reason), .. }) => {
+    pub fn hear(&mut self, asked: Asked, answer: Answer) {
+        let ((Some((Look::Survey, wanted, _)), Asked::Survey(_))
+        | (Some((Look::Sample, wanted, _)), Asked::Sample)) = (&mut self.look, asked)
+        else {
+            return;
+        };
+        match (asked, answer) {
+            (Asked::Survey(side), Answer::Surveyed(found)) => self.surveys[side].push(found),
+            (Asked::Survey(side), Answer::Failed { fault: Fault::Predicate(reason), .. }) => {
                 self.bad_row = Some((side, reason));
             }
-            (Look::Survey, Some(_), _) | (Look::Sample, None, _) => {}
-            _ => return,
+            (Asked::Sample, Answer::Sampled(sample)) => self.samples.push(sample),
+            _ => {}
         }
         *wanted = wanted.saturating_sub(1);
     }
@@ -112,7 +121,7 @@ impl Planning {
         let questions = self.questions(join, &draft, scans);
         let count = questions.len();
         for (worker, sample) in questions {
-            let topic = Topic::Sample(self.ticket, Some(sample.scan.split.side));
+            let topic = Topic::Plan(self.ticket, Asked::Survey(sample.scan.split.side));
             cluster.outbox.ask(worker, Question::Survey(sample.into()), topic);
         }
         count
@@ -123,7 +132,7 @@ impl Planning {
         let questions = self.questions(join, &draft, draft.samples_wanted());
         let count = questions.len();
         for (worker, sample) in questions {
-            let topic = Topic::Sample(self.ticket, None);
+            let topic = Topic::Plan(self.ticket, Asked::Sample);
             cluster.outbox.ask(worker, Question::Sample(sample.into()), topic);
         }
         (count * SAMPLES_PERCENT_MIN).div_ceil(100)

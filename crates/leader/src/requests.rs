@@ -8,19 +8,21 @@ use lazyjoin_protocol::client::{Reply, Request, Response};
 
 use crate::runs::Run;
 use crate::submit::Aim;
-use crate::{Action, Leader, Ticket};
+use crate::{Action, Cluster, Leader, Ticket};
 
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
 const LOADED_WAIT: Duration = Duration::from_secs(1);
 
-/// A request that waits for the named job to end, until the time by which it must be answered.
-pub(crate) type Poll = (Duration, Ticket, String);
+/// A request that waits for the named job to end.
+pub(crate) struct Poll {
+    ticket: Ticket,
+    name: String,
+    until: Duration,
+}
 
 impl Leader {
     pub(crate) fn request(&mut self, ticket: Ticket, request: Request) {
-        let now = self.cluster.fleet.now();
         let reply = match request {
-            Request::Init => Ok(Response::Formed(self.settings.cluster)),
             Request::Status => {
                 let reply = Box::new(Ok(Response::Status(self.status())));
                 return self.cluster.log.when_confirmed(Action::Reply(ticket, reply));
@@ -46,12 +48,13 @@ impl Leader {
                 if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
                     load.hear_client(cluster);
                 }
-                self.polls.push((now + wait.min(POLL_WAIT_MAX), ticket, name));
-                return self.review_polls();
+                return self.poll(ticket, name, wait.min(POLL_WAIT_MAX));
             }
             Request::Retire(address, losses) => self.set_retiring(&address, losses),
             Request::Retirement(address) => self.retirement(&address),
-            Request::ReplaceCoordinator { .. } => unreachable!("the coordinator takes it in steps"),
+            Request::Init | Request::ReplaceCoordinator { .. } => {
+                unreachable!("the coordinator takes these to the quorum")
+            }
             Request::Cancel(name) => {
                 if let Some((job, None)) = self.cluster.catalog().jobs().named(&name) {
                     self.cluster.fail(job.id, Failure::Cancelled);
@@ -62,24 +65,28 @@ impl Leader {
                 if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
                     load.uploaded(schema, files, cluster);
                 }
-                self.polls.push((now + LOADED_WAIT, ticket, name));
-                return self.review_polls();
+                return self.poll(ticket, name, LOADED_WAIT);
             }
         };
         self.reply(ticket, reply);
+    }
+
+    fn poll(&mut self, ticket: Ticket, name: String, wait: Duration) {
+        self.polls.push(Poll { ticket, name, until: self.cluster.fleet.now() + wait });
+        self.review_polls();
     }
 
     pub(crate) fn review_polls(&mut self) {
         let now = self.cluster.fleet.now();
         let jobs = self.cluster.catalog().jobs();
         let is_running = |name: &str| matches!(jobs.named(name), Some((_, None)));
-        let polls = self.polls.extract_if(.., |(by, _, name)| *by <= now || !is_running(name));
-        for (_, ticket, name) in Vec::from_iter(polls) {
+        let polls = self.polls.extract_if(.., |it| it.until <= now || !is_running(&it.name));
+        for Poll { ticket, name, .. } in Vec::from_iter(polls) {
             self.reply(ticket, self.job_reply(&name));
         }
     }
 
-    fn run_named(&mut self, name: &str) -> Option<(&mut Run, &mut crate::Cluster)> {
+    fn run_named(&mut self, name: &str) -> Option<(&mut Run, &mut Cluster)> {
         let job = self.cluster.catalog().jobs().named(name)?.0.id;
         Some((self.runs.get_mut(&job)?, &mut self.cluster))
     }

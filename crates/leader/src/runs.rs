@@ -1,5 +1,6 @@
 //! Starts and stops the work for each job that the catalog says is running.
 
+use lazyjoin_catalog::Version;
 use lazyjoin_model::{JobId, Url, Work, WorkerId};
 use lazyjoin_protocol::session::{Answer, Holdings, Order};
 
@@ -17,9 +18,11 @@ const JOINS_MAX: usize = 4;
 pub(crate) enum Run {
     /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
     /// can get a tombstone.
-    Waiting {
-        submitted: u64,
+    Unlogged {
+        sequence: u64,
     },
+    /// It starts as soon as there is room for it.
+    Queued,
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
@@ -58,7 +61,7 @@ impl Run {
 
     fn review(&mut self, cluster: &mut Cluster) {
         match self {
-            Run::Waiting { .. } => {}
+            Run::Unlogged { .. } | Run::Queued => {}
             Run::Join(join) => join.review(cluster),
             Run::Attach(attach) => attach.review(cluster),
             Run::Load(load) => load.review(cluster),
@@ -82,34 +85,26 @@ impl Leader {
 
     fn stop_ended(&mut self) {
         let jobs = self.cluster.catalog().jobs();
-        let mut ended: Vec<_> =
-            self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()).collect();
-        for (job, run) in &mut ended {
-            let name = run.as_join().map(|join| join.name.as_str());
-            tracing::info!(%job, name, "a job has ended");
-            if let Run::Join(join) = run {
-                join.end_chronicle(&mut self.cluster);
-                self.cluster.outbox.broadcast(Order::Close(*job));
-                for rival in self.runs.values_mut() {
-                    if let Run::Join(rival) = rival {
-                        rival.schedule.note_rival_ended();
-                    }
-                }
-            }
-            if self
-                .cluster
-                .catalog()
-                .tables()
-                .version(*job)
-                .is_some_and(|it| it.redundancy.is_some())
-            {
-                for worker in self.cluster.outbox.sessions() {
-                    self.custody.sweep_soon(*job, worker, &self.cluster);
-                }
+        let ended = Vec::from_iter(self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()));
+        if !ended.is_empty() {
+            ended.into_iter().for_each(|(job, run)| self.stop(job, run));
+            self.review_polls();
+        }
+    }
+
+    fn stop(&mut self, job: JobId, mut run: Run) {
+        let name = run.as_join().map(|join| join.name.as_str());
+        tracing::info!(%job, name, "a job has ended");
+        if let Run::Join(join) = &mut run {
+            join.close(&mut self.cluster);
+            for rival in self.runs.values_mut().filter_map(Run::as_join) {
+                rival.schedule.note_rival_ended();
             }
         }
-        if !ended.is_empty() {
-            self.review_polls();
+        if self.cluster.catalog().tables().version(job).is_some_and(Version::is_stored) {
+            for worker in self.cluster.outbox.sessions() {
+                self.custody.sweep_soon(job, worker, &self.cluster);
+            }
         }
     }
 
@@ -117,13 +112,11 @@ impl Leader {
     fn move_on(&mut self) {
         for (&job, run) in &mut self.runs {
             if matches!(run, Run::Vetting(vetting) if vetting.is_passed) {
-                *run = Run::Waiting { submitted: 0 };
+                *run = Run::Queued;
             } else if let Run::Join(join) = run
-                && self.cluster.catalog().jobs().intent(job).is_some()
+                && let Some(intent) = self.cluster.catalog().jobs().intent(job)
             {
-                join.end_chronicle(&mut self.cluster);
-                let intent = self.cluster.catalog().jobs().intent(job).expect("it was just seen");
-                self.cluster.outbox.broadcast(Order::Close(job));
+                join.close(&mut self.cluster);
                 *run = Run::Publishing(Publishing::new(job, intent, &self.cluster));
             }
         }
@@ -131,17 +124,15 @@ impl Leader {
 
     fn start_waiting(&mut self) -> bool {
         let mut has_started = false;
-        for job in Vec::from_iter(self.cluster.catalog().jobs().all_running().iter().map(|j| j.id))
-        {
+        let running = self.cluster.catalog().jobs().all_running();
+        for job in Vec::from_iter(running.iter().map(|job| job.id)) {
             // A job from an earlier term is logged already.
-            let Run::Waiting { submitted } =
-                *self.runs.entry(job).or_insert(Run::Waiting { submitted: 0 })
-            else {
-                continue;
+            let is_new = match *self.runs.entry(job).or_insert(Run::Queued) {
+                Run::Unlogged { sequence } if self.cluster.log.is_logged(sequence) => true,
+                Run::Queued => false,
+                _ => continue,
             };
-            if self.cluster.log.is_logged(submitted)
-                && let Some(mut run) = self.start(job, submitted > 0)
-            {
+            if let Some(mut run) = self.start(job, is_new) {
                 if !self.is_gathering() {
                     run.review(&mut self.cluster);
                 }

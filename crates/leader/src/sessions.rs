@@ -147,7 +147,7 @@ impl Leader {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
             Topic::Keep => {}
             Topic::Tidy(job) => self.tidying.answer(worker, job, answer, cluster),
-            Topic::Sample(ticket, surveyed) => self.sampled(ticket, surveyed, answer),
+            Topic::Plan(ticket, asked) => self.looked(ticket, asked, answer),
             Topic::Preview(ticket) => self.previewed(ticket, worker, answer),
             Topic::Proof(asked) => self.proved(worker, asked, answer),
             Topic::Sweep(job) => self.custody.swept(worker, job, answer, cluster),

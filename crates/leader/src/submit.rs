@@ -4,9 +4,7 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Command, Denial};
-use lazyjoin_model::{
-    Failure, JobId, JobRequest, JoinRequest, Redundancy, Side, Url, Work, WorkerId,
-};
+use lazyjoin_model::{Failure, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId};
 use lazyjoin_protocol::client::{Reply, Response};
 use lazyjoin_protocol::session::Answer;
 use lazyjoin_rows::DeltaSchema;
@@ -15,7 +13,7 @@ use rand::Rng;
 use crate::forecast::forecast;
 use crate::gathering::GATHERING_TIME;
 use crate::objects::Preview;
-use crate::planning::{Planned, Planning};
+use crate::planning::{Asked, Planned, Planning};
 use crate::runs::Run;
 use crate::{Leader, Ticket};
 
@@ -66,9 +64,9 @@ impl Leader {
         }
     }
 
-    pub(crate) fn sampled(&mut self, ticket: Ticket, surveyed: Option<Side>, answer: Answer) {
+    pub(crate) fn looked(&mut self, ticket: Ticket, asked: Asked, answer: Answer) {
         if let Some(submission) = self.submissions.iter_mut().find(|it| it.ticket == ticket) {
-            submission.planning.hear(surveyed, answer);
+            submission.planning.hear(asked, answer);
             self.review_submissions();
         }
     }
@@ -149,8 +147,8 @@ impl Leader {
         let (job, request) = (JobId(self.cluster.random.random()), Box::new(request.clone()));
         match self.cluster.log.apply(Command::Submit { job, request, redundancy, plan }) {
             Ok(()) => {
-                let submitted = self.cluster.catalog().sequence();
-                self.runs.insert(job, Run::Waiting { submitted });
+                let sequence = self.cluster.catalog().sequence();
+                self.runs.insert(job, Run::Unlogged { sequence });
                 Ok(())
             }
             Err(Denial::Request(failure)) => Err(failure),

@@ -5,14 +5,13 @@ use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Intent, JOB_FOLDER_PREFIX, JobId, Leftovers, MARKER_BYTES, Object, Url, is_hidden,
-    is_named_parquet, is_table_file,
+    DELTA_LOG_FOLDER, Intent, JOB_FOLDER_PREFIX, JobId, Leftovers, MARKER_BYTES, Object, Url,
+    is_hidden, is_named_parquet, is_table_file,
 };
 use lazyjoin_protocol::Fault;
 use object_store::{Error, ObjectMeta, ObjectStoreExt};
 
 use crate::bucket::{Entry, path};
-use crate::delta::LOG_FOLDER;
 use crate::fault::fault;
 use crate::{Bucket, Result};
 
@@ -31,7 +30,7 @@ impl Bucket {
         let (mut entries, mut files, mut listing_bytes) =
             (pin!(self.entries(folder)?), Vec::new(), 0);
         while let Some(Entry { relative, meta }) = entries.try_next().await? {
-            if let Some((table, _)) = relative.split_once(&format!("/{LOG_FOLDER}/")) {
+            if let Some((table, _)) = relative.split_once(&format!("/{DELTA_LOG_FOLDER}/")) {
                 return Err(Fault::Unreadable(format!(
                     "`{table}` in it is a Delta table; name that"
                 )));
@@ -72,7 +71,8 @@ impl Bucket {
             Some(version) => self.snapshot(table, version).await?.check_replaceable()?,
             None => self.check_vacant(table).await?,
         }
-        self.probe(&table.join(&format!("{LOG_FOLDER}/_{job}-{}.tmp", now.as_nanos()))).await?;
+        let scrap = format!("{DELTA_LOG_FOLDER}/_{job}-{}.tmp", now.as_nanos());
+        self.probe(&table.join(&scrap)).await?;
         let entries = self.entries(&table.folder_of(job))?;
         let sizes = entries.map_ok(|entry| Some((serial(&entry.relative)?, entry.meta.size)));
         let sizes: Vec<_> = sizes.try_collect().await?;
@@ -88,7 +88,7 @@ impl Bucket {
             |name: &str| serial(name).is_some_and(|it| published.binary_search(&it).is_ok());
         let mut unwanted: Vec<_> = self.entries(&table.folder_of(*job))?.try_collect().await?;
         unwanted.retain(|entry| !is_published(&entry.relative));
-        let log: Vec<_> = self.entries(&table.join(LOG_FOLDER))?.try_collect().await?;
+        let log: Vec<_> = self.entries(&table.join(DELTA_LOG_FOLDER))?.try_collect().await?;
         unwanted.extend(log.into_iter().filter(|it| it.relative.starts_with(&format!("_{job}-"))));
         self.delete(unwanted.into_iter().map(|entry| entry.meta.location).collect()).await
     }
@@ -111,7 +111,7 @@ impl Bucket {
         while let Some(Entry { relative, .. }) = entries.try_next().await? {
             if !relative
                 .split_once('/')
-                .is_some_and(|(it, _)| it == LOG_FOLDER || is_job_folder(it))
+                .is_some_and(|(it, _)| it == DELTA_LOG_FOLDER || is_job_folder(it))
             {
                 return Err(Fault::Unreadable(format!(
                     "it holds `{relative}`, and is not a Delta table; choose an empty folder"

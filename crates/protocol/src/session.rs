@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, ClusterId, Cover, Estimate, Extent, FileFacts, Incarnation, JobId, JoinSpec,
+    Address, Checksum, ClusterId, Cover, Estimate, Extent, FileFacts, Incarnation, JobId, JoinSpec,
     KeySample, Labels, Location, Mark, Part, Partitioning, Schema, SegmentId, Side, Sides, Site,
     Span, SplitId, SplitTotals, Tally, Traffic, Url, WorkerId,
 };
@@ -294,7 +294,7 @@ pub enum Answer {
     Described(Described),
     /// With the `bytes` and `checksum` that each had when it was stored. A file whose length is no
     /// longer that is left out.
-    Inventory(Vec<(SegmentId, u64, lazyjoin_model::Checksum)>),
+    Inventory(Vec<(SegmentId, u64, Checksum)>),
     Lacking(Vec<SegmentId>),
     Synced,
     Found(Finding),

@@ -58,7 +58,6 @@ impl Join {
         }
     }
 
-    /// For a join that has just ended, or has only to publish its result in S3.
     pub(crate) fn end_chronicle(&mut self, cluster: &mut Cluster) {
         let (now, fraction) = (cluster.timestamp(), self.chronicler.chronicle().fraction());
         let look = self.look_at_cluster(&cluster.fleet, cluster.catalog().roster());

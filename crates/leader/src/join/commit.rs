@@ -46,11 +46,8 @@ impl Committer {
                 list.push((accepted.segment.id, accepted.segment.facts));
             }
         }
-        copies
-            .into_iter()
-            .filter(|(_, (is_due, _))| *is_due)
-            .map(|(w, (_, list))| (w, list))
-            .collect()
+        let due = copies.into_iter().filter(|(_, (is_due, _))| *is_due);
+        due.map(|(holder, (_, list))| (holder, list)).collect()
     }
 }
 
@@ -114,9 +111,8 @@ impl Join {
             self.committer.confirmations.insert(holder, Confirmation { incarnation, revision });
             self.try_commit(cluster);
         }
-        for segment in
-            lacking.into_iter().filter(|segment| segment.job == self.job).collect::<Vec<_>>()
-        {
+        let job = self.job;
+        for segment in lacking.into_iter().filter(|segment| segment.job == job) {
             self.lost(holder, segment, cluster);
         }
     }

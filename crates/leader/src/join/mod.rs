@@ -160,6 +160,12 @@ impl Join {
         self.drive(cluster, |schedule, view, out| schedule.lost(worker, segment, view, out));
     }
 
+    /// For a join that has ended, or has only to publish its result in S3.
+    pub fn close(&mut self, cluster: &mut Cluster) {
+        self.end_chronicle(cluster);
+        cluster.outbox.broadcast(Order::Close(self.job));
+    }
+
     fn drive(
         &mut self,
         cluster: &mut Cluster,
@@ -193,11 +199,13 @@ impl Join {
         }
     }
 
+    /// Returns whether the ledger has gained by it.
     fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
         let is_totals = matches!(entry, Entry::Totals(..));
-        let is_gain = is_totals || matches!(entry, Entry::Accept(..) | Entry::AddCopy(..));
+        let is_copy = matches!(entry, Entry::Accept(..) | Entry::AddCopy(..));
+        let is_gain = is_totals || is_copy;
         self.figures.note_entry(&entry, cluster.fleet.now());
-        self.gains += usize::from(matches!(entry, Entry::Accept(..) | Entry::AddCopy(..)));
+        self.gains += usize::from(is_copy);
         cluster.log.apply(Command::Enter(self.job, entry))?;
 
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());

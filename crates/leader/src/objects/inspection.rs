@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::Command;
+use lazyjoin_ledger::Segment;
 use lazyjoin_model::{Failure, Intent, JobId, Url, WorkerId};
 use lazyjoin_protocol::objects::{Errand, Finding};
 use lazyjoin_protocol::session::Answer;
@@ -34,25 +35,36 @@ impl Inspection {
         self.courier.send(Topic::Job(self.job, self.subject), cluster, errand);
     }
 
-    /// The next version and the sizes of the job's segments by serial, if the job may go on.
+    /// Fails the job if it cannot go on.
     fn receive(
         &mut self,
         worker: WorkerId,
         answer: Answer,
         cluster: &mut Cluster,
-    ) -> Option<(Intent, BTreeMap<u64, u64>)> {
+    ) -> Option<Found> {
         let replace = cluster.catalog().jobs().running(self.job)?.request.replace;
-        match self.courier.receive(worker, answer, &self.table, cluster) {
-            Ok(Some(Finding::Inspected(next, stored))) if replace || next.version == 0 => {
-                return Some((next, stored.into_iter().collect()));
-            }
-            Ok(Some(Finding::Inspected(..))) => {
-                cluster.fail(self.job, Failure::TableExists(self.table.to_string()));
-            }
-            Ok(_) => {}
-            Err(failure) => cluster.fail(self.job, failure),
-        }
-        None
+        let finding = self.courier.receive(worker, answer, &self.table, cluster);
+        let verdict = finding.and_then(|finding| judge(finding, &self.table, replace));
+        verdict.unwrap_or_else(|failure| {
+            cluster.fail(self.job, failure);
+            None
+        })
+    }
+}
+
+/// The next version of the table, and the sizes of the job's segments by serial.
+type Found = (Intent, BTreeMap<u64, u64>);
+
+/// Whether a job may publish into the table. `Ok(None)` means that this is not known yet.
+pub(super) fn judge(
+    finding: Option<Finding>,
+    table: &Url,
+    replace: bool,
+) -> Result<Option<Found>, Failure> {
+    let Some(Finding::Inspected(next, stored)) = finding else { return Ok(None) };
+    match replace || next.version == 0 {
+        true => Ok(Some((next, stored.into_iter().collect()))),
+        false => Err(Failure::TableExists(table.to_string())),
     }
 }
 
@@ -94,12 +106,11 @@ impl Join {
         let (job, Some(inspection)) = (self.job, &mut self.inspection) else { return };
         let Some((intent, stored)) = inspection.receive(worker, answer, cluster) else { return };
         let Some(view) = cluster.view(job) else { return };
-        let mut segments = view.ledger.segments().map(|accepted| accepted.segment);
-        if let Some(lost) = segments.find(|it| stored.get(&it.id.serial) != Some(&it.facts.bytes)) {
-            drop(segments);
+        let is_lost = |it: &Segment| stored.get(&it.id.serial) != Some(&it.facts.bytes);
+        let lost = view.ledger.segments().map(|accepted| accepted.segment).find(is_lost);
+        if let Some(lost) = lost {
             return cluster.fail(job, Failure::ObjectLost(inspection.table.segment(lost.id)));
         }
-        drop(segments);
         tracing::info!(%job, table = %inspection.table, intent.version, "a job is bound to publish");
         let summary = Box::new(self.figures.summary(&self.schedule, view));
         cluster.conclude(job, Command::Intend { job, intent, summary });

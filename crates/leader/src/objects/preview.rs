@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use lazyjoin_model::{Failure, JobId, JobRequest, Url, WorkerId};
-use lazyjoin_protocol::objects::{Errand, Finding};
+use lazyjoin_protocol::objects::Errand;
 use lazyjoin_protocol::session::Answer;
 use rand::Rng;
 
 use super::courier::Courier;
+use super::inspection::judge;
 use crate::outbox::Topic;
 use crate::{Cluster, Ticket};
 
@@ -54,12 +55,8 @@ impl Preview {
     }
 
     pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &Cluster) {
-        let verdict = match self.courier.receive(worker, answer, &self.table, cluster) {
-            Ok(Some(Finding::Inspected(next, _))) if self.replace || next.version == 0 => Ok(()),
-            Ok(Some(Finding::Inspected(..))) => Err(Failure::TableExists(self.table.to_string())),
-            Ok(_) => return,
-            Err(failure) => Err(failure),
-        };
-        self.verdict.get_or_insert(verdict);
+        let finding = self.courier.receive(worker, answer, &self.table, cluster);
+        let verdict = finding.and_then(|finding| judge(finding, &self.table, self.replace));
+        self.verdict = self.verdict.take().or(verdict.map(|found| found.map(drop)).transpose());
     }
 }

@@ -7,14 +7,13 @@ mod commit;
 mod snapshot;
 
 use futures::TryStreamExt;
-use lazyjoin_model::Url;
+use lazyjoin_model::{DELTA_LOG_FOLDER, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::Publication;
 
 use self::snapshot::Snapshot;
 use crate::{Bucket, Result};
 
-pub(crate) const LOG_FOLDER: &str = lazyjoin_model::DELTA_LOG_FOLDER;
 const VERSION_DIGITS: usize = 20;
 
 impl Bucket {
@@ -40,7 +39,7 @@ impl Bucket {
 
     /// A checkpoint counts too, since the versions before one may have been removed.
     pub(crate) async fn latest_version(&self, table: &Url) -> Result<Option<u64>> {
-        let log = self.entries(&table.join(LOG_FOLDER))?;
+        let log = self.entries(&table.join(DELTA_LOG_FOLDER))?;
         let latest = log.try_fold(None, |latest: Option<u64>, entry| {
             let digits = entry.relative.split('.').next().filter(|it| it.len() == VERSION_DIGITS);
             std::future::ready(Ok(latest.max(digits.and_then(|digits| digits.parse().ok()))))
@@ -68,5 +67,5 @@ impl Bucket {
 }
 
 fn version_url(table: &Url, version: u64) -> Url {
-    table.join(&format!("{LOG_FOLDER}/{version:0VERSION_DIGITS$}.json"))
+    table.join(&format!("{DELTA_LOG_FOLDER}/{version:0VERSION_DIGITS$}.json"))
 }
