@@ -46,9 +46,10 @@ pub(crate) enum Subject {
     Copies(Revision),
     /// This batch of the objects of an attach.
     Footers(usize),
-    /// A table in S3: before its join starts, when the join is done, and the write to its log.
+    /// A table in S3: before its join starts, when the ledger is complete at this revision, and the
+    /// write to its log.
     Vetting,
-    Inspection,
+    Inspection(Revision),
     Publication,
 }
 

@@ -51,10 +51,12 @@ impl Run {
             (Run::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
             (Run::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
             (Run::Vetting(vetting), Subject::Vetting) => vetting.answer(worker, answer, cluster),
-            (Run::Join(join), Subject::Inspection) => join.inspected(worker, answer, cluster),
+            (Run::Join(join), Subject::Inspection(_)) => {
+                join.inspected(worker, subject, answer, cluster)
+            }
             (Run::Publishing(it), Subject::Publication) => it.answer(worker, answer, cluster),
             // Another worker was quicker, and the job has moved on.
-            (_, Subject::Vetting | Subject::Inspection) => {}
+            (_, Subject::Vetting | Subject::Inspection(_)) => {}
             _ => unreachable!("a job asks only its own kind of question"),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Command;
 use lazyjoin_ledger::{Confirmation, Confirmations, Rejection, Revision};
-use lazyjoin_model::{FileFacts, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, SegmentId, Summary, WorkerId};
 use lazyjoin_placement::View;
 use lazyjoin_protocol::session::{Answer, Question};
 
@@ -67,12 +67,11 @@ impl Join {
 
         match view.ledger.manifest(&committer.confirmations, view.roster) {
             Ok(_) if let Some(table) = self.brief.destination.clone() => {
-                self.inspect(table, cluster)
+                self.inspect(table, view.ledger.revision(), cluster)
             }
             Ok(_) => {
                 let confirmations = committer.confirmations.clone();
-                let mut summary = Box::new(self.figures.summary(&self.schedule, view));
-                summary.warnings.extend(self.missed_deadline(cluster));
+                let summary = self.summary(view, cluster);
                 cluster.conclude(job, Command::Commit { job, confirmations, summary });
             }
             Err(Rejection::Mismatch(mismatch)) => self.redo(mismatch, cluster),
@@ -80,6 +79,12 @@ impl Join {
             // Totals that were lost with a leader come back when the split is scanned again.
             Err(_) => {}
         }
+    }
+
+    pub fn summary(&self, view: View, cluster: &Cluster) -> Box<Summary> {
+        let mut summary = Box::new(self.figures.summary(&self.schedule, view));
+        summary.warnings.extend(self.missed_deadline(cluster));
+        summary
     }
 
     fn ask_holders(&mut self, cluster: &mut Cluster) {

@@ -43,7 +43,7 @@ pub(crate) struct Join {
     committer: Committer,
     /// The last step of a join into S3, in place of the committer's.
     pub inspection: Option<Inspection>,
-    pub figures: Figures,
+    figures: Figures,
     pub chronicler: Chronicler,
     pub watch: Watch,
     evidence: Evidence,
@@ -229,6 +229,7 @@ impl Join {
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule = new_schedule(self.job, self.brief.spec.how, self.policy, cluster);
         self.committer = Committer::default();
+        self.abandon_inspection(cluster);
         self.gains = 0;
         self.forget_records();
         self.open_everywhere(cluster);

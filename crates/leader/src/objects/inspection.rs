@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::Command;
-use lazyjoin_ledger::Segment;
+use lazyjoin_ledger::{Revision, Segment};
 use lazyjoin_model::{Failure, Intent, JobId, Url, WorkerId};
 use lazyjoin_protocol::objects::{Errand, Finding};
 use lazyjoin_protocol::session::Answer;
@@ -94,16 +94,29 @@ impl Vetting {
 }
 
 impl Join {
-    /// The ledger yields a manifest. Its segments have no holders to lose, so it will not change.
-    pub fn inspect(&mut self, table: Url, cluster: &mut Cluster) {
+    /// The ledger yields a manifest. Its segments have no holders to lose, so only a redo can
+    /// change that.
+    pub fn inspect(&mut self, table: Url, revision: Revision, cluster: &mut Cluster) {
         if cluster.take_turn(self.job, &table) {
-            let inspection = || Inspection::new(self.job, table, Subject::Inspection);
+            let inspection = || Inspection::new(self.job, table, Subject::Inspection(revision));
             self.inspection.get_or_insert_with(inspection).review(&self.watch, cluster);
         }
     }
 
-    pub fn inspected(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
-        let (job, Some(inspection)) = (self.job, &mut self.inspection) else { return };
+    pub fn abandon_inspection(&mut self, cluster: &mut Cluster) {
+        self.inspection = None;
+        cluster.turns.retain(|_, job| *job != self.job);
+    }
+
+    pub fn inspected(
+        &mut self,
+        worker: WorkerId,
+        subject: Subject,
+        answer: Answer,
+        cluster: &mut Cluster,
+    ) {
+        let inspection = self.inspection.as_mut().filter(|it| it.subject == subject);
+        let (job, Some(inspection)) = (self.job, inspection) else { return };
         let Some((intent, stored)) = inspection.receive(worker, answer, cluster) else { return };
         let Some(view) = cluster.view(job) else { return };
         let is_lost = |it: &Segment| stored.get(&it.id.serial) != Some(&it.facts.bytes);
@@ -112,7 +125,7 @@ impl Join {
             return cluster.fail(job, Failure::ObjectLost(inspection.table.segment(lost.id)));
         }
         tracing::info!(%job, table = %inspection.table, intent.version, "a job is bound to publish");
-        let summary = Box::new(self.figures.summary(&self.schedule, view));
+        let summary = self.summary(view, cluster);
         cluster.conclude(job, Command::Intend { job, intent, summary });
     }
 }
