@@ -30,6 +30,16 @@ All of that waiting is in one file, `crates/leader/src/log.rs`.
 A batch names its place in the sequence of commands. So when a proposal's outcome is unknown, the
 server proposes it again and needs no other recovery.
 
+## What a leader owes must be in the log
+
+Before a commit is confirmed, three holders store its manifest. At first only the leader's memory knew
+that this was due. If it was lost just after logging the commit, the next leader confirmed a table
+with no manifest beside its data. A review found that by reading; no check looked for the file.
+
+Storing the latest manifests again in every term would put megabytes on a new leader's link when it
+is busiest. So the catalog lists the tables that are *unkept*, and an entry that nobody waits for
+strikes each off. A leader that inherits one waits for the workers to find it before it confirms anything.
+
 ## A wrong first idea
 
 Segment ids were to be the term in the high bits and a counter in the low ones. Terms grow in leaps

@@ -55,6 +55,8 @@ pub enum Command {
         table: Table,
         summary: Box<Summary>,
     },
+    /// Workers have had their chance to store this table's manifest beside its data.
+    Kept(JobId),
     /// Also the tombstone of whatever the job has stored.
     Fail(JobId, Failure),
     Drop {
@@ -111,7 +113,7 @@ impl Command {
             Lead | SetRetiring(..) | Retire(_) | Reseat(_) | Drop { .. } => true,
             Commit { .. } | Publish { .. } | Fail(..) | Intend { .. } | Settle { .. } => true,
             HandOver | Enrol(_) | Submit { .. } | Enter(..) | SetHolder { .. } => false,
-            Tidied(_) | Chronicle { .. } => false,
+            Kept(_) | Tidied(_) | Chronicle { .. } => false,
         }
     }
 }

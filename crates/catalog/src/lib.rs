@@ -73,6 +73,7 @@ impl Catalog {
                 self.commit(job, &confirmations, *summary)?;
             }
             Command::Publish { table, summary } => self.publish(table, *summary)?,
+            Command::Kept(job) => self.tables.note_kept(job),
             Command::Fail(job, failure) => {
                 self.check_revocable(job)?;
                 self.end(job, Outcome::Failed(failure));

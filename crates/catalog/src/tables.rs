@@ -13,6 +13,8 @@ const TOMBSTONES_MAX: usize = 20_000;
 pub struct Tables {
     names: BTreeMap<String, JobId>,
     versions: BTreeMap<JobId, Version>,
+    /// The stored versions whose manifests may not be beside their data yet, oldest first.
+    unkept: Vec<JobId>,
     /// Oldest first.
     tombstones: VecDeque<JobId>,
 }
@@ -88,7 +90,16 @@ impl Tables {
         self.tombstones.iter().copied()
     }
 
+    pub fn unkept(&self) -> &[JobId] {
+        &self.unkept
+    }
+
+    pub(crate) fn note_kept(&mut self, version: JobId) {
+        self.unkept.retain(|&job| job != version);
+    }
+
     pub(crate) fn publish(&mut self, name: String, version: Version) {
+        self.unkept.extend(version.is_stored().then_some(version.table.job));
         self.names.insert(name, version.table.job);
         self.versions.insert(version.table.job, version);
     }

@@ -38,7 +38,7 @@ pub(crate) struct Log {
     momentous: u64,
     witnessed: u64,
     round: Option<Round>,
-    /// Tables to be stored beside their data, with the sequence that published each.
+    /// Tables to be stored beside their data, with a sequence by which each was published.
     manifests: VecDeque<(u64, JobId)>,
     held: Vec<Held>,
     confirming: Option<Vec<Action>>,
@@ -50,6 +50,8 @@ struct Round {
     mark: Mark,
     synced: BTreeSet<WorkerId>,
     failed: BTreeSet<WorkerId>,
+    /// The tables whose manifests are being stored, and who stores them.
+    tables: Vec<JobId>,
     keepers: Vec<WorkerId>,
 }
 
@@ -69,16 +71,17 @@ struct Held {
 
 impl Log {
     pub fn new(catalog: Catalog) -> Log {
+        let logged = catalog.sequence();
         let mut log = Log {
             unlogged: VecDeque::new(),
             due: 0,
             logging: None,
-            logged: catalog.sequence(),
+            logged,
             mark: None,
             momentous: 0,
             witnessed: 0,
             round: None,
-            manifests: VecDeque::new(),
+            manifests: catalog.tables().unkept().iter().map(|&job| (logged, job)).collect(),
             held: Vec::new(),
             confirming: None,
             catalog,
@@ -96,9 +99,10 @@ impl Log {
         let sequence = self.catalog.sequence();
         if verdict.is_ok() && command.is_momentous() {
             self.momentous = sequence;
-            self.manifests.extend(command.publishes().map(|job| (sequence, job)));
+            let is_unkept = |job: &JobId| self.catalog.tables().unkept().contains(job);
+            self.manifests.extend(command.publishes().filter(is_unkept).map(|job| (sequence, job)));
         }
-        if !matches!(command, Command::Enter(..) | Command::SetHolder { .. }) {
+        if !matches!(command, Command::Enter(..) | Command::SetHolder { .. } | Command::Kept(_)) {
             self.flush();
         }
         self.unlogged.push_back(command);
@@ -180,7 +184,9 @@ impl Log {
             outbox.push(Action::Log(batch));
         }
         self.end_round(fleet, awaited, outbox);
-        if self.round.is_none() && self.witnessed < self.momentous.min(self.logged) {
+        // A manifest that the last leader left unstored needs its holders to have found this one.
+        let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
+        if self.round.is_none() && !is_early && self.witnessed < self.momentous.min(self.logged) {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
         }
@@ -199,15 +205,16 @@ impl Log {
 
     fn begin_round(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
         let Some(mark) = self.mark else { return };
-        let (sequence, mut keepers) = (self.logged, Vec::new());
+        let (sequence, mut tables, mut keepers) = (self.logged, Vec::new(), Vec::new());
         while let Some((_, job)) = self.manifests.pop_front_if(|(at, _)| *at <= sequence) {
+            tables.push(job);
             keepers.extend(self.keep_manifest(job, fleet, outbox));
         }
         for worker in outbox.sessions() {
             outbox.ask(worker, Question::Witness(mark), Topic::Witness(sequence));
         }
         let (synced, failed) = Default::default();
-        self.round = Some(Round { sequence, mark, synced, failed, keepers });
+        self.round = Some(Round { sequence, mark, synced, failed, tables, keepers });
     }
 
     fn end_round(&mut self, fleet: &Fleet, awaited: usize, outbox: &Outbox) {
@@ -225,15 +232,16 @@ impl Log {
         if synced >= needed && !keepers.any(|keeper| is_keeping(&keeper)) {
             tracing::debug!(mark = ?round.mark, witnesses = round.synced.len(), "witnessed");
             self.witnessed = round.sequence;
-            self.round = None;
+            for job in self.round.take().into_iter().flat_map(|round| round.tables) {
+                self.apply_surely(Command::Kept(job));
+            }
         }
     }
 
     /// With a manifest beside its data, even the loss of every coordinator's disk leaves the table
     /// there to be found.
     fn keep_manifest(&self, job: JobId, fleet: &Fleet, outbox: &mut Outbox) -> Vec<WorkerId> {
-        let stored = self.catalog.tables().version(job).filter(|it| it.is_stored());
-        let Some(version) = stored else { return Vec::new() };
+        let Some(version) = self.catalog.tables().version(job) else { return Vec::new() };
         let name = self.catalog.tables().name_of(job);
         let workers = self.catalog.roster().addresses().collect();
         let manifest = serde_json::to_string(&Manifest { name, table: &version.table, workers });

@@ -44,6 +44,26 @@ fn a_load_does_not_count_a_copy_that_was_lost_after_its_holder_confirmed_it() {
 }
 
 #[test]
+fn a_manifest_that_one_leader_did_not_store_is_stored_by_the_next() {
+    let keeps = |question: &Question| matches!(question, Question::Keep { .. });
+    let witnesses = |question: &Question| matches!(question, Question::Witness(_));
+    let is_asked_again = |was_stored: bool| {
+        let (mut script, _) = uploaded();
+        script.answer_all(witnesses, Answer::Synced);
+        script.answer_all(confirms, Answer::Lacking(vec![]));
+        script.answer_all(witnesses, Answer::Synced);
+        assert!(script.asked_of(keeps).is_some());
+        if was_stored {
+            script.answer_all(keeps, Answer::Synced);
+        }
+        script.feed([Input::Tick]);
+        script.succeeded().asked_of(keeps).is_some()
+    };
+    assert!(is_asked_again(false));
+    assert!(!is_asked_again(true));
+}
+
+#[test]
 fn commands_that_may_be_large_never_share_an_entry_of_the_log() {
     let mut script = Script::with_two_workers();
     script.feed(["a", "b", "c"].map(|name| submit(name, Work::Load)));

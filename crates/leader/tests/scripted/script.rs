@@ -24,6 +24,11 @@ impl Script {
         Script::after(Vec::new())
     }
 
+    /// The next leader, once both workers have found it.
+    pub fn succeeded(self) -> Script {
+        Script::after(self.logged)
+    }
+
     fn after(logged: Vec<Batch>) -> Script {
         let settings = Settings {
             address: Address("leader:1".into()),
