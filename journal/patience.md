@@ -104,6 +104,19 @@ In seed 1000003213 a scan of 99 s ended on a full disk. A moment later another s
 Now totals leave the marks of scans that have failed. A segment, a copy or a new window still wipes them all.
 The price: a scan that fails for a passing reason must get back to its mark within the patience of the last gain, as a lost join must.
 
+## A doomed job that fails late
+
+In seed 52530 two workers are cut from each other for good, and scratch is short. The last entry comes at 3.7 s, and the job fails at 489 s, with 120 s of patience.
+
+Each worker has all of the input, so each can still write segments alone. Only the copies fail. The window goes back for claims whose copies have failed, and so moves on slowly.
+Partitions that nobody had written were written at 118 s, 265 s, 321 s and 362 s. Each set a record that stood, and the job failed a patience after the last.
+
+This was left as it is. Those segments are synced, and would be accepted the moment the cut healed, so they are lasting progress. Each cell can be written for the first time only once, so the delay is bounded.
+Two cures were thought through, and neither was built.
+
+- Fail once a segment has had no copy for a whole patience. But one cut worker among healthy, slow ones looks the same, and that job can finish.
+- Fail once every worker has failed to copy to every other. That is sound, but needs so many tries that it would apply only to the smallest clusters.
+
 ## Copies that nobody lists
 
 The oracle again demands that a healthy worker is listed for exactly the copies that it has. 5 of 25,000 seeds failed. In the one that was traced, a repair had written

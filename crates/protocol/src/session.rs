@@ -97,8 +97,9 @@ pub enum Order {
         source: Location,
     },
     AbandonCopy(SegmentId),
-    /// The only two orders that delete stored data. Both follow a tombstone in the quorum's log.
+    /// The only two orders that delete stored data. This one follows the job's tombstone.
     DeleteJob(JobId),
+    /// This one follows a committed manifest that does not name them.
     DeleteSegments(Vec<SegmentId>),
     /// Ends in an [`Event::Answer`] with the same number. Questions do not wait for each other.
     Ask(u64, Question),
