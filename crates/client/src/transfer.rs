@@ -87,7 +87,11 @@ impl Transfer<'_> {
         let here = |cause| Setback::Here(Error::writing(path)(cause));
         let mut connection =
             self.security.connect_within(self.worker, Purpose::Data, self.stall_time).await?;
-        let request = DataRequest::Read { location: file.location.clone(), facts: file.facts };
+        let request = DataRequest::Read {
+            location: file.location.clone(),
+            facts: file.facts,
+            credit_bytes: u64::MAX,
+        };
         self.unless_stalled(connection.send(&request)).await?;
 
         let mut out = File::create(path).await.map_err(here)?;

@@ -203,9 +203,11 @@ impl Leader {
             fleet.forget_rates();
         }
         let pace = if is_busy { fleet.pace() } else { fleet.pace().max(IDLE_PACE) };
-        if self.paced.is_none_or(|(at, last)| last != pace || fleet.now() >= at + IDLE_PACE) {
+        let is_due = |(at, last)| last != pace || fleet.now() >= at + IDLE_PACE;
+        // Each pace also shows how long the queue on a worker's inbound link is.
+        if is_busy || self.paced.is_none_or(is_due) {
             self.paced = Some((fleet.now(), pace));
-            outbox.broadcast(Order::Pace(pace));
+            outbox.broadcast(Order::Pace { every: pace, sent_at: fleet.now() });
         }
     }
 }

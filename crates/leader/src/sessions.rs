@@ -45,7 +45,8 @@ impl Leader {
         cluster.fleet.connect(worker, capacity);
         cluster.fleet.set_retiring(worker, !cluster.catalog().roster().stays(worker));
         cluster.outbox.begin_session(worker);
-        cluster.outbox.order(worker, Order::Pace(cluster.fleet.pace()));
+        let (every, sent_at) = (cluster.fleet.pace(), cluster.fleet.now());
+        cluster.outbox.order(worker, Order::Pace { every, sent_at });
         let everyone = cluster.catalog().roster().iter().map(|(member, _)| member);
         cluster.outbox.order(worker, peers(cluster.log.catalog(), everyone.collect()));
         if let Some(order) = cluster.catalog().seating().map(coordinators) {

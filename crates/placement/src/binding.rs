@@ -53,8 +53,8 @@ impl Schedule {
             && self.claims.of(worker).any(|open| open.is_local);
         if !receiver.hungry
             || is_resting
-            || self.senders.is_lending(worker)
-            || (view.fleet.links().is_spared(worker) && !self.shares.are_fixed())
+            || self.senders.is_lending(worker, view)
+            || (view.fleet.links().is_choked(worker) && !self.shares.are_fixed())
             || is_due_home
             || receiver.cut_off
             || !view.fleet.takes_work(worker)

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{FileFacts, Location, Redundancy, Roster, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Heartbeat, Order};
@@ -276,10 +276,7 @@ impl Copies {
     ) {
         let want = self.wants.get_mut(&id).expect("the copy is wanted");
         let (facts, bytes) = (want.facts, want.facts.bytes as f64);
-        out.push(Step::Order(
-            to,
-            Order::Copy { segment: id, facts, from, source: Location::Store(id) },
-        ));
+        out.push(Step::Order(to, Order::Copy { segment: id, facts, from }));
         want.attempt = Some(Attempt { from, to, bytes_left: bytes, started_at: now });
         self.turn += 1;
         self.sending[from] += 1;

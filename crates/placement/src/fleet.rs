@@ -11,7 +11,7 @@ use lazyjoin_protocol::client::{Direction, WorkerState};
 use lazyjoin_protocol::session::{Capacity, Computation, Event, Heartbeat, JobEvent};
 
 use crate::ByWorker;
-use crate::links::{Links, rank};
+use crate::links::{LagGauge, Links, rank};
 use crate::threads::Threads;
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
@@ -45,6 +45,7 @@ struct Worker {
     capacity: Option<Capacity>,
     heard_at: Duration,
     silent: bool,
+    lag: LagGauge,
     draining: bool,
     retiring: bool,
     disk_stalled: bool,
@@ -89,10 +90,6 @@ impl Fleet {
 
     /// How often the links' rates are judged.
     pub(crate) fn round(&self) -> Duration {
-        self.links.last_round().max(self.round_min())
-    }
-
-    fn round_min(&self) -> Duration {
         (self.pace() * 2).max(Duration::from_millis(400))
     }
 
@@ -113,8 +110,7 @@ impl Fleet {
         }
         let busy = self.live().map(|worker| self.workers[worker].disk_busy);
         self.usual_disk_busy = rank(busy, 0.5).unwrap_or(0.0);
-        let computing = self.live().filter(|&worker| self.is_computing(worker)).count();
-        self.links.advance(now, self.round_min(), self.live().count(), computing);
+        self.links.advance(now, self.round(), self.live().count());
     }
 
     pub fn connect(&mut self, worker: WorkerId, capacity: Capacity) {
@@ -133,6 +129,9 @@ impl Fleet {
         let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
         let unreachable = heartbeat.unreachable.iter().copied().filter(|&p| known(p)).collect();
         self.links.observe(id, heartbeat.interval, &flows);
+        if let Some(stamps) = heartbeat.stamps {
+            self.links.observe_lag(id, self.workers[id].lag.read(stamps, self.now));
+        }
         for flow in &flows {
             let (now, sender) = (self.now, &mut self.workers[flow.from]);
             let (first_at, total) =

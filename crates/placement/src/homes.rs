@@ -21,6 +21,8 @@ const UNWRITTEN_CLAIMS_MIN: u32 = 2;
 /// partition of it into at most this many pieces.
 const EARLY_CLAIMS_MAX: usize = 4;
 const EARLY_PIECES_MAX: u32 = 4;
+/// Each piece of a home pulls the small side from every sender, and must be worth so many times that.
+const PIECE_OVER_OVERHEAD_MIN: f64 = 8.0;
 const BEHIND_ABOVE: f64 = 1.15;
 
 #[derive(Clone, Debug)]
@@ -187,7 +189,8 @@ impl Schedule {
             && self.has_room_at_home(worker, view)
         {
             let Some(within) = self.ready_part(home, view) else { return };
-            let bytes = self.size_for(worker, home.unclaimed_bytes, view);
+            let bytes =
+                self.size_for(worker, home.unclaimed_bytes, view).max(self.least_piece_bytes());
             let cover =
                 self.sizes.carve(self.claims.unclaimed().within(within), bytes, f64::INFINITY);
             let Some(cover) = cover.and_then(|cover| self.fit(worker, cover, view)) else { return };
@@ -209,8 +212,15 @@ impl Schedule {
         }
         let splits = view.ledger.extent().splits_read(cover, side);
         ready.splits[side] = self.senders.scanned_prefix(side, splits);
-        let is_worth_it = |it: &Cover| it.splits[side].len() * EARLY_PIECES_MAX >= splits.len();
+        let is_worth_it = |it: &Cover| {
+            it.splits[side].len() * EARLY_PIECES_MAX >= splits.len()
+                && self.sizes.cost(*it) >= self.least_piece_bytes()
+        };
         self.claims.unclaimed().within(ready).find(is_worth_it)
+    }
+
+    fn least_piece_bytes(&self) -> f64 {
+        (PIECE_OVER_OVERHEAD_MIN * self.outlook.overhead_bytes).min(2.0 * self.outlook.claim_bytes)
     }
 
     fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {

@@ -205,8 +205,11 @@ impl<'a> Draft<'a> {
         let keeps_nulls = u64::from(self.how.keeps_unmatched(self.big_side()));
         let null_rows: u64 = samples.iter().map(|sample| sample.null_rows * keeps_nulls).sum();
         let rows = null_rows + keys.iter().map(|(_, (rows, _))| rows).sum::<u64>();
+        // A home is one more claim, with a pull from every sender.
+        let overhead_part =
+            2.0 * PULL_OVERHEAD_BYTES * self.workers() as f64 / self.share_bytes() as f64;
         match rows as f64 / sampled_rows {
-            part if part < HOME_ROWS_PART_MIN => (Vec::new(), 0.0),
+            part if part < HOME_ROWS_PART_MIN.max(overhead_part) => (Vec::new(), 0.0),
             // Some partitions must be left for the keys that no sample has seen.
             part => (keys.into_iter().map(|(key, _)| key).collect(), part.min(0.9)),
         }

@@ -303,7 +303,8 @@ impl Schedule {
             self.next_serial += 1;
             SegmentId { job: self.job, serial: self.next_serial - 1 }
         };
-        self.senders.lend(claims, name, view, &self.shares, out);
+        let left = (self.outlook.unfetched_bytes / self.outlook.input_bytes).min(1.0);
+        self.senders.lend((claims, left), name, view, &self.shares, out);
     }
 
     fn announce(&mut self, view: View, out: &mut Vec<Step>) {

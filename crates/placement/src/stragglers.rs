@@ -142,12 +142,14 @@ impl Schedule {
     fn rest_inbound(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
         let is_drowning = view.fleet.links().is_drowning(worker);
         let must_send = self.senders.duty(worker) * view.fleet.live().count() as f64 > DUTY_MIN
-            || self.senders.is_lending(worker);
+            || self.senders.is_lending(worker, view);
         let pulling = || self.claims.of(worker).filter(|open| open.unfetched_bytes() > 0.0);
         let probe = view.fleet.probe();
         let is_probed = pulling().any(|open| view.fleet.now() > open.stage_since + probe);
         let is_faster = |other| self.shares.speed_both_ways(view.fleet, other) >= SLOW;
-        if is_drowning && must_send && is_probed && view.fleet.willing().any(is_faster) {
+        let must_rest =
+            view.fleet.links().is_choked(worker) || (is_drowning && must_send && is_probed);
+        if must_rest && view.fleet.willing().any(is_faster) {
             self.receivers[worker].rests_until = view.fleet.now() + probe * REST_PER_PROBE;
             self.receivers[worker].relieved_at = view.fleet.now();
             for id in Vec::from_iter(pulling().map(|open| open.claim.id)) {

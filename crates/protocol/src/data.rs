@@ -16,7 +16,9 @@ pub enum DataRequest {
     /// Answered by any number of blocks, each a [`Piece::Block`] and then its bytes, and an end.
     Pull(Pull),
     /// Answered by the file's bytes and an end. The reader checks them against `facts` itself.
-    Read { location: Location, facts: FileFacts },
+    /// No more is sent than `credit_bytes` and the [`Grant`]s that follow. A grant may cross an end
+    /// with a fault, and the connection is then of no more use.
+    Read { location: Location, facts: FileFacts, credit_bytes: u64 },
     /// Followed by the file's bytes and an end from the client. Answered by an end once the file
     /// has the checksum in `facts` and is synced.
     Write { segment: SegmentId, facts: FileFacts },
@@ -25,12 +27,11 @@ pub enum DataRequest {
     Sums { location: Location, facts: FileFacts },
     /// Answered by the bytes of one chunk and an end. The reader checks them against the sums.
     Chunk { location: Location, facts: FileFacts, index: u64 },
-    /// As a read, but no more of it is sent than `credit_bytes` and the
-    /// [`Grant`]s that follow. After an end with a fault, the connection is of no more use.
-    Copy { location: Location, facts: FileFacts, credit_bytes: u64 },
+    /// Answered by one piece of the file, unchecked, and an end.
+    Excerpt { location: Location, facts: FileFacts, start: u64, bytes: u32 },
 }
 
-/// Lets a copy's sender send so many more bytes.
+/// Lets the sender of a read send so many more bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant(pub u64);
 

@@ -79,7 +79,10 @@ pub struct JobHoldings {
 pub enum Order {
     /// How often to send a heartbeat. The leader repeats this as its own sign of life, at least
     /// once a second.
-    Pace(Duration),
+    Pace {
+        every: Duration,
+        sent_at: Duration,
+    },
     /// Additions to the roster. An id that a retired worker had can come again.
     Peers(Arc<[(WorkerId, Address)]>),
     /// Starts a job. A worker that has it open keeps its runs and claims.
@@ -93,7 +96,12 @@ pub enum Order {
         segment: SegmentId,
         facts: FileFacts,
         from: WorkerId,
-        /// Where that worker has it: under the same name, unless it is an input file on loan.
+    },
+    /// As a copy, of an input file that each of the `lenders` has at `source`.
+    Borrow {
+        copy: SegmentId,
+        facts: FileFacts,
+        lenders: Vec<WorkerId>,
         source: Location,
     },
     AbandonCopy(SegmentId),
@@ -214,6 +222,7 @@ pub struct Written {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub interval: Duration,
+    pub stamps: Option<Stamps>,
     pub flows: Vec<Flow>,
     /// The peers whose last transfer failed or stalled, within the last few seconds.
     pub unreachable: Vec<WorkerId>,
@@ -232,6 +241,15 @@ pub struct Heartbeat {
     pub disk_stalled: bool,
     /// The worker is about to stop, and wants no new work.
     pub draining: bool,
+}
+
+/// When the latest [`Order::Pace`] was sent, by the leader's clock. When it was heard and when this
+/// heartbeat was sent, by the worker's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamps {
+    pub pace_sent_at: Duration,
+    pub pace_heard_at: Duration,
+    pub sent_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

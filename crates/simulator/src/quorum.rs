@@ -191,7 +191,7 @@ impl World {
         let (term, stage) = (&mut self.quorum.terms[at], &mut self.stage);
         match action {
             Action::Order(worker, order) => {
-                if !matches!(order, Order::Pace(_)) {
+                if !matches!(order, Order::Pace { .. }) {
                     note!(stage, "term {} -> {worker} {order:?}", term.number);
                     stage.facts.leader_acted_at = stage.now;
                 }

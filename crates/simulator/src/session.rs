@@ -25,6 +25,7 @@ pub struct Session {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every report is an event")]
 pub enum Report {
     Holdings(Holdings),
     Event(Event),

@@ -23,7 +23,7 @@ impl Meter {
         self.0.written.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn count(&self, read: usize, written: usize) {
+    pub fn count(&self, read: usize, written: usize) {
         self.0.read.fetch_add(read as u64, Ordering::Relaxed);
         self.0.written.fetch_add(written as u64, Ordering::Relaxed);
     }

@@ -72,8 +72,10 @@ impl Conversation {
                 self.pull(pull).await?
             }
             DataRequest::Pull(_) => Err(Fault::Forbidden),
-            DataRequest::Read { location, facts } => self.read(location, facts, u64::MAX).await?,
-            DataRequest::Copy { location, facts, credit_bytes } => {
+            DataRequest::Excerpt { location, facts, start, bytes } => {
+                self.excerpt(location, facts, start, bytes).await?
+            }
+            DataRequest::Read { location, facts, credit_bytes } => {
                 self.read(location, facts, credit_bytes).await?
             }
             DataRequest::Sums { location, facts } => self.sums(location, facts).await?,
@@ -172,6 +174,25 @@ impl Conversation {
             }
         }
         Ok(Ok(()))
+    }
+
+    async fn excerpt(
+        &mut self,
+        location: Location,
+        facts: FileFacts,
+        start: u64,
+        bytes: u32,
+    ) -> Served {
+        let end = start.saturating_add(bytes.into());
+        if end > facts.bytes || bytes as usize > PIECE_BYTES_MAX {
+            return Ok(Err(Fault::Forbidden));
+        }
+        let node = self.node.clone();
+        let read = move || Reading::open(node, location, facts)?.read_at(start..end);
+        match self.node.disk.streams.run(read).await {
+            Ok(bytes) => self.queue_bytes(bytes.into()).await.map(Ok),
+            Err(fault) => Ok(Err(fault)),
+        }
     }
 
     /// Hashes a piece at a time, so that a large file holds no thread for long.

@@ -9,16 +9,16 @@ use crate::shares::CRAWLING;
 const BLAMED_WAIT_MIN: f64 = 0.7;
 /// A link this close to the typical rate counts as typical, so that noise moves nothing.
 const TYPICAL_ABOVE: f64 = 0.8;
-/// With long queues, a sound link often waits behind others. Only one that is plainly slow stands out.
-const SOUND_ABOVE_WITH_LONG_QUEUES: f64 = 0.3;
 /// With so many receivers waiting at once, one round is evidence enough, and a second does harm.
 const SWAMPED_FLOWS_MIN: f64 = 32.0;
-/// A sender may be swamped by the requests on its inbound link, and still send a file at full speed.
-/// With long queues, to swamp it again costs far more than to do without it.
-const SPARED_SECONDS: f64 = 300.0;
 /// How many rounds in a row make a link slow, if it was plainly held back and if only a little.
 const PLAIN_ROUNDS: u32 = 2;
 const MILD_ROUNDS: u32 = 5;
+/// A slow disk, or a link that drops what it cannot carry, has no queue to show for it. It takes
+/// this many rounds, and this many times the usual line of flows unless it crawls.
+const UNQUEUED_ROUNDS: u32 = 8;
+const LINE_OVER_USUAL: f64 = 1.5;
+const QUEUED_SECONDS_MIN: f64 = 0.003;
 /// Long enough for the other direction to be given a rest. Each can make the other look slow, so
 /// an excuse must not last.
 const EXCUSED_SECONDS_MAX: f64 = 1.55;
@@ -49,8 +49,6 @@ pub(super) struct End {
     easy_rounds: i32,
     /// How often it has been let off since it was last seen to be sound.
     excused_rounds: u32,
-    /// For how much longer it counts as crawling, whatever it carries.
-    spared_seconds: f64,
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with them.
     pub current: Sample,
     previous: Sample,
@@ -66,6 +64,8 @@ pub(super) struct Sample {
     waited_seconds: f64,
     blamed_seconds: f64,
     mildly_blamed_seconds: f64,
+    /// The least of its lags, in seconds.
+    pub lag: Option<f64>,
 }
 
 /// Whether a flow got far less, and a little less, than its other end could have given it.
@@ -82,25 +82,24 @@ pub(super) struct Round {
     pub good_pace: f64,
     pub median_pace: f64,
     pub flows_min: f64,
-    pub has_long_queues: bool,
+    pub median_flows: f64,
+    /// The lag of the links that have no queue.
+    pub lag_noise: f64,
 }
 
-/// Why a round should not count against an end: its requests or acknowledgements are stuck in the
-/// queue of the same worker's other direction.
+/// Why a round should not count against an end.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Excuse {
     None,
+    /// Its requests or acknowledgements are stuck in the same worker's other direction.
     Brief,
+    /// The links are thin, and are judged by their lag.
     Lasting,
 }
 
 impl End {
     pub fn rate(&self, typical: f64) -> f64 {
         if self.limited { self.bytes_per_second } else { typical }
-    }
-
-    pub fn is_spared(&self) -> bool {
-        self.spared_seconds > 0.0
     }
 
     pub fn is_limited(&self) -> bool {
@@ -132,28 +131,30 @@ impl End {
         self.is_full() && self.rate(typical) < typical * CRAWLING
     }
 
-    /// Its rate in the round that is about to be closed.
-    pub fn carrying(&self) -> f64 {
-        self.current.bytes / self.current.seconds.max(1e-3)
-    }
-
     pub fn close_round(&mut self, round: Round, excuse: Excuse) {
         let (current, previous) = (self.current, self.previous);
         if current.seconds == 0.0 {
             return;
         }
         (self.previous, self.current) = (current, Sample::default());
-        self.flows = current.waited_seconds / current.seconds;
+        self.flows = current.flows();
         let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
 
         // When processors or some other link hold everyone back, this link is no slower than theirs.
         let is_slower = |than: f64| current.pace().is_some_and(|pace| pace < than);
-        let is_held_back = match self.limited {
-            true => current.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
-            false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
-        };
+        let is_queued =
+            current.lag.is_none_or(|lag| lag > QUEUED_SECONDS_MIN + 2.0 * round.lag_noise);
+        let crawls = current.rate() < round.typical * CRAWLING;
+        let is_lined =
+            self.flows >= round.median_flows * if crawls { 1.0 } else { LINE_OVER_USUAL };
+        let is_held_back = (is_queued || is_lined)
+            && match self.limited {
+                true => current.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
+                false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
+            };
         // Half of all links are slower than the median, even when all wait for the same few senders.
-        let is_lagging = is_slower(round.median_pace)
+        let is_behind = is_queued
+            && is_slower(round.median_pace)
             && carried < round.typical * TYPICAL_ABOVE
             && current.is_mildly_blamed();
         self.excused_rounds =
@@ -169,33 +170,26 @@ impl End {
         let count =
             |rounds: u32, goes_on: bool| if has_backlog && goes_on { rounds + 1 } else { 0 };
         self.plain_rounds = count(self.plain_rounds, is_held_back);
-        self.mild_rounds = count(self.mild_rounds, is_lagging);
+        self.mild_rounds = count(self.mild_rounds, is_behind);
         let is_swamped = is_held_back
-            && self.flows >= SWAMPED_FLOWS_MIN
-            && current.bytes / current.seconds < round.typical * CRAWLING;
-        let keeps_up = current.bytes / current.seconds > self.bytes_per_second / PROBE_GAIN;
+            && is_queued
+            && crawls
+            && excuse != Excuse::Lasting
+            && self.flows >= SWAMPED_FLOWS_MIN;
+        let plain_rounds_min = if is_queued { PLAIN_ROUNDS } else { UNQUEUED_ROUNDS };
+        let keeps_up = current.rate() > self.bytes_per_second / PROBE_GAIN;
         self.easy_rounds = if keeps_up && !is_held_back { self.easy_rounds + 1 } else { 0 };
 
         if is_swamped {
-            (self.limited, self.bytes_per_second) = (true, current.bytes / current.seconds);
-        } else if self.plain_rounds >= PLAIN_ROUNDS || self.mild_rounds >= MILD_ROUNDS {
+            (self.limited, self.bytes_per_second) = (true, current.rate());
+        } else if self.plain_rounds >= plain_rounds_min || self.mild_rounds >= MILD_ROUNDS {
             (self.limited, self.bytes_per_second) = (true, carried);
         } else if self.limited && !is_held_back {
-            self.probe(carried.max(current.bytes / current.seconds / PROBE_GAIN), round.typical);
+            self.probe(carried.max(current.rate() / PROBE_GAIN), round.typical);
         } else {
             self.bytes_per_second = self.bytes_per_second.max(carried);
         }
-        let sound_above =
-            if round.has_long_queues { SOUND_ABOVE_WITH_LONG_QUEUES } else { TYPICAL_ABOVE };
-        self.limited &= is_swamped || carried < round.typical * sound_above;
-        self.spared_seconds = match is_swamped && round.has_long_queues {
-            true => SPARED_SECONDS,
-            false => self.spared_seconds - current.seconds,
-        };
-        if self.is_spared() {
-            self.limited = true;
-            self.bytes_per_second = self.bytes_per_second.min(round.typical * CRAWLING / 2.0);
-        }
+        self.limited &= is_swamped || carried < round.typical * TYPICAL_ABOVE;
 
         let kept = if has_backlog { self.lately * LATELY_DECAY } else { self.lately };
         let busy_seconds = current.waited_seconds.min(current.seconds);
@@ -225,6 +219,19 @@ impl Sample {
         self.waited_seconds += waited_seconds;
         self.blamed_seconds += if blame.is_plain { waited_seconds } else { 0.0 };
         self.mildly_blamed_seconds += if blame.is_mild { waited_seconds } else { 0.0 };
+    }
+
+    pub fn add_lag(&mut self, seconds: f64) {
+        self.lag = Some(self.lag.map_or(seconds, |least| least.min(seconds)));
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.bytes / self.seconds.max(1e-3)
+    }
+
+    /// How many flows shared the link, on average.
+    pub fn flows(&self) -> f64 {
+        self.waited_seconds / self.seconds.max(1e-3)
     }
 
     pub fn pace(&self) -> Option<f64> {

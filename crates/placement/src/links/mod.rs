@@ -7,8 +7,11 @@
 //! slower than those of other links. Every other sample can only raise a rate.
 //!
 //! A slow disk or processor at a sender shows here as a slow outbound link, and has the same cure.
+//! A crowd on thin links is judged in another way: see [`choke`].
 
+mod choke;
 mod end;
+mod lag;
 
 use std::time::Duration;
 
@@ -17,7 +20,10 @@ use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;
+use choke::Choke;
 use end::{Blame, End, Excuse, Round};
+use lag::Lag;
+pub(crate) use lag::LagGauge;
 
 /// A flow this far below what its other end could give it is held back by this end.
 const BLAME_BELOW: f64 = 0.6;
@@ -28,25 +34,22 @@ const BACKLOG_FLOWS_MIN: f64 = 2.5;
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 /// This rank stays with the healthy links even when half of all links are slow.
 const NEAR_BEST: f64 = 0.84;
-/// Over a few packets any link can look slow, so in a crowd a round lasts until a good one has
-/// carried this.
-const ROUND_BYTES_MIN: f64 = 200e3;
-const ROUND_MAX: Duration = Duration::from_secs(2);
 const FALL_FACTOR: f64 = 3.0;
 /// Below this rate, the few packets that keep a link full are a long wait for what comes behind.
-const LONG_QUEUES_BELOW: f64 = 1e6;
-/// There, a few copies can all be held up at their other ends. A slow sender shows by the line of
-/// receivers that forms at it.
-const LINE_FLOWS_MIN: f64 = 12.0;
-const SENDING_HARD_ABOVE: f64 = 0.6;
+const THIN_BELOW: f64 = 1e6;
+/// So many of all links are taken to have no queue, at some moment of a round.
+const UNQUEUED_PART: f64 = 0.1;
+const PROVEN_ABOVE: f64 = 0.5;
+const CHOKED_SPEED: f64 = 0.1;
 
 #[derive(Clone, Debug, Default)]
 pub struct Links {
     inbound: ByWorker<End>,
     outbound: ByWorker<End>,
+    chokes: ByWorker<Choke>,
     typical: Option<f64>,
+    are_thin: bool,
     round_started: Duration,
-    last_round: Duration,
 }
 
 impl Links {
@@ -70,23 +73,23 @@ impl Links {
         }
     }
 
+    pub fn observe_lag(&mut self, worker: WorkerId, lag: Lag) {
+        self.inbound[worker].current.add_lag(lag.inbound);
+        self.outbound[worker].current.add_lag(lag.outbound);
+    }
+
     /// What an end could give each of its flows.
     fn offer(&self, end: &End) -> f64 {
         self.typical.map_or(0.0, |typical| end.rate(typical) / end.flows.max(1.0))
     }
 
-    /// Turns the samples into rates, if at least `round` has passed. Of the `workers`, some are
-    /// `computing` a scan or a join.
-    pub fn advance(&mut self, now: Duration, round: Duration, workers: usize, computing: usize) {
+    /// Turns the samples into rates, if at least `round` has passed.
+    pub fn advance(&mut self, now: Duration, round: Duration, workers: usize) {
         let elapsed = now - self.round_started;
-        let received = self.inbound.iter().map(|(_, end)| end.current.bytes);
-        let is_thin =
-            rank(received, NEAR_BEST).is_some_and(|bytes| bytes > 0.0 && bytes < ROUND_BYTES_MIN);
-        let is_crowd = workers >= CROWD_WORKERS_MIN;
-        if elapsed < round || (is_crowd && is_thin && elapsed < ROUND_MAX) {
+        if elapsed < round {
             return;
         }
-        (self.round_started, self.last_round) = (now, elapsed.min(ROUND_MAX));
+        self.round_started = now;
         // In a small cluster, all of a worker's peers together are only a few flows.
         let flows_min = BACKLOG_FLOWS_MIN.min(0.6 * workers.saturating_sub(1) as f64).max(0.6);
         for end in self.outbound.values_mut() {
@@ -94,52 +97,66 @@ impl Links {
         }
         self.follow_general_fall(flows_min, workers);
         let typical = self.typical.unwrap_or(0.0);
-        let has_long_queues = is_crowd && typical < LONG_QUEUES_BELOW;
+        self.are_thin = workers >= CROWD_WORKERS_MIN && typical < THIN_BELOW;
         let round_of = |ends: &ByWorker<End>| {
             let paces = || ends.iter().filter_map(|(_, end)| end.current.pace());
             let pace_at = |part| rank(paces(), part).unwrap_or(0.0);
+            let samples = || ends.iter().map(|(_, end)| end.current);
             Round {
                 typical,
                 good_pace: pace_at(NEAR_BEST),
                 median_pace: pace_at(0.5),
                 flows_min,
-                has_long_queues,
+                median_flows: rank(samples().map(|it| it.flows()), 0.5).unwrap_or(0.0),
+                lag_noise: rank(samples().filter_map(|it| it.lag), UNQUEUED_PART).unwrap_or(0.0),
             }
         };
-        let (inward, mut outward) = (round_of(&self.inbound), round_of(&self.outbound));
-        if has_long_queues {
-            outward.flows_min = LINE_FLOWS_MIN;
+        let (inward, outward) = (round_of(&self.inbound), round_of(&self.outbound));
+        match self.are_thin {
+            true => self.find_chokes(inward, outward),
+            false => self.chokes = ByWorker::default(),
         }
-        // Until the scan is over, most pulls are of a few rows, from senders with busy processors.
-        let is_scanning = 4 * computing > workers;
+        let excuse = if self.are_thin { Excuse::Lasting } else { Excuse::None };
         for (worker, end) in self.inbound.iter_mut() {
-            let is_sending_hard = self.outbound[worker].carrying() > typical * SENDING_HARD_ABOVE;
-            let is_excused = has_long_queues && (is_sending_hard || is_scanning);
-            end.close_round(inward, if is_excused { Excuse::Lasting } else { Excuse::None });
+            end.close_round(inward, excuse);
             end.log(worker, Direction::Inbound, typical);
         }
         for (worker, end) in self.outbound.iter_mut() {
             let is_full = self.inbound[worker].is_full();
-            end.close_round(outward, if is_full { Excuse::Brief } else { Excuse::None });
+            end.close_round(outward, if is_full { Excuse::Brief } else { excuse });
             end.log(worker, Direction::Outbound, typical);
         }
         let ends = self.inbound.iter().chain(self.outbound.iter());
         self.typical = rank(ends.map(|(_, end)| end.lately).filter(|&rate| rate > 0.0), NEAR_BEST);
     }
 
-    /// If most links have a backlog and none comes near the typical rate, all have slowed together.
-    fn follow_general_fall(&mut self, flows_min: f64, workers: usize) {
-        let ends = || self.inbound.iter().map(|(_, end)| end);
-        let ceiling = FALL_FACTOR * ends().map(End::carrying).fold(0.0, f64::max);
-        let backlogged = ends().filter(|end| end.flows >= flows_min).count();
-        if 2 * backlogged > workers && ceiling > 0.0 && self.typical.is_some_and(|it| it > ceiling)
-        {
-            *self = Links { round_started: self.round_started, ..Links::default() };
+    fn find_chokes(&mut self, inward: Round, outward: Round) {
+        for (worker, outbound) in self.outbound.iter() {
+            let (choke, inbound) = (&mut self.chokes[worker], &self.inbound[worker]);
+            let was_choked = choke.is_choked();
+            choke.close_round((inbound.current, inward), (outbound.current, outward));
+            if choke.is_choked() && !was_choked {
+                tracing::debug!(%worker, ?choke, ?inbound.current, ?outbound.current, "a link is choked");
+            }
         }
     }
 
-    pub fn last_round(&self) -> Duration {
-        self.last_round
+    /// If most links have a backlog and none comes near the typical rate, all have slowed together.
+    fn follow_general_fall(&mut self, flows_min: f64, workers: usize) {
+        let ends = || self.inbound.iter().map(|(_, end)| end);
+        let ceiling = FALL_FACTOR * ends().map(|end| end.current.rate()).fold(0.0, f64::max);
+        let backlogged = ends().filter(|end| end.flows >= flows_min).count();
+        if 2 * backlogged > workers && ceiling > 0.0 && self.typical.is_some_and(|it| it > ceiling)
+        {
+            (self.inbound, self.outbound, self.typical) = Default::default();
+        }
+    }
+
+    /// Whether the link has been seen to carry what a sound one does, both ways.
+    pub fn is_proven(&self, worker: WorkerId) -> bool {
+        [&self.inbound[worker], &self.outbound[worker]]
+            .iter()
+            .all(|end| end.bytes_per_second > self.typical() * PROVEN_ABOVE)
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -147,8 +164,8 @@ impl Links {
         self.outbound[worker] = End::default();
     }
 
-    pub fn is_spared(&self, worker: WorkerId) -> bool {
-        self.outbound[worker].is_spared()
+    pub fn is_choked(&self, worker: WorkerId) -> bool {
+        self.chokes[worker].is_choked()
     }
 
     pub fn shares_uplink(&self, worker: WorkerId) -> bool {
@@ -169,8 +186,9 @@ impl Links {
 
     /// The link's rate over the typical one; at most 1.
     pub fn speed(&self, worker: WorkerId, direction: Direction) -> f64 {
-        // Either direction may be what swamped it, and it now carries too little to tell which.
-        let direction = if self.is_spared(worker) { Direction::Outbound } else { direction };
+        if self.is_choked(worker) {
+            return CHOKED_SPEED;
+        }
         (self.end(worker, direction).rate(self.typical()) / self.typical()).clamp(0.005, 1.0)
     }
 

@@ -33,7 +33,7 @@ impl Shuffle {
                 self.links.observe(receiver, ROUND, &flows);
             }
             self.now += ROUND;
-            self.links.advance(self.now, ROUND, WORKERS as usize, 0);
+            self.links.advance(self.now, ROUND, WORKERS as usize);
         }
         self
     }
@@ -125,7 +125,7 @@ fn slow_links_share_an_uplink_only_if_they_are_fast_to_each_other() {
                 });
                 links.observe(to, ROUND, &Vec::from_iter(flows));
             }
-            links.advance(ROUND * round, ROUND, WORKERS as usize, 0);
+            links.advance(ROUND * round, ROUND, WORKERS as usize);
         }
         Vec::from_iter((0..WORKERS).filter(|&worker| links.shares_uplink(WorkerId(worker))))
     };
@@ -153,7 +153,7 @@ fn receivers_that_all_wait_for_a_few_slow_senders_are_not_slow() {
             shuffle.links.observe(WorkerId(to), ROUND, &Vec::from_iter(flows));
         }
         shuffle.now += ROUND;
-        shuffle.links.advance(shuffle.now, ROUND, WORKERS as usize, 0);
+        shuffle.links.advance(shuffle.now, ROUND, WORKERS as usize);
     }
     let is_sender =
         |&(worker, way, _): &(WorkerId, _, _)| worker.0 < SLOW_SENDERS && way == Outbound;

@@ -1,7 +1,7 @@
 //! Takes a small file off holders whose uplinks all crawl.
 //!
 //! A sender answers one pull for every claim of the job, however few rows it has. In a crowd those
-//! answers outweigh a small file many times. So its holder *lends* it, once, to a healthy worker,
+//! answers outweigh a small file many times. So its holders *lend* it, once, to a healthy worker,
 //! who then counts as one more holder. The borrowed copy is a stored file of the job that no
 //! manifest names, and is deleted with the job's other orphans.
 
@@ -9,10 +9,10 @@ use lazyjoin_model::{CROWD_WORKERS_MIN, Location, SegmentId, SplitId, WorkerId};
 use lazyjoin_protocol::client::{Direction, WorkerState};
 use lazyjoin_protocol::session::Order;
 
-use super::Senders;
+use super::{Senders, SplitState};
 use crate::plan::PULL_OVERHEAD_BYTES;
 use crate::shares::CRAWLING;
-use crate::{ByWorker, Shares, Step, View, cheapest};
+use crate::{ByWorker, Shares, Step, View};
 
 const TRIES_MAX: u32 = 8;
 
@@ -28,7 +28,6 @@ enum Stage {
     Ended,
     Travelling {
         copy: SegmentId,
-        lender: WorkerId,
         borrower: WorkerId,
     },
     Arrived {
@@ -37,11 +36,21 @@ enum Stage {
     },
 }
 
+impl Stage {
+    fn borrower(self) -> Option<WorkerId> {
+        match self {
+            Stage::Travelling { borrower, .. } | Stage::Arrived { borrower, .. } => Some(borrower),
+            Stage::Ended => None,
+        }
+    }
+}
+
 impl Senders {
-    /// For a job that has about so many `claims` in all. `name` gives each copy its id.
+    /// For a job that has about so many `claims` in all, and this part of them `left` to fetch.
+    /// `name` gives each copy its id.
     pub fn lend(
         &mut self,
-        claims: f64,
+        (claims, left): (f64, f64),
         mut name: impl FnMut() -> SegmentId,
         view: View,
         shares: &Shares,
@@ -50,26 +59,23 @@ impl Senders {
         let fleet = view.fleet;
         // A lender's heartbeats wait in the same long queue, so silence does not end a loan.
         let is_there = |worker| fleet.state(worker) != WorkerState::Down;
-        self.end_loans(out, |stage| match stage {
-            Stage::Travelling { lender, borrower, .. } => {
-                !is_there(lender) || !fleet.is_live(borrower)
+        let crawls = |worker| shares.speed(fleet, worker, Direction::Outbound) < CRAWLING;
+        self.end_loans(out, |stage, state| match stage {
+            Stage::Travelling { borrower, .. } => {
+                !state.holders(view).any(is_there) || !fleet.is_live(borrower) || crawls(borrower)
             }
             Stage::Arrived { borrower, .. } => !fleet.is_live(borrower),
             Stage::Ended => false,
         });
-        let crawls = |worker| shares.speed(fleet, worker, Direction::Outbound) < CRAWLING;
         if shares.are_fixed()
             || fleet.live().count() < CROWD_WORKERS_MIN
             || !fleet.live().any(crawls)
         {
             return;
         }
-        let mut busy_bytes = ByWorker::<f64>::default();
-        for (&at, loan) in &self.loans {
-            if let Stage::Travelling { lender, borrower, .. } = loan.stage {
-                busy_bytes[lender] += self.splits[at].bytes;
-                busy_bytes[borrower] += self.splits[at].bytes;
-            }
+        let mut borrowed = ByWorker::<u32>::default();
+        for borrower in self.loans.values().filter_map(|loan| loan.stage.borrower()) {
+            borrowed[borrower] += 1;
         }
         for (at, state) in self.splits.iter().enumerate() {
             if !state.assignee.is_none_or(crawls) {
@@ -77,8 +83,9 @@ impl Senders {
             }
             let (file, loan) = (state.file(view), self.loans.get(&at).copied().unwrap_or_default());
             let holders = || state.holders(view).filter(|&holder| is_there(holder));
+            let file_bytes = file.facts.bytes as f64;
             let is_wanted = matches!(loan, Loan { stage: Stage::Ended, tries: ..TRIES_MAX })
-                && (file.facts.bytes as f64) < claims * PULL_OVERHEAD_BYTES
+                && file_bytes < left * (claims * PULL_OVERHEAD_BYTES + file_bytes)
                 && state.split.part.count == 1
                 && !matches!(file.location, Location::Object(_))
                 && holders().next().is_some()
@@ -87,17 +94,20 @@ impl Senders {
                 continue;
             }
             let healthy = fleet.willing().filter(|&it| shares.speed_both_ways(fleet, it) >= 1.0);
-            let borrower = cheapest(healthy, |&it| self.workers[it].load + busy_bytes[it]);
-            let lender = cheapest(holders(), |&it| busy_bytes[it]);
-            let Some((lender, borrower)) = lender.zip(borrower) else { return };
-            busy_bytes[lender] += state.bytes;
-            busy_bytes[borrower] += state.bytes;
+            // Every claim will soon ask a borrower at once, so each takes one file. And a worker with
+            // little to send may be slow too, and not yet known for it.
+            let borrower = healthy.min_by_key(|&it| {
+                let load = self.workers[it].load as u64;
+                (!fleet.links().is_proven(it), borrowed[it], load)
+            });
+            let Some(borrower) = borrower else { return };
+            borrowed[borrower] += 1;
 
-            let (copy, source) = (name(), file.location.clone());
-            tracing::info!(file = %source, %lender, %borrower, %copy, "a file is lent");
-            let order = Order::Copy { segment: copy, facts: file.facts, from: lender, source };
+            let (copy, source, lenders) = (name(), file.location.clone(), holders().collect());
+            tracing::info!(file = %source, ?lenders, %borrower, %copy, "a file is lent");
+            let order = Order::Borrow { copy, facts: file.facts, lenders, source };
             out.push(Step::Order(borrower, order));
-            let stage = Stage::Travelling { copy, lender, borrower };
+            let stage = Stage::Travelling { copy, borrower };
             self.loans.insert(at, Loan { tries: loan.tries + 1, stage });
         }
     }
@@ -105,7 +115,7 @@ impl Senders {
     /// A worker has ended a copy, which may be a loan.
     pub fn copied(&mut self, worker: WorkerId, id: SegmentId, has_arrived: bool) {
         for (&at, loan) in &mut self.loans {
-            if let Stage::Travelling { copy, borrower, .. } = loan.stage
+            if let Stage::Travelling { copy, borrower } = loan.stage
                 && (copy, borrower) == (id, worker)
             {
                 loan.stage =
@@ -115,9 +125,10 @@ impl Senders {
         }
     }
 
-    pub fn is_lending(&self, worker: WorkerId) -> bool {
-        let lends = |loan: &Loan| matches!(loan.stage, Stage::Travelling { lender, .. } if lender == worker);
-        self.loans.values().any(lends)
+    pub fn is_lending(&self, worker: WorkerId, view: View) -> bool {
+        let travelling =
+            self.loans.iter().filter(|(_, it)| matches!(it.stage, Stage::Travelling { .. }));
+        travelling.flat_map(|(&at, _)| self.splits[at].holders(view)).any(|it| it == worker)
     }
 
     pub fn has_borrowed(&self, worker: WorkerId, split: SplitId) -> bool {
@@ -146,17 +157,15 @@ impl Senders {
 
     /// The worker may have neither its orders nor its borrowed files.
     pub fn recall_loans(&mut self, worker: WorkerId, out: &mut Vec<Step>) {
-        self.end_loans(out, |stage| match stage {
-            Stage::Travelling { borrower, .. } | Stage::Arrived { borrower, .. } => {
-                borrower == worker
-            }
-            Stage::Ended => false,
-        });
+        self.end_loans(out, |stage, _| stage.borrower() == Some(worker));
     }
 
-    fn end_loans(&mut self, out: &mut Vec<Step>, is_over: impl Fn(Stage) -> bool) {
-        for (&at, loan) in self.loans.iter_mut().filter(|(_, loan)| is_over(loan.stage)) {
-            if let Stage::Travelling { copy, borrower, .. } = std::mem::take(&mut loan.stage) {
+    fn end_loans(&mut self, out: &mut Vec<Step>, is_over: impl Fn(Stage, &SplitState) -> bool) {
+        for (&at, loan) in &mut self.loans {
+            if !is_over(loan.stage, &self.splits[at]) {
+                continue;
+            }
+            if let Stage::Travelling { copy, borrower } = std::mem::take(&mut loan.stage) {
                 out.push(Step::Order(borrower, Order::AbandonCopy(copy)));
             }
             self.splits[at].readers.clear();

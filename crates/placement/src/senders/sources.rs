@@ -15,7 +15,12 @@ impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
         let is_on_loan = self.is_on_loan(at);
         let state = &mut self.splits[at];
-        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources && !is_on_loan {
+        let is_choked = |&it: &WorkerId| !shares.are_fixed() && view.fleet.links().is_choked(it);
+        // Pulls would only swamp it, for the moment that it takes another holder to scan the split.
+        let is_shunned = is_on_loan
+            || (state.scanned_by.iter().all(is_choked)
+                && state.assignee.is_some_and(|it| !is_choked(&it)));
+        if state.scanned_by.len() <= 1 && state.scanned_by == state.sources && !is_shunned {
             return;
         }
         let is_good = |worker| {
@@ -30,7 +35,7 @@ impl Senders {
             sources
                 .retain(|&mut worker| is_good(worker) || (is_needed && view.fleet.is_live(worker)));
         }
-        if is_on_loan {
+        if is_shunned {
             sources.clear();
         }
         if sources != state.sources {

@@ -96,7 +96,7 @@ impl StandIn {
 
     pub fn obey(&mut self, order: Order, job: Option<&Job>) {
         match order {
-            Order::Pace(pace) => self.pace = pace,
+            Order::Pace { every, .. } => self.pace = every,
             Order::Open(brief) => (self.job, self.may_say_hungry) = (Some(brief.job), true),
             Order::Job(id, order) if self.job == Some(id) => {
                 self.obey_for_job(order, job.expect("the job is open"));
@@ -109,7 +109,10 @@ impl StandIn {
             Order::Copy { segment, .. } if self.store.contains_key(&segment) => {
                 self.events.push(Event::Copied(segment, Ok(())));
             }
-            Order::Copy { segment, facts, from, .. } => {
+            Order::Borrow { copy, facts, lenders, .. } => {
+                self.transfers.copy(copy, facts, lenders[0].0 as usize)
+            }
+            Order::Copy { segment, facts, from } => {
                 self.transfers.copy(segment, facts, from.0 as usize);
             }
             Order::AbandonCopy(segment) => self.transfers.abandon_copies(|id| id == segment),

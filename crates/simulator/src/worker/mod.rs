@@ -258,6 +258,7 @@ impl Process {
         let computations = || self.chores.iter().filter_map(Chore::computation);
         let threads = queued(computations().map(|(what, steps)| (what.job(), steps > 0)));
         let heartbeat = Heartbeat {
+            stamps: None,
             interval: stage.now - std::mem::replace(&mut self.beat_at, stage.now),
             flows: std::mem::take(&mut self.flows).into_values().collect(),
             unreachable: self.pulling.unreachable(stage.instant()),

@@ -20,9 +20,9 @@ impl Process {
         catalog: &Catalog,
         stage: &mut Stage,
     ) {
-        self.has_news |= !matches!(order, Order::Pace(_));
+        self.has_news |= !matches!(order, Order::Pace { .. });
         match order {
-            Order::Pace(pace) => self.pace = pace,
+            Order::Pace { every, .. } => self.pace = every,
             Order::Dismiss => self.is_dismissed = true,
             Order::Coordinators(_) => {}
             Order::Peers(peers) => {
@@ -37,7 +37,8 @@ impl Process {
             }
             Order::Job(job, order) => self.obey_for_job(job, order, gear, stage),
             Order::Close(job) => self.close(job),
-            Order::Copy { segment, facts, from, .. } => self.copy(segment, facts, from),
+            Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
+            Order::Borrow { .. } => unreachable!("only a crowd has loans"),
             Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
             Order::DeleteJob(job) => {
                 judge_deletion(job, None, catalog, stage);

@@ -19,7 +19,8 @@ use crate::transfer::{self, Setback};
 pub const COPIES_IN_FLIGHT: usize = 16;
 
 pub struct CopyTask {
-    from: WorkerId,
+    /// A loan has several sources.
+    from: Option<WorkerId>,
     bytes: u64,
     meter: Meter,
     task: Task,
@@ -27,14 +28,8 @@ pub struct CopyTask {
 
 impl Dispatcher {
     /// An order for a copy that is under way changes nothing, unless it names another source.
-    pub(super) fn copy(
-        &mut self,
-        segment: SegmentId,
-        facts: FileFacts,
-        from: WorkerId,
-        source: Location,
-    ) {
-        if self.copies.get(&segment).is_some_and(|copy| copy.from == from) {
+    pub(super) fn copy(&mut self, segment: SegmentId, facts: FileFacts, from: WorkerId) {
+        if self.copies.get(&segment).is_some_and(|copy| copy.from == Some(from)) {
             return;
         }
         let counters = self.jobs.get(&segment.job).map(|job| job.counters.clone());
@@ -42,10 +37,24 @@ impl Dispatcher {
         let turn = self.copy_turns.clone().acquire_owned();
         let turn = turn.map(|turn| turn.expect("the semaphore is never closed"));
         let (node, peer) = (self.node.clone(), self.peer(from));
-        let work =
-            transfer::copy(node, peer, (segment, facts, source), turn, meter.clone(), receipt);
+        let work = transfer::copy(node, peer, (segment, facts), turn, meter.clone(), receipt);
         let task = self.tasks.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        self.copies.insert(segment, CopyTask { from, bytes: facts.bytes, meter, task });
+        self.copies.insert(segment, CopyTask { from: Some(from), bytes: facts.bytes, meter, task });
+    }
+
+    pub(super) fn borrow(
+        &mut self,
+        copy: SegmentId,
+        facts: FileFacts,
+        lenders: &[WorkerId],
+        source: Location,
+    ) {
+        let (lenders, meter) =
+            (lenders.iter().map(|&it| self.peer(it)).collect(), Meter::default());
+        let work =
+            transfer::borrow(self.node.clone(), lenders, (copy, facts, source), meter.clone());
+        let task = self.tasks.spawn(work, move |outcome| Done::Copy(copy, outcome));
+        self.copies.insert(copy, CopyTask { from: None, bytes: facts.bytes, meter, task });
     }
 
     pub(super) fn finish_copy(
@@ -59,13 +68,17 @@ impl Dispatcher {
         };
         let (from, bytes, now) = (copy.from, copy.meter.bytes_read(), Instant::now());
         self.copies.remove(&segment);
-        match outcome {
-            Err(Setback::Broken(_)) => self.pulling.note_copy(from, Outcome::Broken, now),
-            Ok(()) if bytes > 0 => self.pulling.note_copy(from, Outcome::Whole { bytes }, now),
+        match (from, &outcome) {
+            (Some(from), Err(Setback::Broken(_))) => {
+                self.pulling.note_copy(from, Outcome::Broken, now)
+            }
+            (Some(from), Ok(())) if bytes > 0 => {
+                self.pulling.note_copy(from, Outcome::Whole { bytes }, now)
+            }
             _ => {}
         }
         let outcome = outcome.map_err(|setback| {
-            tracing::debug!(%segment, %from, ?setback, "a copy failed");
+            tracing::debug!(%segment, ?from, ?setback, "a copy failed");
             match setback {
                 Setback::Local(fault) => fault,
                 Setback::Refused(fault @ (Fault::Missing | Fault::Changed)) => fault,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, JobId, SegmentId, WorkerId};
-use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order, Question};
+use lazyjoin_protocol::session::{Event, Heartbeat, Holdings, Order, Question, Stamps};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::Id;
 use tokio::time::sleep_until;
@@ -48,6 +48,9 @@ pub struct Dispatcher {
     me: Option<WorkerId>,
     roster: HashMap<WorkerId, Address>,
     pace: Duration,
+    /// When this session's latest pace was sent, and how long after `epoch` it was heard.
+    paced: Option<(Duration, Duration)>,
+    epoch: Instant,
     last_beat: Instant,
     last_beat_sent: Instant,
     /// Numbers scans and claims in the order of their arrival.
@@ -80,6 +83,8 @@ impl Dispatcher {
             me: None,
             roster: HashMap::new(),
             pace: PACE_DEFAULT,
+            paced: None,
+            epoch: Instant::now(),
             last_beat: Instant::now(),
             last_beat_sent: Instant::now(),
             serial: 0,
@@ -140,7 +145,7 @@ impl Dispatcher {
     fn heed(&mut self, signal: Signal) {
         match signal {
             Signal::Began { me, holdings, events } => {
-                (self.me, self.session) = (Some(me), Some(events));
+                (self.me, self.session, self.paced) = (Some(me), Some(events), None);
                 self.pulling.begin_session(me);
                 let jobs = self.jobs.values().map(Job::holdings).collect();
                 holdings.send(Holdings { jobs }).ok();
@@ -161,7 +166,10 @@ impl Dispatcher {
 
     fn obey(&mut self, order: Order) {
         match order {
-            Order::Pace(pace) => self.pace = pace.clamp(PACE_MIN, PACE_MAX),
+            Order::Pace { every, sent_at } => {
+                self.pace = every.clamp(PACE_MIN, PACE_MAX);
+                self.paced = Some((sent_at, self.epoch.elapsed()));
+            }
             Order::Peers(peers) => {
                 for (peer, address) in peers.iter() {
                     if self.roster.insert(*peer, address.clone()).is_some_and(|old| old != *address)
@@ -178,7 +186,10 @@ impl Dispatcher {
             Order::Open(brief) => self.open(brief),
             Order::Job(job, order) => self.obey_for_job(job, order),
             Order::Close(job) => self.close(job),
-            Order::Copy { segment, facts, from, source } => self.copy(segment, facts, from, source),
+            Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
+            Order::Borrow { copy, facts, lenders, source } => {
+                self.borrow(copy, facts, &lenders, source)
+            }
             Order::AbandonCopy(segment) => drop(self.copies.remove(&segment)),
             Order::DeleteJob(job) => {
                 self.close(job);
@@ -244,6 +255,11 @@ impl Dispatcher {
         let threads = queued(computations().map(|(what, steps)| (what.job(), steps > 0)));
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut self.last_beat_sent, now),
+            stamps: self.paced.map(|(pace_sent_at, pace_heard_at)| Stamps {
+                pace_sent_at,
+                pace_heard_at,
+                sent_at: now - self.epoch,
+            }),
             flows: self.node.links.take_flows(now),
             unreachable: self.pulling.unreachable(now),
             progress: self.pulling.progress().chain(self.copy_progress()).collect(),

@@ -108,8 +108,8 @@ impl Sessions {
         loop {
             let orders: Vec<Order> = receiver.recv().await?;
             for order in &orders {
-                if let Order::Pace(latest) = order {
-                    pace.send_replace(*latest);
+                if let Order::Pace { every, .. } = order {
+                    pace.send_replace(*every);
                 }
             }
             if self.signals.send(Signal::Orders(orders)).await.is_err() {

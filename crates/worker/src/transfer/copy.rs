@@ -25,7 +25,7 @@ const WRITE_BYTES: u64 = 128 * KIB;
 pub async fn copy(
     node: Arc<Node>,
     peer: Peer,
-    (segment, facts, location): (SegmentId, FileFacts, Location),
+    (segment, facts): (SegmentId, FileFacts),
     turn: impl Future<Output = OwnedSemaphorePermit>,
     meter: Meter,
     mut receipt: Receipt,
@@ -40,12 +40,9 @@ pub async fn copy(
     turn.as_mut().await;
     let (turn, waited) = (turn.take_output(), queued.elapsed());
 
-    let blame = |fault| match fault {
-        Fault::Transfer(reason) => Setback::Broken(reason),
-        fault => Setback::Local(fault),
-    };
     let mut credit = Credit::new(facts.bytes, Instant::now());
-    let request = DataRequest::Copy { location, facts, credit_bytes: credit.grant().unwrap_or(0) };
+    let (location, credit_bytes) = (Location::Store(segment), credit.grant().unwrap_or(0));
+    let request = DataRequest::Read { location, facts, credit_bytes };
     let mut exchange = node.links.ask(&peer, meter, &request).await?;
     let mut arrival = Arrival::new(node.clone(), segment, facts);
     while let Some(piece) = exchange.next().await? {
@@ -57,12 +54,12 @@ pub async fn copy(
         if let Some(bytes) = credit.grant() {
             exchange.grant(bytes).await?;
         }
-        arrival.append(&bytes).await.map_err(blame)?;
+        arrival.append(&bytes).await.map_err(Setback::of_arrival)?;
     }
     drop((turn, exchange));
 
     let (took, syncing) = (queued.elapsed() - waited, Instant::now());
-    arrival.commit().await.map_err(blame)?;
+    arrival.commit().await.map_err(Setback::of_arrival)?;
     receipt.settle();
     let (from, bytes, sync) = (peer.id.0, facts.bytes, syncing.elapsed());
     tracing::debug!(%segment, from, bytes, ?waited, ?took, ?sync, "copy");

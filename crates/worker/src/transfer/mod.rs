@@ -1,5 +1,6 @@
-//! What this worker fetches from others: the blocks of its claims, and copies of segments.
+//! What this worker fetches from others: the blocks of its claims, copies of segments, and loans.
 
+mod borrow;
 mod copy;
 mod credit;
 mod gauges;
@@ -8,6 +9,7 @@ mod pull;
 
 use lazyjoin_protocol::Fault;
 
+pub use borrow::borrow;
 pub use copy::{Arrival, copy};
 pub use links::{IDLE_MAX, Links, Peer};
 pub use pull::{Delivery, pull};
@@ -21,4 +23,13 @@ pub enum Setback {
     Refused(Fault),
     /// This worker could not keep what arrived.
     Local(Fault),
+}
+
+impl Setback {
+    fn of_arrival(fault: Fault) -> Setback {
+        match fault {
+            Fault::Transfer(reason) => Setback::Broken(reason),
+            fault => Setback::Local(fault),
+        }
+    }
 }

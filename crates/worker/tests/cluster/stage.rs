@@ -116,7 +116,12 @@ impl Stage {
         // A search that has ended may have left hellos that nobody waits on.
         loop {
             if let Some(mut session) = self.greet(coordinator, welcome.clone()).await {
-                session.order(Order::Pace(Duration::from_millis(20))).await;
+                session
+                    .order(Order::Pace {
+                        every: Duration::from_millis(20),
+                        sent_at: Duration::ZERO,
+                    })
+                    .await;
                 return session;
             }
         }

@@ -39,18 +39,16 @@ impl Sample {
     }
 
     async fn read(&self, connection: &mut Connection, location: Location) -> Result<(), Fault> {
-        connection.send(&DataRequest::Read { location, facts: self.facts }).await.unwrap();
+        connection
+            .send(&DataRequest::Read { location, facts: self.facts, credit_bytes: u64::MAX })
+            .await
+            .unwrap();
         answer(connection).await.map(|bytes| assert!(bytes == self.bytes))
     }
 
     async fn copy(&self, session: &mut Session, from: u32) -> Result<(), Fault> {
         session
-            .order(Order::Copy {
-                segment: self.id,
-                facts: self.facts,
-                from: WorkerId(from),
-                source: Location::Store(self.id),
-            })
+            .order(Order::Copy { segment: self.id, facts: self.facts, from: WorkerId(from) })
             .await;
         session
             .expect(|event| match event {
