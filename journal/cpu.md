@@ -75,7 +75,7 @@ from 1.006 to 0.929 of the reference. It has not been run again at full speed.
   small segments. They now take 0.8% and 0.5%. The result grew by 0.3% at most.
 - Scans share their dictionaries (`run/dictionaries.rs`), so a merge need not copy or hash those strings for each row.
   Run indexes fell from 1,132 KB to 690 KB on Zipf, though runs are a quarter more numerous.
-- Short strings are copied, compared and hashed as windows of 32 bytes (`short.rs`), behind the cache of places.
+- Short strings are copied, compared and hashed as windows of 32 bytes (`rows/column/short.rs`), behind the cache of places.
 - Huffman codes are read several to a load, and a table is not built where entropy says that it cannot pay.
 - The result's zstd takes no match under 7 bytes. TPC-H's result went from 1.013 to 1.010.
 

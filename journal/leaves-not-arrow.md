@@ -37,5 +37,5 @@ A third stays. Smaller runs would cost a worker index memory for the whole job, 
 
 ## Limits
 
-A row of several MiB is held a few times over, on top of the allowance. So is a dictionary page of small values,
-and a page in BYTE_STREAM_SPLIT or the old LZ4 codec. A dictionary of blobs is streamed.
+A row of several MiB is held a few times over, on top of the allowance. So is a page in the old LZ4 codec, which cannot
+be streamed. Large dictionaries and pages in BYTE_STREAM_SPLIT were too, until they were [shelved](strained-workers.md).

@@ -128,7 +128,8 @@ impl Bench<'_> {
     /// The runs of each sender, and the side's tally.
     fn scan(&self, side: Side) -> Result<(Vec<Vec<StoredRun>>, Tally)> {
         let (mut senders, mut shipped) = (vec![Vec::new(); self.options.senders], Tally::default());
-        let keep = Span::new(0, self.partitioning.partitions);
+        let partitions = Span::new(0, self.partitioning.partitions);
+        let keep = Keep { partitions, content: Content::Rows };
         for (index, (path, file)) in self.files[side].iter().enumerate() {
             let (id, part) = (SplitId { side, index: index as u32 }, Part { index: 0, count: 1 });
             let runs = &mut senders[index % self.options.senders];

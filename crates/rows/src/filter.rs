@@ -5,9 +5,9 @@
 use bytes::Bytes;
 use fastbloom::BloomFilter;
 
-use crate::block::{Decoder, Label};
+use crate::block::{Decoder, Subject};
+use crate::column::hash::key_hashes;
 use crate::column::{Batch, Column};
-use crate::hash::key_hashes;
 use crate::overdraft::{self, Account};
 use crate::{BlockHandle, JoinError, Merge, Shape, StoredBlock};
 
@@ -40,7 +40,7 @@ impl KeyFilter {
             overdraft::load(handle.bytes() as usize);
             let bytes = handle.read().map_err(JoinError::Read)?;
             let mut batch = Batch::new(shape.kinds(side, content));
-            let rows = decoder.decode(Label { side, content, partition }, &bytes, &mut batch);
+            let rows = decoder.decode(Subject { side, content, partition }, &bytes, &mut batch);
             let rows = rows.ok_or(JoinError::Corrupt { side, partition })?;
             for hash in key_hashes(&batch.columns[..shape.keys()], 0..rows, seed) {
                 bits.insert_hash(hash);

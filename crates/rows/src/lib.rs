@@ -12,31 +12,36 @@
 //! *leaf* of the schema, and the result is written under the input's own annotations. So every type
 //! that Parquet holds comes through unchanged, including those that Arrow cannot express.
 //!
+//! | A row passes | and is                                                            |
+//! |--------------|-------------------------------------------------------------------|
+//! | `input`      | decoded from its file's pages into the columns of a batch         |
+//! | `scan`       | tried by its side's predicate, given its partition, and tallied   |
+//! | `run`        | packed, and sorted by partition                                   |
+//! | `merge`      | gathered with its partition from many runs, and past any `filter` |
+//! | `block`      | compressed for the wire, and decoded at the other end             |
+//! | `join`       | tallied again, grouped by key, and paired                         |
+//! | `output`     | encoded into the pages of a segment                               |
+//!
+//! All of those go by the join's `shape`, which comes from the tables' `schema` and `labels`, and
+//! hold rows as a `column` for each leaf.
+//!
 //! All calls are synchronous, and this crate knows nothing of the cluster.
 
 mod bits;
 mod block;
 mod column;
-mod distinct;
 mod filter;
-mod groups;
 mod guard;
-mod hash;
 mod input;
 mod join;
 mod labels;
-mod layout;
 mod merge;
 mod output;
 mod overdraft;
-mod pick;
 mod run;
-mod sample;
-mod scale;
 mod scan;
 mod schema;
 mod shape;
-mod short;
 mod sums;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -52,8 +57,7 @@ pub use join::{BlockHandle, Intake, JoinError, Joined, StoredBlock, join, partit
 pub use labels::{label, label_arrays};
 pub use merge::{Merge, MergeError, ReadAt, StoredRun};
 pub use run::Run;
-pub use sample::{sample, survey};
-pub use scan::{Keep, ScanError, Scanned, Split, scan};
+pub use scan::{Keep, ScanError, Scanned, Split, sample, scan, survey};
 pub use schema::{DeltaSchema, SchemaError, columns, unify};
 pub use shape::{Shape, ShapeError, check_syntax};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};

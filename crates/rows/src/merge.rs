@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use lazyjoin_model::{Side, Span, Tally};
 
-use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Label};
+use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Subject};
+use crate::column::hash::row_hashes;
 use crate::column::{Batch, SLOT_BYTES, reserve};
-use crate::hash::row_hashes;
 use crate::overdraft::{self, Account};
 use crate::run::{Decoder, Run};
 use crate::{KeyFilter, Shape};
@@ -229,15 +229,15 @@ impl Merge {
         let (mut decoder, mut blocks) = (Decoder::new(kinds), Vec::new());
         let mut encoder = ENCODER.take().unwrap_or_default();
         let mut dropped = Tally::default();
-        let mut emit = |label, batch: &Batch, rows| match self.sift(batch, rows, &mut dropped) {
-            None => blocks.push(encoder.encode(label, batch, rows)),
+        let mut emit = |subject, batch: &Batch, rows| match self.sift(batch, rows, &mut dropped) {
+            None => blocks.push(encoder.encode(subject, batch, rows)),
             Some(kept) if kept.rows() == 0 => {}
-            Some(kept) => blocks.push(encoder.encode(label, &kept, kept.rows())),
+            Some(kept) => blocks.push(encoder.encode(subject, &kept, kept.rows())),
         };
         let last_partition = cells.last().map(|cell| cell.partition);
         for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
-            let label =
-                Label { side: self.side, content: self.content, partition: cells[0].partition };
+            let subject =
+                Subject { side: self.side, content: self.content, partition: cells[0].partition };
             let run = &self.runs[cells[cells.len() / 2].run as usize].run;
             let bytes: u64 = cells.iter().map(|cell| cell.rows.len() as u64).sum();
             let rows_max = BLOCK_BYTES_MAX / (SLOT_BYTES * kinds.len()) / 2;
@@ -250,17 +250,17 @@ impl Merge {
                 while !decoder.decode(codec, &rows, &mut unread) {
                     let batch = decoder.batch();
                     let before = batch.rows() - 1;
-                    emit(label, batch, before);
+                    emit(subject, batch, before);
                     decoder.advance(before, 0);
                     decoder.expect(rows_expected, &run.codec);
                 }
             }
-            if Some(label.partition) == last_partition {
+            if Some(subject.partition) == last_partition {
                 rows = Vec::new();
             }
             let batch = decoder.batch();
             let count = batch.rows();
-            emit(label, batch, count);
+            emit(subject, batch, count);
             decoder.advance(count, BLOCK_BYTES_MAX / 2);
         }
         ENCODER.set(Some(encoder));

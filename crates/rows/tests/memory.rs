@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
 use lazyjoin_model::{How, JoinSpec, Side, Sides};
-use lazyjoin_rows::{Content, MEMORY_BYTES_MIN, Merge, Shape, join, scan};
+use lazyjoin_rows::{Content, Keep, MEMORY_BYTES_MIN, Merge, Shape, join, scan};
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use pipeline::{Job, allowance, parquet_with};
@@ -135,7 +135,7 @@ fn every_stage_stays_within_its_allowance() {
         for memory_bytes in [MEMORY_BYTES_MIN, 16 << 20] {
             let (split, allowance) = (job.split(Side::Left, 0), allowance(memory_bytes));
             for (stage, shape) in [("scan", &job.shape), ("scan with a predicate", &narrowed)] {
-                let keep = whole.partitions;
+                let keep = Keep { partitions: whole.partitions, content: Content::Rows };
                 let scan = || scan(shape, &job.partitioning, split, keep, allowance, |_, _| Ok(()));
                 check(stage, memory_bytes, peak_bytes(|| drop(scan().unwrap())));
             }

@@ -3,7 +3,7 @@
 use super::numbers;
 use crate::bits::{Cursor, mask};
 use crate::column::Kind;
-use crate::scale::Decimals;
+use crate::column::scale::Decimals;
 
 /// In place of a number of decimal places: signs with exponents, and then mantissas.
 const FIELDS: u8 = 0xff;

@@ -47,13 +47,13 @@ pub struct Block {
 
 /// What a block is of. It seeds the checksum, so a block that is filed wrongly fails to decode.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Label {
+pub(crate) struct Subject {
     pub side: Side,
     pub content: Content,
     pub partition: u32,
 }
 
-impl Label {
+impl Subject {
     fn checksum(self, bytes: &[u8]) -> [u8; 8] {
         let seed = u64::from(self.partition) << 2 | (self.side as u64) << 1 | self.content as u64;
         xxh3_64_with_seed(bytes, seed).to_le_bytes()
@@ -74,7 +74,7 @@ impl Encoder {
     pub const MEMORY_BYTES: usize = 1536 << 10;
 
     /// Encodes the first `rows` rows.
-    pub fn encode(&mut self, label: Label, batch: &Batch, rows: usize) -> Block {
+    pub fn encode(&mut self, subject: Subject, batch: &Batch, rows: usize) -> Block {
         let mut out = Vec::with_capacity((5 * rows + 16) * batch.columns.len());
         put_varint(rows as u64, &mut out);
         let flags = out.len();
@@ -105,9 +105,9 @@ impl Encoder {
                 float => floats::write(float, words, &mut out),
             }
         }
-        out.extend(label.checksum(&out));
+        out.extend(subject.checksum(&out));
         out.shrink_to_fit();
-        Block { partition: label.partition, rows: rows as u32, bytes: out }
+        Block { partition: subject.partition, rows: rows as u32, bytes: out }
     }
 }
 
@@ -118,9 +118,9 @@ pub(crate) struct Decoder {
 
 impl Decoder {
     /// Appends a block's rows to `out`, and says how many. After a failure `out` is unusable.
-    pub fn decode(&mut self, label: Label, bytes: &[u8], out: &mut Batch) -> Option<usize> {
+    pub fn decode(&mut self, subject: Subject, bytes: &[u8], out: &mut Batch) -> Option<usize> {
         let (body, stated) = bytes.split_last_chunk()?;
-        let mut input = Cursor(Some(body).filter(|body| label.checksum(body) == *stated)?);
+        let mut input = Cursor(Some(body).filter(|body| subject.checksum(body) == *stated)?);
         let row_bytes = SLOT_BYTES * out.columns.len();
         let rows = input.count((BLOCK_BYTES_MAX / row_bytes).max(1))?;
         let mut room_bytes =

@@ -3,8 +3,8 @@
 use super::codes;
 use crate::bits::{Cursor, mask, pack, pack_slice, put_varint, unpack, unzigzag, width, zigzag};
 use crate::column::changes;
-use crate::distinct::Numbering;
-use crate::scale::Divisor;
+use crate::column::distinct::Numbering;
+use crate::column::scale::Divisor;
 
 const CONSTANT: u8 = 0;
 /// Distances from the least, over their common divisor.

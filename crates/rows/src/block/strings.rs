@@ -12,9 +12,9 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::numbers::{self, references, resolve};
 use super::pattern::{self, LENGTH_MAX, Pattern};
 use crate::bits::{Cursor, mask, put_varint};
+use crate::column::distinct::Numbering;
+use crate::column::short;
 use crate::column::{Values, length_of, map_places, place, reserve, start_of};
-use crate::distinct::Numbering;
-use crate::short;
 
 const ZSTD_LEVEL: i32 = 1;
 

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::column::Column;
 
-const LABEL: Label = Label { side: Side::Left, content: Content::Rows, partition: 7 };
+const SUBJECT: Subject = Subject { side: Side::Left, content: Content::Rows, partition: 7 };
 
 /// Sequences with each of the regularities that the encoder looks for, and some exceptions.
 fn numbers(count: usize) -> impl Strategy<Value = Vec<u64>> {
@@ -20,7 +20,7 @@ fn numbers(count: usize) -> impl Strategy<Value = Vec<u64>> {
                 1 => base.wrapping_add(small.wrapping_mul(1_000_000)),
                 2 if die > 2 => last.wrapping_add(small >> 20),
                 3 if die > 40 => last,
-                4 => crate::hash::mix(u64::from(die) >> (random % 8)),
+                4 => crate::column::hash::mix(u64::from(die) >> (random % 8)),
                 5 => small >> (die % 64),
                 6 => last.wrapping_add(small >> 30).wrapping_sub(3),
                 _ => random,
@@ -73,9 +73,9 @@ proptest! {
     #[test]
     fn a_block_decodes_to_its_rows(batch in batch()) {
         let (rows, mut decoded) = (batch.rows(), empty_like(&batch));
-        let block = Encoder::default().encode(LABEL, &batch, rows);
+        let block = Encoder::default().encode(SUBJECT, &batch, rows);
         for _ in 0..2 {
-            prop_assert_eq!(Decoder::default().decode(LABEL, &block.bytes, &mut decoded), Some(rows));
+            prop_assert_eq!(Decoder::default().decode(SUBJECT, &block.bytes, &mut decoded), Some(rows));
         }
         for (ours, theirs) in batch.columns.iter().zip(&decoded.columns) {
             for row in 0..2 * rows {
@@ -91,7 +91,7 @@ proptest! {
         batch in batch(),
         forgeries in vec(vec((any::<prop::sample::Index>(), any::<bool>(), any::<u8>()), 1..4), 40),
     ) {
-        let block = Encoder::default().encode(LABEL, &batch, batch.rows());
+        let block = Encoder::default().encode(SUBJECT, &batch, batch.rows());
         let mut decoder = Decoder::default();
         for edits in forgeries {
             let mut bytes = block.bytes[..block.bytes.len() - 8].to_vec();
@@ -99,10 +99,10 @@ proptest! {
                 let at = place.index(if in_header { bytes.len().min(24) } else { bytes.len() });
                 bytes[at] = byte;
             }
-            bytes.extend(LABEL.checksum(&bytes));
+            bytes.extend(SUBJECT.checksum(&bytes));
             let mut decoded = empty_like(&batch);
-            if let Some(rows) = decoder.decode(LABEL, &bytes, &mut decoded) {
-                prop_assert_eq!(crate::hash::row_hashes(&decoded.columns, 0..rows).len(), decoded.rows());
+            if let Some(rows) = decoder.decode(SUBJECT, &bytes, &mut decoded) {
+                prop_assert_eq!(crate::column::hash::row_hashes(&decoded.columns, 0..rows).len(), decoded.rows());
                 prop_assert!(rows == 1 || decoded.bytes() <= BLOCK_BYTES_MAX);
             }
         }

@@ -3,13 +3,14 @@
 //! One that does not fit is shelved. One of blobs is first read in step with its indexes, which
 //! mostly ascend, and from its start again when they do not.
 
-use super::shelf::{Loan, Shelved};
-use super::source::{Decompressor, Source, Stored};
+use super::codec::{Decompressor, Stored};
+use super::shelf::{Lease, Shelved};
+use super::source::Source;
 use super::values::read_plain;
 use super::{Result, corrupt};
+use crate::column::short::PADDING;
 use crate::column::{Values, length_of, place};
 use crate::schema::Physical;
-use crate::short::PADDING;
 
 const SHORT_BYTES_MAX: usize = 32;
 const BLOB_BYTES_MIN: usize = 32 << 10;
@@ -32,7 +33,7 @@ pub struct Dictionary {
 
 enum Keeping {
     /// If all values are short, rows can share one copy of them all.
-    Held { values: Values, are_short: bool, _loan: Loan },
+    Held { values: Values, are_short: bool, _lease: Lease },
     /// `rest` begins with the value numbered `next`.
     InStep { rest: Source, next: usize, read_bytes: usize, given_bytes: usize },
     /// The page, and for strings where each begins and the last one ends. Both grow on demand.
@@ -56,9 +57,9 @@ impl Dictionary {
             Physical::Boolean => 0,
             _ => 8 * len,
         };
-        let loan = stored.shelf.borrow(held_bytes.saturating_sub(share_bytes.max(SHELVED_BYTES)));
-        let keeping = match loan {
-            Some(loan) => hold(&stored, len, physical, loan, decompressor)?,
+        let lease = stored.shelf.borrow(held_bytes.saturating_sub(share_bytes.max(SHELVED_BYTES)));
+        let keeping = match lease {
+            Some(lease) => hold(&stored, len, physical, lease, decompressor)?,
             None if stored.raw_bytes >= len * BLOB_BYTES_MIN => Keeping::InStep {
                 rest: Source::default(),
                 next: len,
@@ -173,14 +174,14 @@ fn hold(
     stored: &Stored,
     len: usize,
     physical: Physical,
-    _loan: Loan,
+    _lease: Lease,
     decompressor: &mut Decompressor,
 ) -> Result<Keeping> {
     const PASSING_BYTES: usize = 2 << 20;
     let mut values = Values::new(physical.kind());
     let mut source = match stored.raw_bytes {
         ..=PASSING_BYTES => Source::from(decompressor.whole(stored)?),
-        _ => Source::streaming(stored.clone(), Loan::default()),
+        _ => Source::streaming(stored.clone(), Lease::default()),
     };
     values.words.reserve_exact(len.min(source.remaining()));
     if let Physical::Bytes | Physical::Fixed(_) = physical {
@@ -194,7 +195,7 @@ fn hold(
         values.data.extend_from_slice(&PADDING);
     }
     let are_short = values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
-    Ok(Keeping::Held { values, are_short, _loan })
+    Ok(Keeping::Held { values, are_short, _lease })
 }
 
 fn shelve(stored: &Stored, physical: Physical) -> Keeping {
@@ -202,8 +203,8 @@ fn shelve(stored: &Stored, physical: Physical) -> Keeping {
     if physical == Physical::Bytes {
         bounds.append(&[0; 4]);
     }
-    let loan = stored.shelf.borrow(stored.stream_bytes() + UNSEALED_BYTES).unwrap_or_default();
-    Keeping::Shelved { rest: Source::streaming(stored.clone(), loan), page, bounds }
+    let lease = stored.shelf.borrow(stored.stream_bytes() + UNSEALED_BYTES).unwrap_or_default();
+    Keeping::Shelved { rest: Source::streaming(stored.clone(), lease), page, bounds }
 }
 
 fn read_shelved(

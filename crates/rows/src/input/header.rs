@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, Read};
 
-use super::verified::Stretch;
+use super::stretch::Stretch;
 use crate::bits::unzigzag;
 
 const DEPTH_MAX: usize = 8;

@@ -4,10 +4,10 @@ use std::rc::Rc;
 
 use parquet::file::metadata::ColumnChunkMetaData;
 
+use super::codec::Decompressor;
 use super::convert::Conversion;
 use super::page::Pages;
 use super::shelf::Shelf;
-use super::source::Decompressor;
 use super::verified::VerifiedFile;
 use super::{Result, corrupt};
 use crate::bits::put_varint;

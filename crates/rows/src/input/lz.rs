@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
-use super::verified::Stretch;
+use super::stretch::Stretch;
 
 /// As far back as LZ4 can refer, and as far as all common Snappy writers do.
 const WINDOW_BYTES: usize = 64 << 10;

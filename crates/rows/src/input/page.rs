@@ -5,13 +5,15 @@ use std::rc::Rc;
 use parquet::basic::CompressionCodec as Codec;
 use parquet::file::metadata::ColumnChunkMetaData;
 
+use super::codec::{Decompressor, Stored};
 use super::dictionary::Dictionary;
 use super::header::{self, PageKind};
 use super::hybrid::Hybrid;
 use super::shelf::Shelf;
-use super::source::{Decompressor, Source, Stored};
+use super::source::Source;
+use super::stretch::{Stretch, unwrap_error};
 use super::values::{RLE, ValueReader};
-use super::verified::{Stretch, VerifiedFile, unwrap_error};
+use super::verified::VerifiedFile;
 use super::{Result, corrupt};
 use crate::bits::width;
 use crate::column::Values;
@@ -50,8 +52,7 @@ impl Pages {
         if chunk.file_path().is_some_and(|path| !path.is_empty()) {
             return Err(corrupt("its columns are kept in other files"));
         }
-        let offsets = [chunk.dictionary_page_offset(), Some(chunk.data_page_offset())];
-        let start = offsets.into_iter().flatten().filter(|&offset| offset > 0).min();
+        let start = first_page(chunk);
         let (Some(start), Ok(entries_left)) = (start, usize::try_from(chunk.num_values())) else {
             return Err(corrupt("its footer misplaces a column"));
         };
@@ -62,7 +63,7 @@ impl Pages {
             physical: leaf.physical,
             levels_max: [leaf.repetition_max().into(), leaf.definition_max().into()],
             share_bytes,
-            next_page: start as u64,
+            next_page: start,
             entries_left,
             page_entries_left: 0,
             dictionary: None,
@@ -195,4 +196,10 @@ impl Pages {
         self.page_entries_left = entries;
         Ok(())
     }
+}
+
+/// Writers put zero for the offset of a page that is not there.
+pub fn first_page(chunk: &ColumnChunkMetaData) -> Option<u64> {
+    let offsets = [chunk.dictionary_page_offset(), Some(chunk.data_page_offset())];
+    offsets.into_iter().flatten().filter(|&offset| offset > 0).min().map(|offset| offset as u64)
 }

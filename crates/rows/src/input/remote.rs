@@ -5,14 +5,14 @@
 //! read. What is not wanted is not fetched.
 
 use std::cell::RefCell;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::verified::PIECE_BYTES;
-use super::{FileError, Result, corrupt};
+use super::{Result, corrupt, corrupt_scratch};
 use crate::ReadAt;
 
 /// Enough for most footers, and for the length that follows them.
@@ -21,9 +21,9 @@ const TAIL_BYTES: u64 = 64 << 10;
 const GAP_BYTES_MAX: u64 = 128 << 10;
 /// Small row groups are fetched together, up to this size.
 const AHEAD_BYTES: u64 = 16 << 20;
-const CHUNK_BYTES: usize = 256 << 10;
+const SLAB_BYTES: usize = 256 << 10;
 
-/// Bytes that never change, or else fail to be fetched with [`FileError::Changed`].
+/// Bytes that never change, or else fail to be fetched with [`super::FileError::Changed`].
 pub trait Remote {
     fn bytes(&self) -> u64;
 
@@ -43,7 +43,7 @@ pub struct RemoteFile {
 
 struct Held {
     range: Range<u64>,
-    chunks: Vec<Box<dyn ReadAt>>,
+    slabs: Vec<Box<dyn ReadAt>>,
     /// One for each piece, since scratch can be damaged.
     sums: Vec<u32>,
 }
@@ -60,8 +60,8 @@ impl RemoteFile {
 
     pub fn memory_bytes(&self) -> usize {
         let sums: usize = self.held.borrow().iter().map(|held| held.sums.len()).sum();
-        // A connection buffers about two chunks, beside the one that is being filled.
-        self.tail.len() + 8 * sums + 3 * CHUNK_BYTES
+        // A connection buffers about two slabs, beside the one that is being filled.
+        self.tail.len() + 8 * sums + 3 * SLAB_BYTES
     }
 
     /// The first of `groups` is about to be read, and the others later. Each is a list of ranges.
@@ -107,18 +107,18 @@ impl RemoteFile {
     }
 
     fn hold(&self, range: Range<u64>) -> Result<Held> {
-        let mut held = Held { range: range.clone(), chunks: Vec::new(), sums: Vec::new() };
-        let (mut chunk, mut unfetched) = (Vec::new(), range.end - range.start);
+        let mut held = Held { range: range.clone(), slabs: Vec::new(), sums: Vec::new() };
+        let (mut slab, mut unfetched) = (Vec::new(), range.end - range.start);
         self.remote.fetch(range, &mut |mut bytes| {
             while !bytes.is_empty() {
-                let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - chunk.len()));
-                chunk.extend_from_slice(now);
+                let (now, later) = bytes.split_at(bytes.len().min(SLAB_BYTES - slab.len()));
+                slab.extend_from_slice(now);
                 (bytes, unfetched) = (later, unfetched - now.len() as u64);
-                if chunk.len() == CHUNK_BYTES || unfetched == 0 {
+                if slab.len() == SLAB_BYTES || unfetched == 0 {
                     held.sums
-                        .extend(chunk.chunks(PIECE_BYTES as usize).map(|it| xxh3_64(it) as u32));
-                    held.chunks.push(self.remote.stow(&chunk)?);
-                    chunk.clear();
+                        .extend(slab.chunks(PIECE_BYTES as usize).map(|it| xxh3_64(it) as u32));
+                    held.slabs.push(self.remote.stow(&slab)?);
+                    slab.clear();
                 }
             }
             Ok(())
@@ -134,18 +134,14 @@ impl Held {
         let mut bytes = vec![0; within(range.end.next_multiple_of(PIECE_BYTES)) - start];
         let (mut unread, mut at) = (&mut bytes[..], start);
         while !unread.is_empty() {
-            let (now, later) =
-                unread.split_at_mut(unread.len().min(CHUNK_BYTES - at % CHUNK_BYTES));
-            self.chunks[at / CHUNK_BYTES].read_exact_at(now, (at % CHUNK_BYTES) as u64)?;
+            let (now, later) = unread.split_at_mut(unread.len().min(SLAB_BYTES - at % SLAB_BYTES));
+            self.slabs[at / SLAB_BYTES].read_exact_at(now, (at % SLAB_BYTES) as u64)?;
             (at, unread) = (at + now.len(), later);
         }
         let sums = &self.sums[start / PIECE_BYTES as usize..];
         if bytes.chunks(PIECE_BYTES as usize).zip(sums).any(|(it, &sum)| xxh3_64(it) as u32 != sum)
         {
-            return Err(FileError::Io(io::Error::new(
-                ErrorKind::InvalidData,
-                "scratch is corrupt",
-            )));
+            return Err(corrupt_scratch());
         }
         bytes.truncate(within(range.end) - start);
         bytes.drain(..within(range.start) - start);

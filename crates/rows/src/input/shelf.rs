@@ -5,12 +5,12 @@
 //! column's share first borrows from a reserve that all columns share, and is otherwise *shelved*.
 
 use std::cell::{Cell, RefCell};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::rc::Rc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{FileError, Result};
+use super::{Result, corrupt_scratch};
 use crate::ReadAt;
 
 /// Keeps bytes until the result is dropped, preferably not in memory.
@@ -19,8 +19,8 @@ pub type Stow = Rc<dyn Fn(Vec<u8>) -> Box<dyn ReadAt>>;
 /// Each piece is followed by its checksum. They are small, since a look-up reads a whole one.
 const PIECE_BYTES: usize = 248;
 const SUM_BYTES: usize = 8;
-const CHUNK_PIECES: usize = 1024;
-const CHUNK_BYTES: usize = CHUNK_PIECES * PIECE_BYTES;
+const SLAB_PIECES: usize = 1024;
+const SLAB_BYTES: usize = SLAB_PIECES * PIECE_BYTES;
 
 #[derive(Clone)]
 pub struct Shelf {
@@ -30,7 +30,7 @@ pub struct Shelf {
 
 /// Part of the reserve, until it is dropped.
 #[derive(Default)]
-pub struct Loan {
+pub struct Lease {
     reserve_bytes: Rc<Cell<usize>>,
     bytes: usize,
 }
@@ -38,8 +38,8 @@ pub struct Loan {
 /// Bytes that can be appended to, and read anywhere.
 pub struct Shelved {
     stow: Stow,
-    chunks: Vec<Box<dyn ReadAt>>,
-    /// What follows the chunks, and is not yet enough for another.
+    slabs: Vec<Box<dyn ReadAt>>,
+    /// What follows the slabs, and is not yet enough for another.
     tail: Vec<u8>,
     stowed_bytes: usize,
     /// The number and bytes of the piece that was read last. The next look-up is often in it.
@@ -56,15 +56,15 @@ impl Shelf {
         Shelf { stow, reserve_bytes: Rc::new(Cell::new(reserve_bytes)) }
     }
 
-    pub fn borrow(&self, bytes: usize) -> Option<Loan> {
+    pub fn borrow(&self, bytes: usize) -> Option<Lease> {
         self.reserve_bytes.set(self.reserve_bytes.get().checked_sub(bytes)?);
-        Some(Loan { reserve_bytes: self.reserve_bytes.clone(), bytes })
+        Some(Lease { reserve_bytes: self.reserve_bytes.clone(), bytes })
     }
 
     pub fn begin(&self) -> Shelved {
         Shelved {
             stow: self.stow.clone(),
-            chunks: Vec::new(),
+            slabs: Vec::new(),
             tail: Vec::new(),
             stowed_bytes: 0,
             last_piece: RefCell::default(),
@@ -72,13 +72,13 @@ impl Shelf {
     }
 }
 
-impl Loan {
+impl Lease {
     pub fn is_empty(&self) -> bool {
         self.bytes == 0
     }
 }
 
-impl Drop for Loan {
+impl Drop for Lease {
     fn drop(&mut self) {
         self.reserve_bytes.set(self.reserve_bytes.get() + self.bytes);
     }
@@ -90,33 +90,33 @@ impl Shelved {
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) {
-        assert!(self.stowed_bytes.is_multiple_of(CHUNK_BYTES), "it was sealed");
+        assert!(self.stowed_bytes.is_multiple_of(SLAB_BYTES), "it was sealed");
         while !bytes.is_empty() {
-            let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - self.tail.len()));
+            let (now, later) = bytes.split_at(bytes.len().min(SLAB_BYTES - self.tail.len()));
             self.tail.extend_from_slice(now);
-            if self.tail.len() == CHUNK_BYTES {
+            if self.tail.len() == SLAB_BYTES {
                 self.seal();
             }
             bytes = later;
         }
     }
 
-    /// Stows the tail. Nothing can be appended after a tail that was less than a chunk.
+    /// Stows the tail. Nothing can be appended after a tail that was less than a slab.
     pub fn seal(&mut self) {
         let tail = std::mem::take(&mut self.tail);
         if tail.is_empty() {
             return;
         }
-        let mut chunk =
+        let mut slab =
             Vec::with_capacity(tail.len().div_ceil(PIECE_BYTES) * (PIECE_BYTES + SUM_BYTES));
         for (piece, bytes) in (self.stowed_bytes / PIECE_BYTES..).zip(tail.chunks(PIECE_BYTES)) {
-            let start = chunk.len();
-            chunk.extend_from_slice(bytes);
-            chunk.resize(start + PIECE_BYTES, 0);
-            chunk.extend(checksum(&chunk[start..], piece));
+            let start = slab.len();
+            slab.extend_from_slice(bytes);
+            slab.resize(start + PIECE_BYTES, 0);
+            slab.extend(checksum(&slab[start..], piece));
         }
         self.stowed_bytes += tail.len();
-        self.chunks.push((self.stow)(chunk));
+        self.slabs.push((self.stow)(slab));
     }
 
     pub fn read(&self, mut out: &mut [u8], mut offset: usize) -> Result<()> {
@@ -129,17 +129,16 @@ impl Shelved {
                 (out, offset) = (&mut out[count..], offset + count);
                 continue;
             }
-            let (chunk, within) = (offset / CHUNK_BYTES, offset % CHUNK_BYTES);
-            let end = (within + out.len()).min(CHUNK_BYTES);
+            let (slab, within) = (offset / SLAB_BYTES, offset % SLAB_BYTES);
+            let end = (within + out.len()).min(SLAB_BYTES);
             let pieces = within / PIECE_BYTES..end.div_ceil(PIECE_BYTES);
             let mut stored = vec![0; pieces.len() * (PIECE_BYTES + SUM_BYTES)];
             let position = pieces.start * (PIECE_BYTES + SUM_BYTES);
-            self.chunks[chunk].read_exact_at(&mut stored, position as u64)?;
+            self.slabs[slab].read_exact_at(&mut stored, position as u64)?;
             for stored in stored.chunks(PIECE_BYTES + SUM_BYTES) {
                 let (bytes, stated) = stored.split_at(PIECE_BYTES);
                 if stated != checksum(bytes, offset / PIECE_BYTES) {
-                    let why = io::Error::new(ErrorKind::InvalidData, "scratch is corrupt");
-                    return Err(FileError::Io(why));
+                    return Err(corrupt_scratch());
                 }
                 let count = io::Read::read(&mut &bytes[offset % PIECE_BYTES..], out)?;
                 if count == out.len() {
@@ -175,9 +174,9 @@ mod tests {
 
     #[test]
     fn any_range_reads_back_before_and_after_sealing() {
-        let bytes: Vec<_> = (0..2 * CHUNK_BYTES + 999).map(|at| (at % 251) as u8).collect();
+        let bytes: Vec<_> = (0..2 * SLAB_BYTES + 999).map(|at| (at % 251) as u8).collect();
         let mut shelved = filled(stow_in_memory(), &bytes);
-        let cuts = [0, 1, PIECE_BYTES, CHUNK_BYTES - 1, 2 * CHUNK_BYTES + 3, bytes.len()];
+        let cuts = [0, 1, PIECE_BYTES, SLAB_BYTES - 1, 2 * SLAB_BYTES + 3, bytes.len()];
         for _ in 0..2 {
             for (start, end) in cuts.iter().flat_map(|&start| cuts.map(|end| (start, end))) {
                 let mut read = vec![0; end.saturating_sub(start)];
@@ -194,7 +193,7 @@ mod tests {
             bytes[300] ^= 1;
             Box::new(bytes)
         });
-        let shelved = filled(flip, &vec![7; CHUNK_BYTES]);
+        let shelved = filled(flip, &vec![7; SLAB_BYTES]);
         assert!(shelved.read(&mut [0; 9], 0).is_ok());
         assert!(shelved.read(&mut [0; 9], 245).is_err());
     }

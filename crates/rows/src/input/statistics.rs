@@ -8,7 +8,7 @@ use parquet::file::metadata::{
 };
 
 use super::leaf::LeafPlan;
-use super::{Input, Result, corrupt};
+use super::{Input, Result};
 use crate::bits::load;
 use crate::column::{Column, Values};
 use crate::schema::{Number, Operand, Physical};
@@ -38,27 +38,6 @@ impl Input {
         // Rows can be read without statistics, so damage to those is no reason to fail.
         let footer = crate::guard::guarded(parse).and_then(Result::ok);
         Ok(Statistics { footer: footer.unwrap_or_else(|| self.footer.clone()), plans })
-    }
-
-    pub fn group_rows(&self, group: usize) -> u64 {
-        self.footer.row_group(group).num_rows() as u64
-    }
-
-    /// What all columns take in these row groups, and what `columns` take.
-    pub fn stored_bytes(&self, groups: &[usize], columns: &[Shipped]) -> Result<(u64, u64)> {
-        let mut wanted = vec![false; self.footer.file_metadata().schema_descr().num_columns()];
-        for column in columns {
-            self.plan(column)?.iter().for_each(|plan| wanted[plan.chunk] = true);
-        }
-        let (mut all, mut some) = (0, 0);
-        for &group in groups {
-            for (chunk, &is_wanted) in self.footer.row_group(group).columns().iter().zip(&wanted) {
-                let bytes = u64::try_from(chunk.compressed_size()).map_err(corrupt)?;
-                all += bytes.min(self.file.len());
-                some += bytes.min(self.file.len()) * u64::from(is_wanted);
-            }
-        }
-        Ok((all, some))
     }
 }
 

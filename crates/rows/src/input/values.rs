@@ -9,7 +9,15 @@ use crate::bits::{bits_at, unpack};
 use crate::column::{Values, place};
 use crate::schema::Physical;
 
+/// As `parquet.thrift` numbers them.
+const PLAIN: i64 = 0;
+const PLAIN_DICTIONARY: i64 = 2;
 pub const RLE: i64 = 3;
+const DELTA_BINARY_PACKED: i64 = 5;
+const DELTA_LENGTH_BYTE_ARRAY: i64 = 6;
+const DELTA_BYTE_ARRAY: i64 = 7;
+const RLE_DICTIONARY: i64 = 8;
+const BYTE_STREAM_SPLIT: i64 = 9;
 
 /// A longer string may need the overdraft.
 const LONG_BYTES: usize = 64 << 10;
@@ -148,22 +156,28 @@ impl ValueReader {
         use Physical::*;
         let source = &mut self.source;
         Ok(match (encoding, self.physical) {
-            (0, Boolean) => Decoder::Bits { bytes: source.split_off(source.remaining())?, at: 0 },
-            (0, _) => Decoder::Plain,
-            (2 | 8, _) => {
+            (PLAIN, Boolean) => {
+                Decoder::Bits { bytes: source.split_off(source.remaining())?, at: 0 }
+            }
+            (PLAIN, _) => Decoder::Plain,
+            (PLAIN_DICTIONARY | RLE_DICTIONARY, _) => {
                 let hybrid = Hybrid::new(source.take(1)?[0].into())?;
                 Decoder::Indexes { hybrid, ready: Vec::new(), given: 0 }
             }
             (RLE, Boolean) => source.length().and(Hybrid::new(1)).map(Decoder::Booleans)?,
-            (5, Int32 | Int64) => Decoder::Delta(Delta::open(source, values_max)?),
-            (6 | 7, Bytes | Fixed(_)) => Decoder::Strings {
-                prefixes: (encoding == 7).then(|| Lengths::open(source, values_max)).transpose()?,
+            (DELTA_BINARY_PACKED, Int32 | Int64) => {
+                Decoder::Delta(Delta::open(source, values_max)?)
+            }
+            (DELTA_LENGTH_BYTE_ARRAY | DELTA_BYTE_ARRAY, Bytes | Fixed(_)) => Decoder::Strings {
+                prefixes: (encoding == DELTA_BYTE_ARRAY)
+                    .then(|| Lengths::open(source, values_max))
+                    .transpose()?,
                 suffixes: Lengths::open(source, values_max)?,
                 previous: Vec::new(),
             },
-            (9, Int32 | Float) => self.unsplit(4)?,
-            (9, Int64 | Double) => self.unsplit(8)?,
-            (9, Fixed(length @ 1..)) => self.unsplit(length)?,
+            (BYTE_STREAM_SPLIT, Int32 | Float) => self.unsplit(4)?,
+            (BYTE_STREAM_SPLIT, Int64 | Double) => self.unsplit(8)?,
+            (BYTE_STREAM_SPLIT, Fixed(length @ 1..)) => self.unsplit(length)?,
             _ => return Err(corrupt(format!("a page has the unknown encoding {encoding}"))),
         })
     }

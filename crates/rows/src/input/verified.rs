@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -134,79 +134,4 @@ impl LocalFile {
             _ => FileError::Io(error),
         })
     }
-}
-
-/// A range of a file as a stream. Its errors hold a [`FileError`], which [`unwrap_error`] recovers.
-pub struct Stretch {
-    file: std::rc::Rc<VerifiedFile>,
-    unread: Range<u64>,
-    step_bytes: u64,
-    buffer: Vec<u8>,
-    consumed: usize,
-}
-
-impl Stretch {
-    pub fn new(file: &std::rc::Rc<VerifiedFile>, range: Range<u64>, pieces: u64) -> Stretch {
-        let step_bytes = pieces * PIECE_BYTES;
-        Stretch { file: file.clone(), unread: range, step_bytes, buffer: Vec::new(), consumed: 0 }
-    }
-
-    pub fn position(&self) -> u64 {
-        self.unread.start - (self.buffer.len() - self.consumed) as u64
-    }
-
-    #[inline]
-    pub fn byte(&mut self) -> io::Result<u8> {
-        let byte = *io::BufRead::fill_buf(self)?.first().ok_or(ErrorKind::UnexpectedEof)?;
-        self.consumed += 1;
-        Ok(byte)
-    }
-
-    pub fn varint(&mut self) -> io::Result<u64> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(ErrorKind::InvalidData.into())
-    }
-
-    #[cold]
-    fn refill(&mut self) -> io::Result<()> {
-        let start = self.unread.start;
-        let end = (start - start % PIECE_BYTES + self.step_bytes).min(self.unread.end);
-        self.buffer = self.file.read(start..end).map_err(io::Error::other)?;
-        (self.unread.start, self.consumed) = (end, 0);
-        Ok(())
-    }
-}
-
-impl io::BufRead for Stretch {
-    #[inline]
-    fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.consumed == self.buffer.len() && !self.unread.is_empty() {
-            self.refill()?;
-        }
-        Ok(&self.buffer[self.consumed..])
-    }
-
-    fn consume(&mut self, amount: usize) {
-        self.consumed += amount;
-    }
-}
-
-impl io::Read for Stretch {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let count = io::BufRead::fill_buf(self)?.read(out)?;
-        self.consumed += count;
-        Ok(count)
-    }
-}
-
-/// An error that did not come from the file itself came from a decoder that was reading it.
-pub fn unwrap_error(error: io::Error) -> FileError {
-    error.downcast().unwrap_or_else(|error| corrupt(format!("a bad page: {error}")))
 }

@@ -4,12 +4,12 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lazyjoin_model::{Side, Sides, Tally};
+use lazyjoin_model::{Sides, Tally};
 
 use super::JoinError;
-use crate::block::{Decoder, Label};
+use crate::block::{Decoder, Subject};
 use crate::column::Batch;
-use crate::hash::row_hashes;
+use crate::column::hash::row_hashes;
 use crate::{Allowance, Content, Shape};
 
 pub struct Blocks<'a> {
@@ -23,7 +23,7 @@ pub struct Blocks<'a> {
 }
 
 struct Listed {
-    label: Label,
+    subject: Subject,
     rows: u32,
     tallied: bool,
 }
@@ -37,14 +37,14 @@ pub struct Partition {
 impl<'a> Blocks<'a> {
     pub fn new(
         shape: &'a Shape,
-        sorted: impl Iterator<Item = (u32, Side, Content, u32)>,
+        sorted: impl Iterator<Item = (Subject, u32)>,
         read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
         allowance: Allowance<'a>,
     ) -> Blocks<'a> {
-        let list = |(partition, side, content, rows)| Listed {
-            label: Label { side, content, partition },
+        let list = |(subject, rows): (Subject, u32)| Listed {
+            subject,
             rows,
-            tallied: content == Content::Keys,
+            tallied: subject.content == Content::Keys,
         };
         let (listed, decoder) = (sorted.map(list).collect(), Decoder::default());
         Blocks { shape, listed, read, decoder, allowance, intake: Sides::default() }
@@ -52,10 +52,10 @@ impl<'a> Blocks<'a> {
 
     /// The partition whose first block is at `start`.
     pub fn partition_at(&self, start: usize) -> Option<Partition> {
-        let partition = self.listed.get(start)?.label.partition;
+        let partition = self.listed.get(start)?.subject.partition;
         let find = |side, content| {
             let sought = (partition, side, content);
-            let place = |it: &Listed| (it.label.partition, it.label.side, it.label.content);
+            let place = |it: &Listed| (it.subject.partition, it.subject.side, it.subject.content);
             self.listed.partition_point(|it| place(it) < sought)
                 ..self.listed.partition_point(|it| place(it) <= sought)
         };
@@ -72,8 +72,8 @@ impl<'a> Blocks<'a> {
     /// The rows of the larger side among the blocks from `start` on.
     pub fn rows_from(&self, start: usize) -> u64 {
         let mut rows = Sides::<u64>::default();
-        for block in self.listed[start..].iter().filter(|it| it.label.content == Content::Rows) {
-            rows[block.label.side] += u64::from(block.rows);
+        for block in self.listed[start..].iter().filter(|it| it.subject.content == Content::Rows) {
+            rows[block.subject.side] += u64::from(block.rows);
         }
         rows.left.max(rows.right)
     }
@@ -84,20 +84,20 @@ impl<'a> Blocks<'a> {
             return Err(JoinError::Cancelled);
         }
         let bytes = (self.read)(block).map_err(JoinError::Read)?;
-        let Listed { label, rows, tallied } = &mut self.listed[block];
+        let Listed { subject, rows, tallied } = &mut self.listed[block];
         let appended = out.rows()..out.rows() + *rows as usize;
-        if self.decoder.decode(*label, &bytes, out) != Some(appended.len()) {
-            return Err(JoinError::Corrupt { side: label.side, partition: label.partition });
+        if self.decoder.decode(*subject, &bytes, out) != Some(appended.len()) {
+            return Err(JoinError::Corrupt { side: subject.side, partition: subject.partition });
         }
         if !std::mem::replace(tallied, true) {
             let hashes = row_hashes(&out.columns, appended.clone()).into_iter();
-            self.intake[label.side] += hashes.map(|hash_sum| Tally { rows: 1, hash_sum }).sum();
+            self.intake[subject.side] += hashes.map(|hash_sum| Tally { rows: 1, hash_sum }).sum();
         }
         Ok(appended)
     }
 
     pub fn decode(&mut self, block: usize) -> Result<Batch, JoinError> {
-        let Label { side, content, .. } = self.listed[block].label;
+        let Subject { side, content, .. } = self.listed[block].subject;
         let mut batch = Batch::new(self.shape.kinds(side, content));
         self.append(block, &mut batch).map(|_| batch)
     }

@@ -4,7 +4,7 @@ use lazyjoin_model::{Side, Sides};
 
 use super::JoinError;
 use crate::column::{Batch, Column};
-use crate::output::{SegmentWriter, Source};
+use crate::output::{Excerpt, SegmentWriter};
 use crate::{Allowance, Shape};
 
 const STEP_ROWS_MAX: usize = 1024;
@@ -94,9 +94,9 @@ impl<'a, 'w> Emitter<'a, 'w> {
         }
         let columns =
             self.shape.result_leaves().iter().map(|&(side, at)| (side.unwrap_or(self.outer), at));
-        let sources = columns.map(|(side, at)| {
+        let excerpts = columns.map(|(side, at)| {
             let column = &self.batches[side]?.columns[at];
-            Some(Source { column, has_nulls: self.has_nulls[side][at], rows: &self.rows[side] })
+            Some(Excerpt { column, has_nulls: self.has_nulls[side][at], rows: &self.rows[side] })
         });
         // Such a pair would end the row group anyway, since one of its rows is new.
         let overflows = |side| match (self.batches[side], &*self.rows[side]) {
@@ -104,9 +104,9 @@ impl<'a, 'w> Emitter<'a, 'w> {
             _ => false,
         };
         if Side::BOTH.into_iter().all(overflows) {
-            self.writer.append_group(sources)?;
+            self.writer.append_group(excerpts)?;
         } else {
-            self.writer.append(sources, self.rows.left.len())?;
+            self.writer.append(excerpts, self.rows.left.len())?;
         }
         self.rows.left.clear();
         self.rows.right.clear();

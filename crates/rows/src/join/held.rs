@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use crate::bits::load;
+use crate::column::distinct::Numbering;
+use crate::column::hash::key_hashes;
 use crate::column::{Batch, Column, Kind};
-use crate::distinct::Numbering;
-use crate::hash::key_hashes;
 
 /// The group of the rows whose key is null or unknown. Keys are numbered from one.
 pub const STRAY: u32 = 0;

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod emit;
+mod groups;
 mod held;
 mod sweep;
 
@@ -10,6 +11,7 @@ use std::io::{self, Write};
 use bytes::Bytes;
 use lazyjoin_model::{FileFacts, Side, Sides, Tally};
 
+use crate::block::Subject;
 use crate::output::SegmentWriter;
 use crate::overdraft::{Account, SCANS_AND_JOINS};
 use crate::{Allowance, ChunkSums, Content, Shape};
@@ -34,6 +36,12 @@ pub struct StoredBlock<H> {
     pub rows: u32,
     /// Whatever the receiver needs to find the block's bytes.
     pub handle: H,
+}
+
+impl<H> StoredBlock<H> {
+    pub(crate) fn subject(&self) -> Subject {
+        Subject { side: self.side, content: self.content, partition: self.partition }
+    }
 }
 
 /// Finds the bytes of a stored block.
@@ -100,7 +108,7 @@ pub fn join<H: BlockHandle>(
     let Intake { blocks: mut stored, owns, result_rows_max } = intake;
     let _account = Account::open(&SCANS_AND_JOINS, allowance.memory_bytes);
     stored.sort_by_key(|block| (block.partition, block.side, block.content));
-    let listed = stored.iter().map(|it| (it.partition, it.side, it.content, it.rows));
+    let listed = stored.iter().map(|it| (it.subject(), it.rows));
     let mut read = |index: usize| {
         crate::overdraft::load(stored[index].handle.bytes() as usize);
         stored[index].handle.read()

@@ -1,7 +1,7 @@
 //! The join of one partition, whatever its size.
 //!
-//! A *sweep* holds one side in memory, a chunk at a time, and streams the other past each chunk. Most
-//! partitions are one chunk of each side, and so come out wholly grouped by key.
+//! A *sweep* holds one side in memory, a portion at a time, and streams the other past each portion.
+//! Most partitions are one portion of each side, and so come out wholly grouped by key.
 //!
 //! Once the stream has passed, the fate of every held row is known. That of a streamed row is known
 //! only if all keys of the held side were in memory together. If they were not, a second sweep with
@@ -14,10 +14,10 @@ use lazyjoin_model::{How, Side, Sides};
 
 use super::blocks::{Blocks, Partition};
 use super::emit::Emitter;
+use super::groups::Groups;
 use super::held::{HeldKeys, STRAY};
 use super::{JoinError, Joined};
 use crate::column::{Batch, SLOT_BYTES};
-use crate::groups::Groups;
 use crate::output::SegmentWriter;
 use crate::{Content, Shape};
 
@@ -43,7 +43,7 @@ struct Task {
 }
 
 /// Some rows of one side, grouped by the held keys.
-struct Chunk {
+struct Portion {
     side: Side,
     batch: Batch,
     groups: Groups,
@@ -128,7 +128,7 @@ impl<'a> Joiner<'a> {
             }
 
             let held =
-                Chunk { side, batch, groups: Groups::of(groups.iter().copied(), keys.groups()) };
+                Portion { side, batch, groups: Groups::of(groups.iter().copied(), keys.groups()) };
             drop(groups);
             let alone = Sides::from_fn(|it| if it == side { task.alone[it] } else { settles });
             let streamed_bytes = self.rows_bytes - held_bytes.min(held_bytes_max);
@@ -151,7 +151,7 @@ impl<'a> Joiner<'a> {
         partition: &Partition,
         task: Task,
         keys: &HeldKeys,
-        held: &Chunk,
+        held: &Portion,
         bytes_max: usize,
     ) -> Result<Option<Range<usize>>, JoinError> {
         let side = task.held.other();
@@ -167,21 +167,21 @@ impl<'a> Joiner<'a> {
                 groups.extend(keys.find(&batch, rows));
             }
             groups.iter().for_each(|&group| matched[group as usize] = true);
-            let chunk =
-                Chunk { side, batch, groups: Groups::of(groups.iter().copied(), keys.groups()) };
+            let portion =
+                Portion { side, batch, groups: Groups::of(groups.iter().copied(), keys.groups()) };
             drop(groups);
             if task.pairs {
                 let count = |&group: &u32| {
-                    held.groups.rows(group).len() as u64 * chunk.groups.rows(group).len() as u64
+                    held.groups.rows(group).len() as u64 * portion.groups.rows(group).len() as u64
                 };
                 self.pairs += order.iter().map(count).sum::<u64>();
                 if self.pairs > self.pairs_max {
                     return Ok(Some(unread));
                 }
-                self.emit_pairs(&order, held, &chunk)?;
+                self.emit_pairs(&order, held, &portion)?;
             }
             if task.alone[side] {
-                self.emit_alone(&order, &chunk, |_| true)?;
+                self.emit_alone(&order, &portion, |_| true)?;
             }
         }
         if task.alone[task.held] {
@@ -199,7 +199,7 @@ impl<'a> Joiner<'a> {
     fn estimate(
         &self,
         partition: &Partition,
-        held: &Chunk,
+        held: &Portion,
         unseen: Sides<Range<usize>>,
         earlier_pairs: u64,
     ) -> u64 {
@@ -220,8 +220,8 @@ impl<'a> Joiner<'a> {
     fn emit_pairs(
         &mut self,
         order: &[u32],
-        held: &Chunk,
-        streamed: &Chunk,
+        held: &Portion,
+        streamed: &Portion,
     ) -> Result<(), JoinError> {
         let (outer, inner) = ((held.side, &held.batch), Some(&streamed.batch));
         let mut emitter =
@@ -235,16 +235,16 @@ impl<'a> Joiner<'a> {
     fn emit_alone(
         &mut self,
         order: &[u32],
-        chunk: &Chunk,
+        portion: &Portion,
         matched: impl Fn(u32) -> bool,
     ) -> Result<(), JoinError> {
         let wants_matched = self.shape.how() == How::Semi;
-        let outer = (chunk.side, &chunk.batch);
+        let outer = (portion.side, &portion.batch);
         let mut emitter =
             Emitter::new(self.shape, self.blocks.allowance, &mut self.writer, outer, None);
         for &group in order.iter().chain(&[STRAY]) {
             if (group != STRAY && matched(group)) == wants_matched {
-                emitter.alone(chunk.groups.rows(group))?;
+                emitter.alone(portion.groups.rows(group))?;
             }
         }
         emitter.finish()

@@ -4,9 +4,9 @@ use parquet::basic::Encoding;
 
 use super::pages::Body;
 use crate::bits::{mask, pack, pack_slice, put_varint, width, zigzag};
+use crate::column::short::{self, WINDOW_BYTES};
 use crate::column::{Values, length_of, place, start_of};
 use crate::schema::Physical;
-use crate::short::{self, WINDOW_BYTES};
 
 const DELTA_BLOCK: usize = 128;
 const DELTA_MINIBLOCK: usize = 32;

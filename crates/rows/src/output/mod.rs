@@ -10,6 +10,7 @@ mod encode;
 mod footer;
 mod habits;
 mod pages;
+mod staged;
 
 use std::io::Write;
 
@@ -33,7 +34,6 @@ pub(crate) struct SegmentWriter<'a> {
     footer: Footer,
     chunks: Vec<ChunkWriter<'a>>,
     compressor: Compressor,
-
     staged_bytes_max: usize,
     group_bytes_max: usize,
     staged_rows: usize,
@@ -43,7 +43,7 @@ pub(crate) struct SegmentWriter<'a> {
 
 /// Some rows of a column, in the order in which to write them.
 #[derive(Clone, Copy)]
-pub(crate) struct Source<'a> {
+pub(crate) struct Excerpt<'a> {
     pub column: &'a Column,
     /// Anywhere in the column.
     pub has_nulls: bool,
@@ -95,7 +95,6 @@ impl<'a> SegmentWriter<'a> {
             footer,
             chunks,
             compressor: Compressor::new(),
-
             staged_bytes_max: (memory_bytes / 4).min(STAGED_BYTES_MAX),
             group_bytes_max: memory_bytes / 2,
             staged_rows: 0,
@@ -107,23 +106,27 @@ impl<'a> SegmentWriter<'a> {
     /// How many rows of up to `row_bytes` one call to [`SegmentWriter::append`] may bring.
     pub fn rows_per_append(&self, row_bytes: usize) -> usize {
         // A byte of a nested leaf can be a whole entry, which takes a slot when staged.
-        let growth =
-            if self.chunks.iter().any(ChunkWriter::is_nested) { SLOT_BYTES / 2 } else { 1 };
+        let growth = if self.chunks.iter().any(|chunk| chunk.staged().leaf.is_nested()) {
+            SLOT_BYTES / 2
+        } else {
+            1
+        };
         (self.staged_bytes_max / 4 / (growth * row_bytes + self.chunks.len())).max(1)
     }
 
-    /// Appends `rows` rows. For each leaf, `sources` has a column and the rows to take, or nulls.
+    /// Appends `rows` rows. For each leaf, `excerpts` has a column and the rows to take, or nulls.
     pub fn append<'c>(
         &mut self,
-        sources: impl Iterator<Item = Option<Source<'c>>>,
+        excerpts: impl Iterator<Item = Option<Excerpt<'c>>>,
         rows: usize,
     ) -> Result<(), JoinError> {
-        for (chunk, source) in self.chunks.iter_mut().zip(sources) {
-            chunk.stage(source, rows)?;
+        for (chunk, excerpt) in self.chunks.iter_mut().zip(excerpts) {
+            chunk.stage(excerpt, rows)?;
         }
         self.staged_rows += rows;
-        let staged_bytes: usize = self.chunks.iter().map(ChunkWriter::staged_bytes).sum();
-        let plain_bytes = self.chunks.iter().map(ChunkWriter::plain_bytes).max().unwrap_or(0);
+        let staged_bytes: usize = self.chunks.iter().map(|chunk| chunk.staged().bytes()).sum();
+        let plain_bytes =
+            self.chunks.iter().map(|chunk| chunk.staged().plain_bytes()).max().unwrap_or(0);
         if self.staged_rows >= PAGE_ROWS_MAX
             || staged_bytes.max(2 * plain_bytes) > self.staged_bytes_max
         {
@@ -141,13 +144,13 @@ impl<'a> SegmentWriter<'a> {
     /// at once.
     pub fn append_group<'c>(
         &mut self,
-        sources: impl Iterator<Item = Option<Source<'c>>>,
+        excerpts: impl Iterator<Item = Option<Excerpt<'c>>>,
     ) -> Result<(), JoinError> {
         self.end_group()?;
         let mut written = Vec::new();
-        for (chunk, source) in self.chunks.iter_mut().zip(sources) {
-            chunk.stage(source, 1)?;
-            self.decoded_bytes += chunk.plain_bytes() as u64;
+        for (chunk, excerpt) in self.chunks.iter_mut().zip(excerpts) {
+            chunk.stage(excerpt, 1)?;
+            self.decoded_bytes += chunk.staged().plain_bytes() as u64;
             chunk.write_page(&mut self.compressor, true, 0).map_err(unwritable)?;
             written.push(chunk.write_chunk(&mut self.compressor, &mut self.sink)?);
         }
@@ -191,7 +194,7 @@ impl<'a> SegmentWriter<'a> {
         }
         let keep_bytes = self.staged_bytes_max / self.chunks.len();
         for chunk in &mut self.chunks {
-            self.decoded_bytes += chunk.plain_bytes() as u64;
+            self.decoded_bytes += chunk.staged().plain_bytes() as u64;
             chunk.write_page(&mut self.compressor, is_last, keep_bytes).map_err(unwritable)?;
         }
 

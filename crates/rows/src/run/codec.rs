@@ -14,10 +14,10 @@ use std::sync::Arc;
 
 use super::dictionaries::{Dictionaries, Entries};
 use crate::bits::{unzigzag, zigzag};
+use crate::column::distinct::Distinct;
+use crate::column::scale::{Decimals, Divisor};
+use crate::column::short::{self, WINDOW_BYTES};
 use crate::column::{Batch, Column, Kind, length_of, map_places, place, reserve};
-use crate::distinct::Distinct;
-use crate::scale::{Decimals, Divisor};
-use crate::short::{self, WINDOW_BYTES};
 
 pub const NULL: u64 = 0;
 pub const VERBATIM: u64 = 1;

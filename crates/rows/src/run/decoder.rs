@@ -7,8 +7,8 @@ use super::codec::{Codec, ColumnCodec, NULL, VERBATIM};
 use super::dictionaries::Entries;
 use crate::bits::load;
 use crate::block::BLOCK_BYTES_MAX;
+use crate::column::short::WINDOW_BYTES;
 use crate::column::{Batch, Kind, SLOT_BYTES, length_of, place, reserve};
-use crate::short::WINDOW_BYTES;
 
 /// A dictionary is copied into a batch whole if it takes less than this for each row.
 const ADOPTED_BYTES_PER_ROW: usize = 64;

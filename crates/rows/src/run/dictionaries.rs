@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use lazyjoin_model::Side;
 
 use crate::Content;
+use crate::column::distinct::Distinct;
 use crate::column::{Batch, Column, Kind, length_of};
-use crate::distinct::Distinct;
 
 /// What an entry takes, besides its bytes.
 const ENTRY_BYTES: usize = 8;

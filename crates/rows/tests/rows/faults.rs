@@ -146,7 +146,8 @@ fn a_full_disk_and_a_cancellation_keep_their_meaning() {
     let (split, roomy) = (job.split(Side::Left, 0), allowance(job.memory_bytes));
     let cancelled = Allowance { cancelled: &AtomicBool::new(true), ..roomy };
     let full = |_, _| Err(io::Error::from(ErrorKind::StorageFull));
-    let scan = |allowance| scan(&job.shape, &job.partitioning, split, ALL, allowance, full);
+    let keep = Keep { partitions: ALL, content: Content::Rows };
+    let scan = |allowance| scan(&job.shape, &job.partitioning, split, keep, allowance, full);
     assert!(matches!(scan(roomy), Err(ScanError::Sink(it)) if it.kind() == ErrorKind::StorageFull));
     assert!(matches!(scan(cancelled), Err(ScanError::Cancelled)));
 

@@ -137,6 +137,7 @@ impl Job {
             Ok(())
         };
         let (split, allowance) = (self.split(side, index), allowance(self.memory_bytes));
+        let keep = Keep { partitions: keep, content: Content::Rows };
         scan(&self.shape, &self.partitioning, split, keep, allowance, sink).map(|it| (it, runs))
     }
 

@@ -1,6 +1,6 @@
 //! Finds the small whole numbers behind wide values: seconds kept as microseconds, or cents as floats.
 
-use crate::column::Kind;
+use super::Kind;
 
 /// A number that divides many others, and a way to divide by it with one multiplication.
 #[derive(Clone, Copy, Debug)]

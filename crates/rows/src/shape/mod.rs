@@ -1,6 +1,8 @@
 //! A join checked against its tables: which rows and leaves each side ships, and what the result
 //! looks like.
 
+mod layout;
+
 use std::sync::Arc;
 
 use arrow_buffer::i256;
@@ -9,10 +11,10 @@ use lazyjoin_predicate::{Bounds, Predicate, PredicateError, Syntax};
 
 use crate::block::Content;
 use crate::column::Kind;
-use crate::layout::{self, Origin};
 use crate::output::Habits;
 use crate::run::LatestDictionaries;
 use crate::schema::{self, Field, Leaf, Operand, SchemaError, Unjoinable};
+use layout::Role;
 
 /// A join checked against its tables' schemas. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -111,12 +113,12 @@ impl Shape {
         let (mut result, mut result_leaves) = (Vec::new(), Vec::new());
         let mut leaf_counts = Sides::from_fn(|_| spec.on.len());
         for output in layout::outputs(&tables, spec)? {
-            match output.origin {
-                Origin::Key(at) => {
+            match output.role {
+                Role::Key(at) => {
                     result.push(key_fields[at].clone());
                     result_leaves.push((None, at));
                 }
-                Origin::Payload(side, field) => {
+                Role::Payload(side, field) => {
                     let padded = how.keeps_unmatched(side.other());
                     result.push(field.with(&output.name, field.is_nullable() || padded));
                     let (column, first) = (Shipped::whole(field), leaf_counts[side]);

@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 
 use lazyjoin_model::{Estimate, Fingerprint, KeySample};
 
-use crate::hash::key_hashes;
+use super::pick::Picker;
+use crate::column::hash::key_hashes;
 use crate::input::{FileError, Input};
-use crate::pick::Picker;
 use crate::{Allowance, Shape, Split};
 
 /// Reads the footer, and tries the predicate on the first `rows_max` rows that it does not rule out.
@@ -47,12 +47,12 @@ pub fn sample(
     let memory_bytes = allowance.memory_bytes;
     let rows_max = rows_max.min(memory_bytes / 32);
     let columns = &shape.shipped(split.id.side)[..shape.keys()];
-    let mut reader = Picker::open(shape, split, columns, memory_bytes / 3, memory_bytes / 24)?;
+    let mut picker = Picker::open(shape, split, columns, memory_bytes / 3, memory_bytes / 24)?;
 
     let (mut sample, mut keys) = (KeySample::default(), Vec::new());
-    while reader.count.read < rows_max as u64
+    while picker.count.read < rows_max as u64
         && !allowance.is_cancelled()
-        && let Some((batch, rows)) = reader.next()?
+        && let Some((batch, rows)) = picker.next()?
     {
         let is_null = |row: usize| batch.columns.iter().any(|column| column.nulls[row]);
         let hashes = key_hashes(&batch.columns, 0..rows, seed).into_iter().enumerate();

@@ -5,13 +5,13 @@ use lazyjoin_model::{JoinSpec, Side, Sides};
 use crate::ShapeError;
 use crate::schema::Field;
 
-pub(crate) struct Output<'a> {
+pub struct Output<'a> {
     pub name: String,
-    pub origin: Origin<'a>,
+    pub role: Role<'a>,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Origin<'a> {
+pub enum Role<'a> {
     /// A position among the keys.
     Key(usize),
     Payload(Side, &'a Field),
@@ -19,7 +19,7 @@ pub(crate) enum Origin<'a> {
 
 /// A key keeps its left name. Another column takes its side's suffix if the other side, or a key,
 /// has its name. That does not depend on what is selected.
-pub(crate) fn outputs<'a>(
+pub fn outputs<'a>(
     tables: &'a Sides<Vec<Field>>,
     spec: &JoinSpec,
 ) -> Result<Vec<Output<'a>>, ShapeError> {
@@ -29,14 +29,14 @@ pub(crate) fn outputs<'a>(
         Vec::from_iter(tables[side].iter().filter(|field| is_shown && !is_key(field)))
     });
     let keys = spec.on.iter().map(|pair| pair.left.as_str());
-    let key = |(at, name): (usize, &str)| Output { name: name.into(), origin: Origin::Key(at) };
+    let key = |(at, name): (usize, &str)| Output { name: name.into(), role: Role::Key(at) };
     let mut all: Vec<_> = keys.clone().enumerate().map(key).collect();
     for side in Side::BOTH {
         let others = keys.clone().chain(payload[side.other()].iter().map(|field| field.name()));
         for &field in &payload[side] {
             let clashes = others.clone().any(|other| other == field.name());
             let name = [field.name(), if clashes { &spec.suffixes[side] } else { "" }].concat();
-            all.push(Output { name, origin: Origin::Payload(side, field) });
+            all.push(Output { name, role: Role::Payload(side, field) });
         }
     }
 
@@ -56,7 +56,7 @@ pub(crate) fn outputs<'a>(
         _ if spec.select[..at].contains(name) => {
             Err(ShapeError::SelectedTwice { column: name.clone() })
         }
-        [output] => Ok(Output { name: name.clone(), origin: output.origin }),
+        [output] => Ok(Output { name: name.clone(), role: output.role }),
         _ => Err(ShapeError::NotInResult {
             column: name.clone(),
             existing: all.iter().map(|output| output.name.clone()).collect(),

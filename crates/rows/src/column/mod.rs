@@ -1,6 +1,9 @@
 //! Rows in memory: columns of 64-bit words, which are either numbers or the places of byte strings.
 
-use crate::short;
+pub mod distinct;
+pub mod hash;
+pub mod scale;
+pub mod short;
 
 /// The most that one row may take. With the bounds on batches, this keeps places within 32 bits.
 pub const ROW_BYTES_MAX: usize = 512 << 20;

@@ -5,7 +5,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::column::{length_of, reserve, start_of};
+use super::{length_of, reserve, start_of};
 
 pub const WINDOW_BYTES: usize = 32;
 

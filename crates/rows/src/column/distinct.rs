@@ -1,7 +1,7 @@
 //! Numbers distinct values in the order of their first appearance.
 
-use crate::column::{Kind, Values, map_places, reserve};
-use crate::short::{self, PADDING};
+use super::short::{self, PADDING};
+use super::{Kind, Values, map_places, reserve};
 
 /// A smaller table is kept much emptier, since collisions cost more than its memory.
 const SPARSE_SLOTS_MAX: usize = 4096;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::column::{Column, Kind, map_places};
-use crate::short;
+use super::short;
+use super::{Column, Kind, map_places};
 
 /// Scrambles a word, one to one.
 #[inline]

@@ -27,8 +27,8 @@ pub(crate) struct Picker<'a> {
     reader: Reader,
     condition: Option<&'a Condition>,
     /// For each leaf that is given out, and for each operand of the predicate.
-    outputs: Vec<Source>,
-    operands: Vec<Source>,
+    outputs: Vec<Supply>,
+    operands: Vec<Supply>,
     picked: Batch,
     batch_bytes: usize,
     pub count: Count,
@@ -45,7 +45,7 @@ pub(crate) struct Count {
     pub passed: u64,
 }
 
-enum Source {
+enum Supply {
     /// A position in the reader's batches.
     Leaf(usize),
     /// One row, which stands for all.
@@ -76,24 +76,24 @@ impl<'a> Picker<'a> {
 
         let (mut read, mut outputs, mut operands) = (Vec::new(), Vec::new(), Vec::new());
         for column in columns {
-            outputs.extend(sources(column, split.labels, &mut read)?);
+            outputs.extend(supplies(column, split.labels, &mut read)?);
         }
         for operand in condition.iter().flat_map(|condition| &condition.operands) {
-            operands.extend(sources(
+            operands.extend(supplies(
                 &Shipped::first_leaf(&operand.field),
                 split.labels,
                 &mut read,
             )?);
         }
         let kinds = Vec::from_iter(columns.iter().flat_map(|it| &it.leaves).map(Leaf::kind));
-        let reader = input.read(&read, groups, split.stow, page_bytes, batch_bytes)?;
+        let reader = Reader::new(input, &read, groups, split.stow, page_bytes, batch_bytes)?;
         let picked = Batch::new(&kinds);
         Ok(Picker { reader, condition, outputs, operands, picked, batch_bytes, count })
     }
 
     /// A batch, and how many of its leading rows are the next that passed. That may be none.
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {
-        if self.condition.is_none() && self.outputs.iter().all(|it| matches!(it, Source::Leaf(_))) {
+        if self.condition.is_none() && self.outputs.iter().all(|it| matches!(it, Supply::Leaf(_))) {
             let next = self.reader.next()?;
             self.count.read += next.map_or(0, |(_, rows)| rows as u64);
             self.count.passed = self.count.read;
@@ -109,8 +109,8 @@ impl<'a> Picker<'a> {
                 None => BooleanBuffer::new_set(rows),
             };
             let passing: Vec<_> = passing.set_indices().collect();
-            for (source, column) in self.outputs.iter().zip(&mut self.picked.columns) {
-                source.append(batch, &passing, column);
+            for (supply, column) in self.outputs.iter().zip(&mut self.picked.columns) {
+                supply.append(batch, &passing, column);
             }
             self.count.read += rows as u64;
             gathered += passing.len();
@@ -135,7 +135,7 @@ impl<'a> Picker<'a> {
 }
 
 /// Where each leaf of `column` is to be found. It joins `read` unless it is a label or there already.
-fn sources(column: &Shipped, labels: &Labels, read: &mut Vec<Shipped>) -> Result<Vec<Source>> {
+fn supplies(column: &Shipped, labels: &Labels, read: &mut Vec<Shipped>) -> Result<Vec<Supply>> {
     let name = column.source.name();
     if let Some(spelled) = labels.get(name) {
         let (stored, shipped) = (&column.source.leaves()[0], &column.leaves[0]);
@@ -143,24 +143,24 @@ fn sources(column: &Shipped, labels: &Labels, read: &mut Vec<Shipped>) -> Result
         let value = labels::value(&column.source, spelled)
             .and_then(|value| converted(value, conversion.as_ref(), shipped));
         let unfit = || FileError::Corrupt(format!("its folder `{name}={spelled}` is out of range"));
-        return Ok(vec![Source::Label(value.ok_or_else(unfit)?)]);
+        return Ok(vec![Supply::Label(value.ok_or_else(unfit)?)]);
     }
     let known = read.iter().position(|other| other.begins_like(column));
     let first: usize = read[..known.unwrap_or(read.len())].iter().map(|it| it.leaves.len()).sum();
     read.extend(known.is_none().then(|| column.clone()));
-    Ok((first..first + column.leaves.len()).map(Source::Leaf).collect())
+    Ok((first..first + column.leaves.len()).map(Supply::Leaf).collect())
 }
 
 fn judge(
     condition: &Condition,
-    sources: &[Source],
+    supplies: &[Supply],
     batch: &Batch,
     rows: usize,
 ) -> Result<BooleanBuffer> {
-    let array = |(operand, source): (&Operand, &Source)| {
-        let array = match source {
-            Source::Leaf(at) => operand.array(&batch.columns[*at], rows),
-            Source::Label(value) => {
+    let array = |(operand, supply): (&Operand, &Supply)| {
+        let array = match supply {
+            Supply::Leaf(at) => operand.array(&batch.columns[*at], rows),
+            Supply::Label(value) => {
                 let mut column = Column::new(value.values.kind);
                 repeat(value, rows, &mut column);
                 operand.array(&column, rows)
@@ -170,17 +170,17 @@ fn judge(
         array.ok_or_else(|| FileError::Corrupt(format!("column `{name}` is not UTF-8")))
     };
     let arrays: Vec<ArrayRef> =
-        condition.operands.iter().zip(sources).map(array).collect::<Result<_>>()?;
+        condition.operands.iter().zip(supplies).map(array).collect::<Result<_>>()?;
     condition.predicate.evaluate(&arrays, rows).map_err(FileError::Predicate)
 }
 
-impl Source {
+impl Supply {
     fn append(&self, batch: &Batch, rows: &[usize], out: &mut Column) {
         match self {
-            Source::Leaf(at) => {
+            Supply::Leaf(at) => {
                 rows.iter().for_each(|&row| out.push_from(&batch.columns[*at], row))
             }
-            Source::Label(value) => repeat(value, rows.len(), out),
+            Supply::Label(value) => repeat(value, rows.len(), out),
         }
     }
 }
