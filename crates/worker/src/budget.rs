@@ -4,7 +4,7 @@
 //! | share      | bounded by                | when it is used up                  |
 //! |------------|---------------------------|-------------------------------------|
 //! | workspaces | one for each pool thread  | scans and joins queue               |
-//! | merges     | one for each pool thread  | pieces queue                        |
+//! | merges     | one for each pool thread  | batches of blocks queue             |
 //! | buffers    | a quota                   | transfers go on in small pieces     |
 //! | runs       | a quota, and then scratch | the scan fails with `ScratchFull`   |
 //! | indexes    | a quota, and then runs'   | the same                            |
@@ -27,7 +27,7 @@ const INDEX_EXCESS_BYTES_MAX: u64 = 10 * MIB;
 /// What an open claim takes to keep track of one split, and how many fit in the 64 MiB.
 const WANTED_SPLIT_BYTES: u64 = 20;
 const WANTED_SPLITS_MIN: u64 = 200_000;
-/// Each piece reads a granule or more of every run, however little of it the piece wants.
+/// Each batch reads a granule or more of every run, however little of it the batch wants.
 const MERGE_BYTES_PER_RUN: u64 = 4 * KIB;
 /// Larger runs are no faster to merge.
 const SCAN_BYTES_MAX: u64 = 256 * MIB;
@@ -37,7 +37,7 @@ pub struct Budget {
     /// How many scans and joins run at once.
     pub workspaces: usize,
     pub workspace_bytes: u64,
-    /// How many pieces are encoded at once, and from how many bytes of runs each.
+    /// How many batches of blocks are encoded at once, and from how many bytes of runs each.
     pub merges: usize,
     pub merge_target_bytes: u64,
     merge_target_bytes_max: u64,
@@ -95,7 +95,7 @@ impl Budget {
         self.index_bytes + self.runs.memory_bytes + INDEX_EXCESS_BYTES_MAX
     }
 
-    /// The bytes of a piece that is gathered from so many runs.
+    /// The bytes of a batch that is gathered from so many runs.
     pub fn merge_target_for(&self, runs: usize) -> u64 {
         (runs as u64 * MERGE_BYTES_PER_RUN)
             .clamp(self.merge_target_bytes, self.merge_target_bytes_max)

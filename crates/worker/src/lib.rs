@@ -3,7 +3,7 @@
 //! ```text
 //!  session <--orders, events--> dispatch --asks--> pulling (pure)
 //!                                  | starts
-//!          scan --> runs --> serve ==network==> transfer --> spool --> join --> store
+//!  compute::scan --> runs --> serve ==network==> transfer --> spool --> compute::join --> store
 //! ```
 //!
 //! One task, the dispatcher, owns the state of every job and never waits for anything but its next
@@ -18,11 +18,9 @@ mod dispatch;
 mod filtering;
 mod input;
 mod litter;
-mod mark;
 mod node;
 mod objects;
 mod outflow;
-mod outgoing;
 mod pool;
 pub mod pulling;
 mod questions;
@@ -39,6 +37,7 @@ mod traffic;
 mod transfer;
 pub mod turns;
 mod vitals;
+mod witness;
 mod worker;
 
 pub use budget::{Budget, MEMORY_BYTES_MIN};

@@ -13,19 +13,19 @@ use crate::budget::Budget;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::Input;
-use crate::mark::Witness;
 use crate::objects::Objects;
 use crate::outflow::Outflow;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::runs::Runs;
-use crate::scratch::Shelf;
+use crate::scratch::Stashes;
 use crate::store::Store;
 use crate::sums::SumsCache;
 use crate::transfer::Links;
 use crate::vitals::Pulse;
+use crate::witness::Witness;
 
-/// Scans and joins can wait; a piece that is not encoded in time leaves a link idle.
+/// Scans and joins can wait; a block that is not encoded in time leaves a link idle.
 const COMPUTE_NICENESS: i32 = 10;
 
 pub struct Node {
@@ -40,7 +40,7 @@ pub struct Node {
     pub witness: Witness,
     pub sums: SumsCache,
     pub runs: Runs,
-    pub blocks: Shelf,
+    pub blocks: Stashes,
     pub links: Links,
     pub objects: Objects,
     pub outflow: Outflow,
@@ -84,7 +84,7 @@ impl Node {
             witness: Witness::load(disk.clone()),
             sums: SumsCache::new(budget.sums_bytes),
             runs: Runs::new(&budget, disk.clone()),
-            blocks: Shelf::new("blocks", budget.blocks, disk.clone()),
+            blocks: Stashes::new("blocks", budget.blocks, disk.clone()),
             links,
             outflow: Outflow::default(),
             pulse: Pulse::default(),

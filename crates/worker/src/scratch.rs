@@ -1,7 +1,7 @@
 //! Where runs and received blocks are kept: in memory while there is room, and then on scratch.
 //!
-//! A [`Shelf`] has one file, which is never synced and never grows past its quota, since freed
-//! pages are used again. The file is deleted whenever nothing is left in it.
+//! Each set of [`Stashes`] has one file, which is never synced and never grows past its quota, since
+//! freed pages are used again. The file is deleted whenever nothing is left in it.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -23,7 +23,7 @@ use crate::traffic::Counters;
 /// To write part of a page that has left the page cache, the kernel would first have to read it.
 const PAGE_BYTES: u64 = 4096;
 
-pub struct Shelf {
+pub struct Stashes {
     name: &'static str,
     pub memory: Quota,
     scratch: Quota,
@@ -31,7 +31,7 @@ pub struct Shelf {
     disk: Arc<Disk>,
 }
 
-/// Bytes on a shelf. Dropping them frees their room at once, and never blocks.
+/// Bytes in memory or on scratch. Dropping them frees their room at once, and never blocks.
 pub struct Stash {
     place: Place,
     _room: Reservation,
@@ -49,10 +49,10 @@ struct ScratchFile {
     disk: Arc<Disk>,
 }
 
-impl Shelf {
-    pub fn new(name: &'static str, room: Room, disk: Arc<Disk>) -> Shelf {
+impl Stashes {
+    pub fn new(name: &'static str, room: Room, disk: Arc<Disk>) -> Stashes {
         let (memory, scratch) = (Quota::new(room.memory_bytes), Quota::new(room.scratch_bytes));
-        Shelf { name, memory, scratch, file: Mutex::default(), disk }
+        Stashes { name, memory, scratch, file: Mutex::default(), disk }
     }
 
     /// Keeps `bytes` in memory, or hands them back if there is no room.
@@ -193,17 +193,17 @@ mod tests {
         ) {
             let folder = tempfile::tempdir().unwrap();
             let room = Room { memory_bytes: 0, scratch_bytes: 16 * PAGE_BYTES };
-            let shelf = Shelf::new("test", room, Arc::new(Disk::new(folder.path().into())));
+            let stashes = Stashes::new("test", room, Arc::new(Disk::new(folder.path().into())));
             let mut kept: Vec<(Stash, Vec<u8>)> = Vec::new();
             for (step, (length, freed)) in steps.into_iter().enumerate() {
                 let bytes: Vec<u8> = (0..length).map(|at| (at % 251 + step) as u8).collect();
                 let lengths = kept.iter().map(|(_, bytes)| bytes.len()).chain([length]);
                 let pages: u64 = lengths.map(|length| (length as u64).div_ceil(PAGE_BYTES)).sum();
-                match shelf.spill(&bytes, &Counters::default()) {
+                match stashes.spill(&bytes, &Counters::default()) {
                     Ok(stash) => kept.push((stash, bytes)),
                     Err(fault) => prop_assert!(fault == Fault::ScratchFull && pages > 16),
                 }
-                let file_bytes = shelf.file().unwrap().handle().metadata().unwrap().len();
+                let file_bytes = stashes.file().unwrap().handle().metadata().unwrap().len();
                 prop_assert!(file_bytes <= room.scratch_bytes);
                 for (stash, bytes) in &kept {
                     let mut tail = vec![0; bytes.len() - bytes.len() / 3];

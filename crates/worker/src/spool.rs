@@ -1,5 +1,5 @@
-//! The blocks of one pull, kept end to end. They are stashed in chunks whose size has nothing to do
-//! with theirs, so tiny blocks make large writes, and a huge block needs no huge buffer.
+//! The blocks of one pull, kept end to end. The size of a stash has nothing to do with theirs, so
+//! tiny blocks make large writes, and a huge block needs no huge buffer.
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::quota::Reservation;
 use crate::scratch::Stash;
 use crate::traffic::Counters;
 
-const CHUNK_BYTES: u64 = 128 * KIB;
+const STASH_BYTES: u64 = 128 * KIB;
 
 /// Where a block's bytes are.
 #[derive(Clone)]
@@ -26,7 +26,7 @@ pub struct Handle {
 
 struct Spool {
     /// Each with the offset at which it ends.
-    chunks: Vec<(u64, Stash)>,
+    stashes: Vec<(u64, Stash)>,
     _bookkeeping: Reservation,
 }
 
@@ -34,7 +34,7 @@ pub struct SpoolWriter<'a> {
     node: &'a Arc<Node>,
     counters: &'a Counters,
     blocks: Vec<StoredBlock<(u64, u32)>>,
-    chunks: Vec<(u64, Stash)>,
+    stashes: Vec<(u64, Stash)>,
     buffer: Vec<u8>,
     room: Reservation,
     /// The bytes appended, and the bytes that the blocks begun so far should have.
@@ -44,9 +44,9 @@ pub struct SpoolWriter<'a> {
 
 impl<'a> SpoolWriter<'a> {
     pub fn new(node: &'a Arc<Node>, counters: &'a Counters) -> Self {
-        let (blocks, chunks, buffer) = Default::default();
-        let room = node.buffers.buffer(CHUNK_BYTES);
-        SpoolWriter { node, counters, blocks, chunks, buffer, room, appended: 0, promised: 0 }
+        let (blocks, stashes, buffer) = Default::default();
+        let room = node.buffers.buffer(STASH_BYTES);
+        SpoolWriter { node, counters, blocks, stashes, buffer, room, appended: 0, promised: 0 }
     }
 
     /// How many bytes the last block still lacks.
@@ -85,11 +85,11 @@ impl<'a> SpoolWriter<'a> {
         if !self.buffer.is_empty() {
             self.stash().await?;
         }
-        self.chunks.shrink_to_fit();
+        self.stashes.shrink_to_fit();
         let bookkeeping =
-            self.blocks.len() * size_of::<StoredBlock<Handle>>() + size_of_val(&self.chunks[..]);
+            self.blocks.len() * size_of::<StoredBlock<Handle>>() + size_of_val(&self.stashes[..]);
         let _bookkeeping = self.node.blocks.memory.charge(bookkeeping as u64);
-        let spool = Arc::new(Spool { chunks: self.chunks, _bookkeeping });
+        let spool = Arc::new(Spool { stashes: self.stashes, _bookkeeping });
         let stored = |block: &StoredBlock<(u64, u32)>| {
             let (offset, bytes) = block.handle;
             with_handle(block, Handle { spool: spool.clone(), offset, bytes })
@@ -105,7 +105,7 @@ impl<'a> SpoolWriter<'a> {
                 self.node.disk.streams.run(move || node.blocks.spill(&bytes, &counters)).await?
             }
         };
-        self.chunks.push((self.appended, stash));
+        self.stashes.push((self.appended, stash));
         Ok(())
     }
 }
@@ -122,13 +122,13 @@ impl BlockHandle for Handle {
 
     /// Blocks if the bytes are on scratch.
     fn read(&self) -> io::Result<Bytes> {
-        let chunks = &self.spool.chunks;
+        let stashes = &self.spool.stashes;
         let mut block = vec![0; self.bytes as usize];
         let (mut rest, mut offset) = (&mut block[..], self.offset);
         while !rest.is_empty() {
-            let index = chunks.partition_point(|&(end, _)| end <= offset);
-            let start = index.checked_sub(1).map_or(0, |before| chunks[before].0);
-            let (end, stash) = &chunks[index];
+            let index = stashes.partition_point(|&(end, _)| end <= offset);
+            let start = index.checked_sub(1).map_or(0, |before| stashes[before].0);
+            let (end, stash) = &stashes[index];
             let (now, later) = rest.split_at_mut(rest.len().min((end - offset) as usize));
             stash.read_exact_at(now, offset - start)?;
             (rest, offset) = (later, *end);

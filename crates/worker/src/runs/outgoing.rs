@@ -16,7 +16,7 @@ use crate::traffic::Counters;
 
 pub enum Outgoing {
     Held(Vec<u8>),
-    SetAside(Arc<dyn ReadAt>, u32),
+    Shelved(Arc<dyn ReadAt>, u32),
 }
 
 /// Yields a block's bytes in order.
@@ -33,20 +33,20 @@ impl Outgoing {
             return Outgoing::Held(bytes);
         }
         let length = bytes.len() as u32;
-        Outgoing::SetAside(node.runs.set_aside(bytes, &Counters::default()).into(), length)
+        Outgoing::Shelved(node.runs.shelve(bytes, &Counters::default()).into(), length)
     }
 
     pub fn bytes(&self) -> u32 {
         match self {
             Outgoing::Held(bytes) => bytes.len() as u32,
-            Outgoing::SetAside(_, bytes) => *bytes,
+            Outgoing::Shelved(_, bytes) => *bytes,
         }
     }
 
     pub fn memory_bytes(&self) -> u64 {
         match self {
             Outgoing::Held(bytes) => bytes.capacity() as u64,
-            Outgoing::SetAside(..) => 2 * PIECE_BYTES_MAX as u64,
+            Outgoing::Shelved(..) => 2 * PIECE_BYTES_MAX as u64,
         }
     }
 
@@ -59,8 +59,8 @@ impl Parts {
     pub async fn next(&mut self) -> Result<Option<Bytes>, Fault> {
         let part = match &mut self.block {
             Outgoing::Held(bytes) => std::mem::take(bytes),
-            Outgoing::SetAside(_, bytes) if self.offset == *bytes => Vec::new(),
-            Outgoing::SetAside(place, bytes) => {
+            Outgoing::Shelved(_, bytes) if self.offset == *bytes => Vec::new(),
+            Outgoing::Shelved(place, bytes) => {
                 let (place, offset) = (place.clone(), self.offset);
                 let mut part = vec![0; ((*bytes - offset) as usize).min(2 * PIECE_BYTES_MAX)];
                 self.offset += part.len() as u32;

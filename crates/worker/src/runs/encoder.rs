@@ -1,118 +1,21 @@
-//! The runs of every scanned split, and their encoding into the blocks that a pull asks for.
+//! Merges runs into the blocks that a pull asks for.
 
-use std::collections::{HashMap, VecDeque};
-use std::io;
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lazyjoin_model::{JobId, Side, Span, SplitId, Tally};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
-use lazyjoin_rows::{
-    Content, KeyFilter, Merge, MergeError, ReadAt, Run, Shape, StoredBlock, StoredRun,
-};
+use lazyjoin_rows::{Content, KeyFilter, Merge, MergeError, StoredBlock};
 
-use crate::budget::Budget;
-use crate::disk::Disk;
+use super::SplitRuns;
+use super::outgoing::Outgoing;
 use crate::node::{Damage, Node};
-use crate::outgoing::Outgoing;
 use crate::pool::{Pending, lock};
-use crate::quota::{Quota, Reservation};
-use crate::scratch::{Shelf, Stash};
-use crate::traffic::Counters;
-
-const SHORT_RUN_BYTES: usize = 256 << 10;
+use crate::quota::Reservation;
 
 const DROPPED_ROWS_PER_BATCH: u64 = 100_000;
-
-pub struct Runs {
-    shelf: Shelf,
-    /// Their own share, and the most that they may take with what they borrow.
-    indexes: Quota,
-    indexes_max: Quota,
-    served: Mutex<HashMap<(JobId, SplitId), Arc<SplitRuns>>>,
-}
-
-/// What one scan left.
-pub struct SplitRuns {
-    pub scan: u64,
-    pub shape: Shape,
-    pub window: Span,
-    pub keys_only: bool,
-    pub runs: Vec<StoredRun>,
-}
-
-struct RunBytes {
-    stash: Stash,
-    _index: [Reservation; 2],
-}
-
-impl Runs {
-    pub fn new(budget: &Budget, disk: Arc<Disk>) -> Runs {
-        let shelf = Shelf::new("runs", budget.runs, disk);
-        let [indexes, indexes_max] = [budget.index_bytes, budget.index_bytes_max()].map(Quota::new);
-        Runs { shelf, indexes, indexes_max, served: Mutex::default() }
-    }
-
-    /// Blocks if the bytes must go to scratch.
-    pub fn stow(&self, run: Run, bytes: Vec<u8>, counters: &Counters) -> Result<StoredRun, Fault> {
-        let index_bytes = run.memory_bytes() as u64;
-        let counted = match bytes.len() {
-            // A narrower window would not make such runs fewer.
-            ..SHORT_RUN_BYTES => self.indexes_max.charge(index_bytes),
-            _ => self.indexes_max.reserve(index_bytes).ok_or(Fault::ScratchFull)?,
-        };
-        let share = self
-            .indexes
-            .reserve(index_bytes)
-            .unwrap_or_else(|| self.shelf.memory.charge(index_bytes));
-        let stash = self.shelf.hold(bytes).or_else(|bytes| self.shelf.spill(&bytes, counters))?;
-        Ok(StoredRun {
-            run: Arc::new(run),
-            bytes: Arc::new(RunBytes { stash, _index: [counted, share] }),
-        })
-    }
-
-    /// Keeps bytes that are needed only for a while. If scratch is full they stay in memory, since
-    /// fewer partitions would not make them smaller.
-    pub fn set_aside(&self, bytes: Vec<u8>, counters: &Counters) -> Box<dyn ReadAt> {
-        match self.shelf.spill(&bytes, counters) {
-            Ok(stash) => Box::new(stash),
-            Err(_) => Box::new(bytes),
-        }
-    }
-
-    /// For bytes that are too many to fall back on memory.
-    pub fn spill(&self, bytes: &[u8]) -> Result<Box<dyn ReadAt>, Fault> {
-        Ok(Box::new(self.shelf.spill(bytes, &Counters::default())?))
-    }
-
-    /// Serves a split's runs for as long as the result is kept.
-    pub fn serve(node: Arc<Node>, job: JobId, split: SplitId, runs: SplitRuns) -> Served {
-        let scan = runs.scan;
-        let earlier = lock(&node.runs.served).insert((job, split), Arc::new(runs));
-        assert!(earlier.is_none(), "{split} of job {job} is served twice");
-        Served { node, key: (job, split), scan }
-    }
-}
-
-pub struct Served {
-    node: Arc<Node>,
-    key: (JobId, SplitId),
-    pub scan: u64,
-}
-
-impl Drop for Served {
-    fn drop(&mut self) {
-        lock(&self.node.runs.served).remove(&self.key);
-    }
-}
-
-impl ReadAt for RunBytes {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.stash.read_exact_at(buffer, offset)
-    }
-}
 
 /// The answer to one pull, made a batch at a time. It keeps the runs that it began with, so blocks
 /// from two scans of a split are never mixed.
