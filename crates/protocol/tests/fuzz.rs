@@ -30,7 +30,9 @@ fn fuzz<T: Serialize + DeserializeOwned>() {
         decoded.set(decoded.get() + 1);
         Some(postcard::to_stdvec(&message).unwrap())
     };
-    let mut runner = TestRunner::new(Config { failure_persistence: None, ..Config::default() });
+    let config = Config { failure_persistence: None, ..Config::default() };
+    // The sparse quarter comes on top of the usual number of cases.
+    let mut runner = TestRunner::new(Config { cases: config.cases.div_ceil(3) * 4, ..config });
     let outcome = runner.run(&inputs, |(tag, rest, edits)| {
         let tagged = [&[tag], &rest[..]].concat();
         let Some(sound) = recode(&tagged).or_else(|| recode(&rest)) else { return Ok(()) };
