@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use lazyjoin_client::{Client, Error, Staging};
 use lazyjoin_coordinator::Coordinator;
-use lazyjoin_model::{Failure, JobRequest, JoinRequest, Location, Side, Sides, Table, Url, Work};
+use lazyjoin_model::{
+    Failure, JobRequest, JoinRequest, Location, Side, Sides, Table, Url, Work, is_hidden,
+};
 use lazyjoin_wire::Security;
 use lazyjoin_worker::Worker;
 use tokio_util::sync::CancellationToken;
@@ -217,6 +219,13 @@ impl Input {
         Ok(Input { as_given: path.into(), from_root })
     }
 
+    /// Whether this input lies under `real`, or is searched as far down as that.
+    fn overlaps(&self, real: &Path) -> bool {
+        let input = Path::new("/").join(&self.from_root);
+        let is_searched = |below: &Path| !below.iter().any(|it| is_hidden(&it.to_string_lossy()));
+        input.starts_with(real) || real.strip_prefix(&input).is_ok_and(is_searched)
+    }
+
     /// The user's spelling of one of the worker's paths, if it lies in this input.
     fn respell(&self, file: &str) -> Option<String> {
         let rest = Path::new(file).strip_prefix(&self.from_root).ok()?;
@@ -227,10 +236,9 @@ impl Input {
 
 fn refuse_to_replace_inputs(out: &Path, inputs: &Sides<Input>) -> Result<(), Stop> {
     let Ok(real) = out.canonicalize() else { return Ok(()) };
-    let inside = |input: &&Input| Path::new("/").join(&input.from_root).starts_with(&real);
-    match [&inputs.left, &inputs.right].into_iter().find(inside) {
+    match [&inputs.left, &inputs.right].into_iter().find(|input| input.overlaps(&real)) {
         Some(input) => Err(Stop::bad_input(format!(
-            "replacing `{}` would delete the input `{}`; choose another --into",
+            "replacing `{}` would delete files of the input `{}`; choose another --into",
             out.display(),
             input.as_given.display()
         ))),

@@ -42,6 +42,25 @@ fn an_output_is_replaced_only_when_asked_and_only_by_a_whole_result() {
 }
 
 #[test]
+fn a_part_of_an_input_is_never_replaced() {
+    let shell = Shell::new();
+    fs::create_dir(shell.path("scans/late")).unwrap();
+    fs::rename(shell.path("scans/0.parquet"), shell.path("scans/late/0.parquet")).unwrap();
+    let scans = contents(&shell.path("scans"));
+    for part in ["scans/late", "scans/1.parquet"] {
+        shell.fails(
+            &format!("join scans parcels --on id --into {part} --replace"),
+            2,
+            &["`scans`"],
+        );
+    }
+    assert!(contents(&shell.path("scans")) == scans);
+    for _ in 0..2 {
+        shell.ok("join scans parcels --on id --into scans/_out --replace");
+    }
+}
+
+#[test]
 fn errors_name_the_paths_as_they_were_given() {
     let shell = Shell::new();
     shell.fails("join scans ghosts --on id --into out", 2, &["`ghosts`", "--coordinators"]);
