@@ -14,6 +14,8 @@ from board import Board
 COORDINATORS = 3
 INBOUND_DEVICE = "lazyjoin-in"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+# Places in what `process_fields` returns.
+STATE, CPU_TICKS, THREADS, STARTED = 0, slice(11, 13), 17, 19
 
 
 class Machine:
@@ -71,7 +73,7 @@ class Machine:
         if self.pid(name) is None:
             with open(self.logs / f"{log}.log", "a") as output:
                 child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
-            (self.work / f"{name}.pid").write_text(f"{child.pid} {process_fields(child.pid)[19]}")
+            (self.work / f"{name}.pid").write_text(f"{child.pid} {process_fields(child.pid)[STARTED]}")
 
     def pid(self, name):
         """None unless the process is running. Its start time tells it from a later one with the same id."""
@@ -80,8 +82,8 @@ class Machine:
             fields = process_fields(pid)
         except (FileNotFoundError, ProcessLookupError):
             return None
-        has_ended = fields[0] == "Z" and fields[17] == "1"
-        return int(pid) if fields[19] == started and not has_ended else None
+        has_ended = fields[STATE] == "Z" and fields[THREADS] == "1"
+        return int(pid) if fields[STARTED] == started and not has_ended else None
 
     def kill(self, name):
         if pid := self.pid(name):
@@ -123,7 +125,7 @@ class Machine:
             "stolen_seconds": stolen / TICKS_PER_SECOND,
         }
         if pid := self.pid("node"):
-            counters["node_cpu_seconds"] = sum(map(int, process_fields(pid)[11:13])) / TICKS_PER_SECOND
+            counters["node_cpu_seconds"] = sum(map(int, process_fields(pid)[CPU_TICKS])) / TICKS_PER_SECOND
         return counters
 
     def peak_memory_bytes(self):

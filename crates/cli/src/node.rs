@@ -107,10 +107,7 @@ async fn work_until_drained(
 
 impl From<StartError> for Stop {
     fn from(error: StartError) -> Stop {
-        match error {
-            StartError::Quorum(lazyjoin_quorum::StartError::Size { .. }) => Stop::bad_input(error),
-            _ => Stop::failed(error),
-        }
+        if error.is_bad_input() { Stop::bad_input(error) } else { Stop::failed(error) }
     }
 }
 

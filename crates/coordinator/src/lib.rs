@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use lazyjoin_catalog::{Batch, Catalog};
 use lazyjoin_model::{Address, Seating};
-use lazyjoin_quorum::{Machine, Quorum, Standing};
+pub use lazyjoin_quorum::Standing;
+use lazyjoin_quorum::{Machine, Quorum};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -47,6 +48,13 @@ pub enum StartError {
     Quorum(#[from] lazyjoin_quorum::StartError),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
+}
+
+impl StartError {
+    /// Whether the fault lies in the [`Config`], so that trying again cannot help.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(self, StartError::Quorum(lazyjoin_quorum::StartError::Size { .. }))
+    }
 }
 
 pub struct Coordinator {

@@ -10,10 +10,9 @@ use bytes::Bytes;
 use hyper::http::request::Parts;
 use hyper::{StatusCode, header};
 use lazyjoin_client::{Client, Error};
-use lazyjoin_coordinator::Probe;
+use lazyjoin_coordinator::{Probe, Standing};
 use lazyjoin_protocol::client::{Request, Response as Answer, Status};
 use lazyjoin_protocol::overview::Overview;
-use lazyjoin_quorum::Standing;
 use lazyjoin_wire::Token;
 use tokio::time::timeout;
 

@@ -101,7 +101,8 @@ pub fn run(options: &Options) -> Result<Tally> {
         options.departure_joins.unwrap_or(options.joins.map_or(DEPARTURE_JOINS, |_| 0));
     let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it) != Scale::Small);
     let listed = if with_large { &large } else { &small };
-    let tally = Mutex::new(Tally::of_kinds(listed.iter().copied().map(storm::name)));
+    let listed = listed.iter().chain(departing.iter().filter(|_| departure_joins > 0));
+    let tally = Mutex::new(Tally::of_kinds(listed.copied().map(storm::name)));
     let stock = Stock::new(&rig.work_dir, rig.seed, with_large)?;
     let run = Run { options, engine, stock, tally };
     let series = [

@@ -20,6 +20,7 @@ use crate::network::{Demand, share};
 use crate::stage::{STEP, Stage};
 use crate::world::World;
 
+/// A real worker has 16.
 pub const COPIES_IN_FLIGHT: usize = 6;
 /// A silent peer is given up on after this, once more for each failure in a row.
 const PATIENCE_MIN: Duration = Duration::from_secs(4);
