@@ -204,6 +204,8 @@ impl Schedule {
         let afresh = self.seconds_afresh(cost, view);
         // The claim must come in before its segment can go out, however idle the links are.
         let alone = afresh / self.shares.speed_both_ways(view.fleet, worker);
-        self.seconds_for(worker, backlog, view).max(alone) <= self.outlook.seconds_left + afresh
+        let seconds_left = self.outlook.seconds_left;
+        self.seconds_for(worker, backlog, view) <= seconds_left + afresh / 2.0
+            && alone <= seconds_left + afresh
     }
 }

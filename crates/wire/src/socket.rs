@@ -133,6 +133,10 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 pub struct Unacknowledged(pub(crate) Weak<Socket>);
 
 impl Unacknowledged {
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
     /// Whether the peer's kernel has acknowledged every byte. Not if the connection is closed.
     pub fn is_empty(&self) -> bool {
         self.0.upgrade().is_some_and(|socket| options::unacknowledged_bytes(&socket.stream) == 0)

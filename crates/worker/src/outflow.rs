@@ -4,8 +4,9 @@
 //! receivers, each with one small pull, would queue many seconds of data there. Instead, only as
 //! many answers may be in that queue as have got through it in the last [`DELAY`], and a few more.
 //!
-//! The queue is first in, first out. Once any answer has arrived, all before it have left, so a
-//! receiver that is slow or gone holds nobody up.
+//! The queue is first in, first out. Once any answer has arrived, all before it have left. So
+//! receivers that are slow or gone hold others up only if every queued answer is for one of them,
+//! and then for no more than [`WAIT_MAX`] each.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,6 +55,7 @@ impl Answers {
         while self.queued.pop_front_if(|(at, _)| now - *at > REMEMBERED_FOR).is_some() {}
         while self.arrived.pop_front_if(|at| now - *at > DELAY).is_some() {}
         if self.is_full() {
+            self.queued.retain(|(_, connection)| connection.is_open());
             let has_arrived =
                 |(at, bytes): &(Instant, Unacknowledged)| now - *at >= POLL_GAP && bytes.is_empty();
             let count = self.queued.iter().rposition(has_arrived).map_or(0, |last| last + 1);

@@ -1,5 +1,5 @@
 //! The data port. Each connection is served by a task of its own that holds at most two batches,
-//! and no thread or lock while it waits, so no receiver can hold up another.
+//! and no thread while it waits for its receiver. Small answers take turns at the [`crate::outflow`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,9 @@ use crate::runs::Encoder;
 use crate::transfer::{Arrival, IDLE_MAX};
 
 /// Several for each worker of the largest cluster.
-const CONNECTIONS_MAX: usize = 4096;
+const CONNECTIONS_MAX: usize = 6144;
+/// Clients cannot take these, so readers cannot starve a join.
+const KEPT_FOR_NODES: usize = 2048;
 /// A peer that moves no byte for so long in the middle of a request is hung up on.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 const READS_PER_SIGN_OF_LIFE: usize = 16;
@@ -31,7 +33,10 @@ pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
     loop {
         tokio::select! {
             connection = listener.accept() => {
-                if connection.purpose() == Purpose::Data && conversations.len() < CONNECTIONS_MAX {
+                let limit = if connection.role() == Role::Node { CONNECTIONS_MAX } else { CONNECTIONS_MAX - KEPT_FOR_NODES };
+                if conversations.len() >= limit {
+                    tracing::warn!(role = %connection.role(), limit, "too many data connections");
+                } else if connection.purpose() == Purpose::Data {
                     let meter = Meter::default();
                     connection.attach_meter(meter.clone());
                     node.links.cap(&connection);

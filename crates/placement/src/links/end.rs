@@ -28,6 +28,9 @@ const PROBE_GAIN: f64 = 1.12;
 const PROBE_GAIN_CRAWLING: f64 = 1.6;
 /// One that carries nothing comes back to this speed, at which it gets enough work to be judged.
 const IDLE_SPEED: f64 = 0.1;
+/// One with no queue gains this much in each round, up to so many times what it carries.
+const STRETCH_GAIN: f64 = 1.05;
+const STRETCH_MAX: f64 = 2.0;
 const LATELY_DECAY: f64 = 0.85;
 const NEIGHBOUR_GAIN_MIN: f64 = 2.5;
 
@@ -186,6 +189,9 @@ impl End {
             (self.limited, self.bytes_per_second) = (true, carried);
         } else if self.limited && !is_held_back {
             self.probe(carried.max(current.rate() / PROBE_GAIN), round.typical);
+            if !is_queued {
+                self.stretch(carried, round.typical);
+            }
         } else {
             self.bytes_per_second = self.bytes_per_second.max(carried);
         }
@@ -203,6 +209,14 @@ impl End {
         let gain = PROBE_GAIN.powi(self.easy_rounds.clamp(1, 4));
         let stepped = rate.max(idle / 4.0) * PROBE_GAIN_CRAWLING;
         self.bytes_per_second = rate.max(carried * gain).max(earned.min(stepped));
+    }
+
+    /// A link that is rated too low is given too little to prove it. But it then has no queue.
+    fn stretch(&mut self, carried: f64, typical: f64) {
+        let rate = self.bytes_per_second;
+        if rate > typical * CRAWLING {
+            self.bytes_per_second = rate.max((rate * STRETCH_GAIN).min(carried * STRETCH_MAX));
+        }
     }
 
     pub fn log(&self, worker: WorkerId, direction: Direction, typical: f64) {

@@ -6,7 +6,10 @@
 //! spare. Its rate is lowered only when it is blamed for several flows at once, and they are much
 //! slower than those of other links. Every other sample can only raise a rate.
 //!
-//! A slow disk or processor at a sender shows here as a slow outbound link, and has the same cure.
+//! Blame is often wrong where processors are busy, so it needs a witness: the [`lag`] of the link's own
+//! queue. Without one a verdict takes four times as long, and a line of flows. That is how a slow disk
+//! or processor at a sender shows here, as a slow outbound link, which has the same cure.
+//!
 //! A crowd on thin links is judged in another way: see [`choke`].
 
 mod choke;
@@ -21,7 +24,7 @@ use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;
 use choke::Choke;
-use end::{Blame, End, Excuse, Round};
+use end::{Blame, End, Excuse, Round, Sample};
 use lag::Lag;
 pub(crate) use lag::LagGauge;
 
@@ -98,20 +101,8 @@ impl Links {
         self.follow_general_fall(flows_min, workers);
         let typical = self.typical.unwrap_or(0.0);
         self.are_thin = workers >= CROWD_WORKERS_MIN && typical < THIN_BELOW;
-        let round_of = |ends: &ByWorker<End>| {
-            let paces = || ends.iter().filter_map(|(_, end)| end.current.pace());
-            let pace_at = |part| rank(paces(), part).unwrap_or(0.0);
-            let samples = || ends.iter().map(|(_, end)| end.current);
-            Round {
-                typical,
-                good_pace: pace_at(NEAR_BEST),
-                median_pace: pace_at(0.5),
-                flows_min,
-                median_flows: rank(samples().map(|it| it.flows()), 0.5).unwrap_or(0.0),
-                lag_noise: rank(samples().filter_map(|it| it.lag), UNQUEUED_PART).unwrap_or(0.0),
-            }
-        };
-        let (inward, outward) = (round_of(&self.inbound), round_of(&self.outbound));
+        let [inward, outward] =
+            [&self.inbound, &self.outbound].map(|ends| round_of(ends, typical, flows_min));
         match self.are_thin {
             true => self.find_chokes(inward, outward),
             false => self.chokes = ByWorker::default(),
@@ -202,6 +193,20 @@ impl Links {
             Direction::Inbound => &self.inbound[worker],
             Direction::Outbound => &self.outbound[worker],
         }
+    }
+}
+
+fn round_of(ends: &ByWorker<End>, typical: f64, flows_min: f64) -> Round {
+    let at = |part, of: fn(&Sample) -> Option<f64>| {
+        rank(ends.iter().filter_map(|(_, end)| of(&end.current)), part).unwrap_or(0.0)
+    };
+    Round {
+        typical,
+        good_pace: at(NEAR_BEST, Sample::pace),
+        median_pace: at(0.5, Sample::pace),
+        flows_min,
+        median_flows: at(0.5, |sample| Some(sample.flows())),
+        lag_noise: at(UNQUEUED_PART, |sample| sample.lag),
     }
 }
 

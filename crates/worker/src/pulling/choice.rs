@@ -25,6 +25,8 @@ const PULLS_READY: usize = 4;
 /// While its batch can still grow, a pull is worth delaying until it has this part of what a sender
 /// will have for the claim in the end. Small pulls cost more CPU, and compress worse.
 const SMALL_PULL_DIVISOR: u64 = 4;
+/// The largest of so many is large enough, and to look at a thousand costs more than a tiny pull.
+const BATCHES_COMPARED: usize = 32;
 /// Below this, a pull is mostly overhead, and so it waits for most of what it can become.
 pub const TINY_PULL_BYTES: u64 = 16 << 10;
 /// Small pulls start only while fewer than this many pulls are in flight, and only this often.
@@ -75,8 +77,8 @@ impl Pulling {
         if per_peer == 0 && self.pulls_from(self.me) >= local_max {
             return None;
         }
-        // Each peer gets a first pull before any gets a second.
-        (1.min(per_peer)..=per_peer).find_map(|pulls_max| {
+        // Each peer gets a first pull before any gets a second. With no slot, only a local one can start.
+        (per_peer.min(1)..=per_peer).find_map(|pulls_max| {
             let is_free = |peer| {
                 let pulls_max = if peer == self.me { local_max } else { pulls_max };
                 pulls_max > 0 && self.is_healthy(peer) && self.pulls_from(peer) < pulls_max
@@ -92,7 +94,11 @@ impl Pulling {
             let mut free = needs.batches().filter(|batch| is_free(batch.from));
             // Sizes are compared coarsely, or every receiver would go to the same sender.
             let size = |batch: &&Batch| Reverse(needs.expected_bytes(batch).checked_ilog2());
-            let batch = if needs.is_growing() { free.min_by_key(size) } else { free.next() };
+            let batch = if needs.is_growing() {
+                free.take(BATCHES_COMPARED).min_by_key(size)
+            } else {
+                free.next()
+            };
             let Some(batch) = batch else { continue };
             let (bytes, is_small) = (needs.expected_bytes(batch), is_small(needs, batch, load));
             let choice =
