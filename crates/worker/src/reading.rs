@@ -1,8 +1,8 @@
-//! Reads a table's file from start to end against its checksum. A stored segment that fails is
-//! taken out of service. All calls block.
+//! Reads a table's file from start to end against its checksum. A stored segment whose bytes are
+//! wrong is taken out of service. All calls block.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -61,7 +61,7 @@ impl Reading {
     pub fn read(&mut self, bytes_max: usize) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; self.unread.min(bytes_max as u64) as usize];
         let read = self.node.disk.watch(|| self.file.read_exact(&mut bytes));
-        read.map_err(|error| self.condemn(read_fault(error)))?;
+        read.map_err(|error| self.failed(error))?;
         self.unread -= bytes.len() as u64;
         self.checksummer.update(&bytes);
         Ok(bytes)
@@ -71,7 +71,7 @@ impl Reading {
     pub fn read_at(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let read = self.node.disk.watch(|| self.file.read_exact_at(&mut bytes, range.start));
-        read.map(|()| bytes).map_err(|error| self.condemn(read_fault(error)))
+        read.map(|()| bytes).map_err(|error| self.failed(error))
     }
 
     /// Reads whatever is left, and judges the whole.
@@ -94,9 +94,68 @@ impl Reading {
         }
         fault
     }
+
+    /// A disk's error may pass, and this may be the last copy. So the scrub has the last word.
+    fn failed(&self, error: io::Error) -> Fault {
+        match (read_fault(error), &self.location) {
+            (Fault::Changed, _) => self.condemn(Fault::Changed),
+            (fault, &Location::Store(segment)) => {
+                self.node.store.doubt(segment);
+                fault
+            }
+            (fault, _) => fault,
+        }
+    }
 }
 
 /// What withdrawn work returns. Nobody is left to receive it.
 pub fn cancellation() -> Fault {
     Fault::Disk("cancelled".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use lazyjoin_model::{JobId, SegmentId};
+    use lazyjoin_wire::Security;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::disk::Disk;
+    use crate::store::{Draft, confirm};
+    use crate::transfer::Links;
+    use crate::{Budget, MEMORY_BYTES_MIN};
+
+    #[tokio::test]
+    async fn a_read_that_fails_loses_no_copy_but_has_it_checked_again() {
+        let (data, (reporter, damage)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
+        let (budget, disk) = (Budget::new(MEMORY_BYTES_MIN, 0, 1), Disk::new(data.path().into()));
+        let (links, runtime) =
+            (Links::new(Security::insecure(), None), tokio::runtime::Handle::current());
+        let node = Arc::new(Node::new(budget, disk.into(), None, links, reporter, runtime));
+
+        let mut checksummer = Checksummer::new();
+        checksummer.update(b"rows");
+        let checksum = checksummer.finish().checksum();
+        let facts = FileFacts { bytes: 4, checksum, ..FileFacts::default() };
+        let segment = SegmentId { job: JobId(1), serial: 1 };
+        let mut draft = Draft::create(node.store.clone()).unwrap();
+        draft.write_all(b"rows").unwrap();
+        draft.commit(segment, &facts).unwrap();
+
+        let path = node.store.path(segment, &facts);
+        let fail_a_read = || {
+            let mut reading = Reading::open(node.clone(), Location::Store(segment), facts).unwrap();
+            reading.file = File::options().write(true).open(&path).unwrap();
+            assert!(matches!(reading.read(READ_BYTES), Err(Fault::Disk(_))));
+        };
+        fail_a_read();
+        assert_eq!(confirm(&node, vec![(segment, facts)]).await, []);
+        assert!(damage.is_empty());
+
+        fail_a_read();
+        std::fs::write(&path, b"ROWS").unwrap();
+        assert_eq!(confirm(&node, vec![(segment, facts)]).await, [segment]);
+    }
 }

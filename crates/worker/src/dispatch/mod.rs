@@ -281,7 +281,9 @@ impl Dispatcher {
         };
         let Some(event) = unsent else { return };
         // A session with a gap in it must end, and it does once its queue is closed.
-        self.session = None;
+        if self.session.take().is_some() {
+            self.session_ended_at = Instant::now();
+        }
         if matches!(event, Event::Lost(_) | Event::Copied(..)) {
             if self.unsent.len() == UNSENT_MAX {
                 self.unsent.pop_front();

@@ -122,8 +122,13 @@ impl Store {
         }
     }
 
-    fn report_lost(&self, segment: SegmentId) {
+    /// It will be read again by the next scrub, and before it is next confirmed.
+    pub fn doubt(&self, segment: SegmentId) {
         lock(&self.state).doubt(segment);
+    }
+
+    fn report_lost(&self, segment: SegmentId) {
+        self.doubt(segment);
         if !self.is_deleted(segment.job) {
             self.damage.send(Damage::Segment(segment)).ok();
         }

@@ -76,7 +76,12 @@ async fn scrub_one(node: &Arc<Node>, segment: SegmentId, facts: FileFacts) -> Re
     let mut reading =
         chores.run(move || Reading::open(shared, Location::Store(segment), facts)).await?;
     while !reading.is_at_end() {
-        reading = chores.run(move || reading.read(READ_BYTES).map(|_| reading)).await?;
+        let read = chores.run(move || reading.read(READ_BYTES).map(|_| reading)).await;
+        // Another copy is made, but the file keeps its name: an inventory may yet find it sound.
+        if let Err(Fault::Disk(_)) = read {
+            node.store.report_lost(segment);
+        }
+        reading = read?;
         sleep(SCRUB_REST).await;
     }
     let node = node.clone();
