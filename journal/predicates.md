@@ -78,9 +78,17 @@ Types follow DuckDB 2.0.1, which was asked about 26 sets of values. `01` is text
 escaped colon. It also takes labels from the whole path. That was not copied: `scans/day=X` joined to `parcels/day=X` would
 then clash on `day`. And where files differ in their labels, this is an error here, as it is for stored columns.
 
+At first only `*.parquet` was taken from a folder. Hive, Impala and Trino use other suffixes or none, so a folder that had
+both kinds lost rows with no error. To take every visible file, as Spark does, would fail on a README, and would count
+`0.parquet.bak` twice. So a file of any other name is judged by its first four bytes, and one that is named like a backup is
+refused. In S3 that is one more request for each such object, 64 at a time. It has not been measured on a large listing.
+
 ## Evidence
 
 `predicates.sql` has the expressions that are run through the binary and compared with DuckDB. The random joins have
 random predicates and selections, and 180 seeds of them passed in one process. Three chaos clusters with predicates and
 selections ran 49 joins with no violation, 11 of them with a hot key cut. Such clusters have numbers of their own, so
 earlier seeds do what they did.
+
+`predicate/tests/random.rs` checks that a verdict does not depend on the batch, that bounds rule out no passing row, and that
+nothing panics. It runs 30,000 seeds. It was once run with 2,500,000, of which 333,671 were well typed, and found nothing.
