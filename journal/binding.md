@@ -50,3 +50,32 @@ A claim is a 64th of a share, and a share was the input over the workers heard f
 the rest got huge claims. The test with 100 stand-ins showed it on a busy machine, with 1,203 to 2,578 segments where about 7,500 are usual.
 Starved of CPU on purpose, the old rule gave 1,347 and 7,055 segments in two runs. Dividing by the workers enrolled gave 7,456 to 7,464 in four.
 Workers that are gone but not retired now make claims somewhat smaller, which was not measured.
+
+## A step that is queued has not happened
+
+A schedule queues steps, and the leader does them after the call. Until then the ledger and the fleet show the old state. A review by reading
+found two places that forgot this. 100,000 seeds had passed over both. Each now has a script in `placement/tests/scripts`, which failed first.
+
+**Raced cells went straight back.** They were freed, their worker was struck, and the same review gave them out before the strike counted.
+The straggler then joined them twice, and nobody raced it. The oracle saw nothing, since that is only slow. The schedule now remembers its own strike.
+To refuse every cover that overlaps a worker's own claims was rejected on paper: a join that hangs on the only able worker would never be tried again.
+
+| Claims on cells that their worker already had | Before | After |
+|---|--:|--:|
+| 4,000 ordinary seeds | 329 | 182 |
+| 1,000 with departures | 72 | 26 |
+| 1,000 sluggish | 476 | 105 |
+
+I did not trace the rest. A worker may still take such cells once its bench is over, if nobody else has.
+
+**Two such claims could abort the leader.** In a join into S3, a written claim is accepted at once. When a worker began a session with two claims
+on the same cells, the old ledger admitted the second after the first was accepted. If both were written, every new leader would have met the same.
+Now all held claims are opened before any is accepted, so the winner revokes its rivals.
+
+## Doubts are forgiven
+
+Each doubt makes the next wait 1.3 times as long, so that work which is just long gets done. The count never fell. In a script, the twelfth stall
+was noticed after 269 s, and the first after 15 s. Now an accepted segment takes one doubt away, and all twelve take 15 s.
+It does so only while no spare is open. Otherwise other workers' segments would keep the wait short for a claim that is long everywhere.
+
+With these changes, six projected nights of 400 GB on 40 workers took the same time as before, to within a second.

@@ -40,6 +40,15 @@ scans shipped. Every replica is then checked, at the price of one pass over the 
 
 Sums cannot say *which* segment is wrong, so a mismatch redoes the whole join, once.
 
+Keys that travel alone are in no tally, since they are not whole rows. A review pointed out that a lost block of them
+would make matched rows stand alone, and the job would commit. Nothing is known to lose one. A test that drops one on
+the way did get those wrong rows. Now the sender counts the keys that it encodes, the receiver those that it has kept, and a
+pull whose counts differ is made again. The count takes 6 to 8 bytes for up to two million keys. It is sent only in
+pulls that want keys: whole rows are tallied already, so a crowd's millions of tiny pulls need nothing more.
+
+Two things still rest on tests alone. A run does not know its rows for each partition, so keys that the merge itself skipped
+would be missing from both counts. And rows that a filter drops count as taken in, so a wrong filter would reconcile.
+
 ## Null keys
 
 Rows with a null key that an outer join must keep are spread over partitions by their position in

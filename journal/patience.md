@@ -96,6 +96,10 @@ The first window now allows for the largest split. The seed ends at 5,669 s, whi
 The chaos run found one more. Four joins shared 2 MiB of scratch, and one's window fell to 2 of 226 partitions. It stayed near that for 28 windows, though its rivals had ended.
 Now, once another join ends, every window is twice the last until one overflows.
 
+Even workers fill up together, so an overflow can still be on its way when another has narrowed the window. It was taken for
+an overflow of the new one: in a script, 64 partitions became 32 and at once 16. A failed scan now names its window, and an old one
+is ignored. That does not help where one hot partition is narrowed by splits, since the window's partitions then stay the same.
+
 One waste remains. The first guess takes the input to be spread evenly, which costs seed 1000003362 three scans.
 
 ## A failed scan that counted twice

@@ -120,6 +120,16 @@ With home partitions and windows cut by splits in place, seed 49659 hung. Two wo
 so nothing could get a second copy. Scratch was short, and each further window that was scanned counted as progress. Only
 two windows in a row now count without a segment being accepted. Seeds 0 to 99,999 pass again.
 
+## Segments that are accepted at once
+
+Every seed kept two copies, so none accepted a segment as soon as it was written, as a join into S3 does. Seeds from 600,000,000
+keep one copy, which takes the same path. Of the first 3,000, seed 600002346 [aborted the leader](binding.md#a-step-that-is-queued-has-not-happened).
+Uploads and the Delta log are still not simulated.
+
+Of the first 20,000, only seed 600000605 failed after that was mended. It has two workers, and one's data port is cut for good. The other has scanned
+every split and could finish alone. But a worker that can reach none of the first sources besides itself never says that it is hungry, so the join
+failed as stuck. With two copies it could not have finished in any case. The seed passes since links are judged differently, but the cause is open.
+
 ## Full size
 
 The first projection assumed its costs, and was held against no real run. [Stand-ins](stand-ins.md) have replaced it.

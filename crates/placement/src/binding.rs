@@ -57,7 +57,7 @@ impl Schedule {
             || (view.fleet.links().is_choked(worker) && !self.shares.are_fixed())
             || is_due_home
             || receiver.cut_off
-            || !view.fleet.takes_work(worker)
+            || !self.takes_work(worker, view)
             || !is_telling
             || !self.has_room(worker, view)
         {

@@ -120,6 +120,14 @@ impl Claims {
         self.position(id).map(|(worker, at)| &mut self.open[worker][at])
     }
 
+    pub fn is_with(&self, worker: WorkerId, id: SegmentId) -> bool {
+        self.workers.get(&id) == Some(&worker)
+    }
+
+    pub fn has_spares(&self) -> bool {
+        !self.spares.is_empty()
+    }
+
     pub fn is_spare(&self, id: SegmentId) -> bool {
         self.spares.contains(&id)
     }

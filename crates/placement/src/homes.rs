@@ -148,7 +148,9 @@ impl Schedule {
             }
         }
         let side = self.homes.side;
-        for (at, home) in self.homes.homes.iter_mut().enumerate() {
+        for at in 0..self.homes.homes.len() {
+            let takes_work = self.takes_work(self.homes.homes[at].owner, view);
+            let home = &mut self.homes.homes[at];
             let free_cells: u128 =
                 self.claims.unclaimed().within(home.cover).map(Cover::cells).sum();
             // The floor tells a home with no rows from a claimed one.
@@ -157,7 +159,7 @@ impl Schedule {
             let splits = view.ledger.extent().splits_read(home.cover, side);
             home.own_part = self.senders.part_assigned(home.owner, side, splits);
             home.is_kept = self.homes.by_owner[home.owner] == Some(at)
-                && view.fleet.takes_work(home.owner)
+                && takes_work
                 && !self.receivers[home.owner].cut_off
                 && self.shares.speed(view.fleet, home.owner, Direction::Outbound) >= CRAWLING
                 && home.own_part >= OWN_SPLITS_PART_MIN;
@@ -226,7 +228,7 @@ impl Schedule {
     fn has_room_at_home(&self, worker: WorkerId, view: View) -> bool {
         let Some(capacity) = view.fleet.capacity(worker) else { return false };
         let unwritten = self.claims.of(worker).filter(|open| open.is_local && !open.is_written());
-        view.fleet.takes_work(worker)
+        self.takes_work(worker, view)
             && unwritten.count() as u32 <= capacity.scans.max(UNWRITTEN_CLAIMS_MIN)
             && self.has_room(worker, view)
     }

@@ -37,7 +37,11 @@ pub use plan::Draft;
 pub use schedule::Schedule;
 pub use shares::Shares;
 
-/// What a schedule may look at.
+/// What a schedule may look at, as it was when the call began.
+///
+/// It is stale once a [`Step`] is queued, since no step is done until the call has returned. The
+/// ledger then still admits the cells of a segment that was just accepted, and the fleet still
+/// gives work to a worker that was just struck. For those, a schedule must ask its own state.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub fleet: &'a Fleet,

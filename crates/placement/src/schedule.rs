@@ -14,7 +14,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
-    Heartbeat, JobEvent, JobHoldings, JobOrder, Order, Scanned, Written,
+    Claim, Heartbeat, JobEvent, JobHoldings, JobOrder, Order, Scanned, Written,
 };
 
 use crate::claims::{Claims, Open, Stage};
@@ -76,6 +76,7 @@ pub(crate) struct Receiver {
     /// When claims were last taken from it for being slow, and how long it may keep one on trial.
     pub relieved_at: Duration,
     pub probed_until: Duration,
+    struck_at: Option<Duration>,
 }
 
 impl Schedule {
@@ -129,17 +130,26 @@ impl Schedule {
             .min(self.outlook.seconds_left.max(0.0) * REVIEW_GAP_PART);
         self.review_due_at = view.fleet.now() + Duration::from_secs_f64(gap_seconds);
         self.is_started = true;
+        // Every decision below rests on the speeds that this settles.
         self.shares.review(view.fleet);
+
+        // A slide drops all scans and a loan adds a holder, so both come before scans are ordered.
+        // Receivers then learn of the sources before they are given any claim.
         self.slide_window(view, out);
         self.lend(view, out);
         self.senders.review(view, &self.shares, out);
         self.announce(view, out);
+
+        // Work is taken back by when the job should end, so that is worked out first.
         self.foresee(view);
         self.relieve_leavers(view, out);
         self.revoke_from_the_retired(view, out);
         self.unstick(view, out);
         self.keep_up(view, out);
         self.name_causes(view);
+
+        // What was taken back is given out in the same review, so that no link idles for a tick.
+        // It has changed the backlogs, and which homes are open, so the outlook is made afresh.
         self.copies.review(view.fleet, view.roster, &self.shares, out);
         self.foresee(view);
         self.bind_all(view, out);
@@ -171,40 +181,43 @@ impl Schedule {
         for scanned in &holdings.scanned {
             self.scanned(worker, scanned, view, out);
         }
-        for (claim, written) in holdings.claims {
+        for &(claim, written) in &holdings.claims {
             let is_in_reach = written.is_some() || self.window.cover.encloses(claim.cover);
             let is_known = self.claims.get(claim.id).is_some();
             if is_known || !is_in_reach || view.ledger.admits(claim.id, claim.cover).is_err() {
                 self.order(worker, JobOrder::Release(claim.id), out);
-                continue;
+            } else {
+                self.open_claim(worker, claim, view);
             }
-            self.open_claim(worker, claim, view);
-            if let Some(written) = written {
-                self.written(claim.id, written, view, out);
+        }
+        // A written claim may be accepted at once, which the ledger in `view` would not show. So
+        // its rivals must all be open by then, to be revoked.
+        for (Claim { id, .. }, written) in holdings.claims {
+            if let Some(written) = written.filter(|_| self.claims.is_with(worker, id)) {
+                self.written(id, written, view, out);
             }
         }
     }
 
     pub fn handle(&mut self, worker: WorkerId, event: JobEvent, view: View, out: &mut Vec<Step>) {
-        let is_ours =
-            |claims: &Claims, id| claims.get(id).is_some_and(|open| open.worker == worker);
         match event {
             JobEvent::Scanned(scanned) if self.senders.is_scanning(worker, scanned.split) => {
                 let was_scanned = self.senders.is_scanned();
                 self.scanned(worker, &scanned, view, out);
                 self.after_scan(worker, !was_scanned && self.senders.is_scanned(), view, out);
             }
-            JobEvent::ScanFailed(split, fault) => self.scan_failed(worker, split, fault, view, out),
+            JobEvent::ScanFailed { split, window, fault } if window == self.window.span() => {
+                self.scan_failed(worker, split, fault, view, out);
+            }
             JobEvent::Hungry => self.receivers[worker].hungry = true,
-            JobEvent::Fetched(id) if is_ours(&self.claims, id) => {
+            JobEvent::Fetched(id) if self.claims.is_with(worker, id) => {
                 self.advance(id, Stage::Joining, view);
             }
-            JobEvent::Written(id, written) if is_ours(&self.claims, id) => {
+            JobEvent::Written(id, written) if self.claims.is_with(worker, id) => {
                 self.written(id, written, view, out);
             }
-            JobEvent::ClaimFailed(id, fault) if is_ours(&self.claims, id) => {
-                // Its strike has yet to take effect, so an offer would give it the same cells again.
-                return self.claim_failed(id, fault, view, out);
+            JobEvent::ClaimFailed(id, fault) if self.claims.is_with(worker, id) => {
+                self.claim_failed(id, fault, view, out);
             }
             // The work was taken back while this was on its way.
             _ => {}
@@ -261,7 +274,7 @@ impl Schedule {
 
     /// The worker does not have its copy of this segment.
     pub fn lost(&mut self, worker: WorkerId, id: SegmentId, view: View, out: &mut Vec<Step>) {
-        if self.claims.get(id).is_some_and(|open| open.worker == worker) {
+        if self.claims.is_with(worker, id) {
             self.revoke(id, "its segment is lost", out);
         } else if view.ledger.segment(id).is_some_and(|accepted| accepted.is_held_by(worker)) {
             self.upkeep.recheck();
@@ -323,7 +336,7 @@ impl Schedule {
         self.senders.unscanned(worker, split);
         if self.senders.has_borrowed(worker, split) {
             self.senders.recall_loans(worker, out);
-            return out.push(Step::Strike(worker, fault.to_string()));
+            return self.strike(worker, fault, view, out);
         }
         let location = &self.senders.file(split, view).location;
         let (file, address) = (location.to_string(), view.roster[worker].address.clone());
@@ -341,7 +354,7 @@ impl Schedule {
                 self.warn(format!("`{file}` on {address} was not used: {fault}"));
                 if matches!(location, Location::Store(_)) {
                     // The worker reports the loss too, and may be given a sound copy later.
-                    out.push(Step::Strike(worker, fault.to_string()));
+                    self.strike(worker, fault, view, out);
                 } else if !self.senders.bar(worker, split, view) {
                     out.push(Step::Fail(Failure::FileChanged { file, worker: address }));
                 }
@@ -349,10 +362,10 @@ impl Schedule {
             Fault::ScratchFull | Fault::DiskFull => {
                 let can_go_elsewhere = self.senders.has_other_holder(worker, split, view);
                 if (fault == Fault::DiskFull && can_go_elsewhere) || !self.narrow_window(view) {
-                    out.push(Step::Strike(worker, fault.to_string()));
+                    self.strike(worker, fault, view, out);
                 }
             }
-            _ => out.push(Step::Strike(worker, fault.to_string())),
+            _ => self.strike(worker, fault, view, out),
         }
     }
 
@@ -399,7 +412,7 @@ impl Schedule {
                 self.bind_all(view, out);
             }
             Fault::Unreadable(reason) => out.push(Step::Fail(Failure::BadJoin(reason))),
-            _ => out.push(Step::Strike(open.worker, fault.to_string())),
+            _ => self.strike(open.worker, fault, view, out),
         }
     }
 
@@ -411,6 +424,9 @@ impl Schedule {
         let Stage::Copying(Written { facts, intake }) = open.stage else {
             unreachable!("only a written claim has copies")
         };
+        if !self.claims.has_spares() {
+            self.patience.forgive();
+        }
         let cover = open.claim.cover;
         self.claims.unclaimed_mut().remove(cover);
         self.upkeep.note_accepted(&holders);
@@ -436,6 +452,23 @@ impl Schedule {
             self.bind_home(worker, view, out);
             self.bind(worker, view, out);
         }
+    }
+
+    pub(crate) fn strike(
+        &mut self,
+        worker: WorkerId,
+        reason: impl ToString,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        self.receivers[worker].struck_at = Some(view.fleet.now());
+        out.push(Step::Strike(worker, reason.to_string()));
+    }
+
+    /// Unlike the fleet, this knows of a strike that is still queued. Without that, cells would go
+    /// straight back to the worker that they were taken from.
+    pub(crate) fn takes_work(&self, worker: WorkerId, view: View) -> bool {
+        view.fleet.takes_work(worker) && self.receivers[worker].struck_at != Some(view.fleet.now())
     }
 
     pub(crate) fn order(&self, worker: WorkerId, order: JobOrder, out: &mut Vec<Step>) {

@@ -14,6 +14,8 @@ use crate::shares::{CRAWLING, SLOW};
 use crate::{Schedule, Step, View};
 
 const STUCK_MIN: Duration = Duration::from_secs(15);
+const STRETCH_PER_DOUBT: f64 = 1.3;
+const DOUBTS_MAX: u32 = 30;
 const OVERDUE_MIN_SECONDS: f64 = 1.0;
 /// A move must gain at least this, since it throws away what was done.
 const GAIN_MIN_SECONDS: f64 = 0.3;
@@ -31,7 +33,7 @@ pub(crate) struct Patience {
     join_mean: Duration,
     join_max: Duration,
     /// Each doubt lengthens the next wait, so that work which is just long does get done.
-    doubts: i32,
+    doubts: u32,
 }
 
 impl Patience {
@@ -40,8 +42,17 @@ impl Patience {
         self.join_max = self.join_max.max(took);
     }
 
+    /// A segment was accepted with no doubted work left open, so the waits are long enough.
+    pub fn forgive(&mut self) {
+        self.doubts = self.doubts.saturating_sub(1);
+    }
+
+    fn doubt(&mut self) {
+        self.doubts = DOUBTS_MAX.min(self.doubts + 1);
+    }
+
     fn stretch(&self) -> f64 {
-        1.3_f64.powi(self.doubts.min(30))
+        STRETCH_PER_DOUBT.powi(self.doubts as i32)
     }
 }
 
@@ -132,8 +143,8 @@ impl Schedule {
             }
         }
         if is_stuck {
-            self.patience.doubts += 1;
-            out.push(Step::Strike(worker, "its claims do not advance".into()));
+            self.patience.doubt();
+            self.strike(worker, "its claims do not advance", view, out);
         }
     }
 
@@ -248,12 +259,14 @@ impl Schedule {
             .filter(|&id| self.copies.other_targets(id, view.fleet, view.roster).next().is_some())
             .collect();
 
-        self.patience.doubts += i32::from(!claims.is_empty() || !repairs.is_empty());
+        if !claims.is_empty() || !repairs.is_empty() {
+            self.patience.doubt();
+        }
         self.moves += (claims.len() + repairs.len()) as u64;
         for id in claims {
             let worker = self.claims.get(id).expect("it was just listed").worker;
             self.claims.make_spare(id);
-            out.push(Step::Strike(worker, "it is holding up the end".into()));
+            self.strike(worker, "it is holding up the end", view, out);
         }
         for id in repairs {
             self.copies.redirect(id, out);

@@ -49,6 +49,12 @@ pub struct Pull {
     pub filter: Option<(Side, Bytes)>,
 }
 
+impl Pull {
+    pub fn wants_keys(&self) -> bool {
+        !self.keys.left.is_empty() || !self.keys.right.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
     Block {
@@ -62,4 +68,7 @@ pub enum Piece {
     End(Result<(), Fault>),
     /// Rows that a pull's filter ruled out. They count as taken in.
     Dropped(Tally),
+    /// The rows in all of an answer's keys-only blocks, which are in no tally. It follows them,
+    /// and only in the answer to a pull that wants keys.
+    KeyRows(u64),
 }

@@ -185,7 +185,12 @@ pub enum Event {
 pub enum JobEvent {
     Scanned(Scanned),
     /// Also sent later, if the runs of a scanned split turn out to be damaged and are dropped.
-    ScanFailed(SplitId, Fault),
+    ScanFailed {
+        split: SplitId,
+        /// The window at the time of the scan.
+        window: Span,
+        fault: Fault,
+    },
     /// The worker has room for more pulls than its claims give it. It says so once, and again
     /// only after a new claim or a new session.
     Hungry,

@@ -143,7 +143,7 @@ impl World {
         }
     }
 
-    /// Puts each file on two machines, if so many will take it.
+    /// Puts each file on as many machines as its job asks, if so many will take it.
     fn upload(&mut self, job: &JobStatus, files: &[Rc<Content>]) -> Option<Vec<TableFile>> {
         let roster = self.quorum.catalog.roster();
         let mut able: Vec<(WorkerId, usize)> =
@@ -164,7 +164,8 @@ impl World {
             for (_, host) in [first, second] {
                 self.hosts[host].gear.disk.store.insert(segment, File::synced(content.clone()));
             }
-            let (location, holders) = (Location::Store(segment), vec![first.0, second.0]);
+            let (location, mut holders) = (Location::Store(segment), vec![first.0, second.0]);
+            holders.dedup();
             stored.push(TableFile {
                 location,
                 facts: content.facts,

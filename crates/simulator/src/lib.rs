@@ -31,7 +31,7 @@ use std::time::Duration;
 pub use check::{Bounds, Checked, Counterexample, check};
 pub use departure::DEPARTURE_SEEDS;
 pub use oracle::{Promise, Violation};
-pub use scenario::SLUGGISH_SEEDS_FROM;
+pub use scenario::{ONE_COPY_SEEDS, SLUGGISH_SEEDS_FROM};
 pub use sweep::{Sweep, in_parallel, sweep};
 
 use crate::scenario::Scenario;

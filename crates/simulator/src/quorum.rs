@@ -30,6 +30,7 @@ pub struct Quorum {
     pub index: u64,
     /// The coordinators that believe that they lead.
     pub terms: Vec<Term>,
+    pub keeps_one_copy: bool,
     newest: u64,
     elect_at: Duration,
 }
@@ -49,6 +50,10 @@ pub struct Term {
 }
 
 impl Quorum {
+    pub fn new(keeps_one_copy: bool) -> Quorum {
+        Quorum { keeps_one_copy, ..Quorum::default() }
+    }
+
     /// Any coordinator that answers as a leader of `term_min` or later.
     pub fn find(&mut self, term_min: u64, stage: &mut Stage) -> Option<&mut Term> {
         let now = stage.now;
@@ -114,8 +119,8 @@ impl World {
         note!(self.stage, "term {} begins", quorum.newest);
         self.stage.facts.note_disturbance(now);
         let (address, seed) = (Address("coordinator:7000".into()), self.stage.random.random());
-        let began_at = Timestamp(0) + now;
-        let settings = Settings { address, cluster: CLUSTER, one_copy: false, seed, began_at };
+        let (began_at, one_copy) = (Timestamp(0) + now, quorum.keeps_one_copy);
+        let settings = Settings { address, cluster: CLUSTER, one_copy, seed, began_at };
         quorum.terms.push(Term {
             number: quorum.newest,
             leader: Leader::new(settings, quorum.catalog.clone()),

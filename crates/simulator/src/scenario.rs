@@ -25,12 +25,15 @@ use crate::stage::{Cue, Moment};
 pub const AMPLE_PATIENCE: Duration = Duration::from_secs(120);
 /// From this seed on, processors are so slow that one scan or one join often outlasts the patience.
 pub const SLUGGISH_SEEDS_FROM: u64 = 1_000_000_000;
+/// In these, a segment is accepted as soon as it is written, as it is for S3 and in one process.
+pub const ONE_COPY_SEEDS: Range<u64> = 600_000_000..700_000_000;
 const SPARE_HOSTS: usize = 2;
 const CALM_SECONDS: Range<f64> = 1.0..6.0;
 
 pub struct Scenario {
     pub seed: u64,
     pub is_sluggish: bool,
+    pub keeps_one_copy: bool,
     pub lag_max: Duration,
     pub hosts: Vec<HostSpec>,
     /// How many of the hosts are there from the start.
@@ -81,6 +84,7 @@ impl Scenario {
         Scenario {
             seed: dealer.random.random(),
             is_sluggish,
+            keeps_one_copy: ONE_COPY_SEEDS.contains(&seed),
             lag_max: Duration::from_millis(dealer.pick(&[0, 20, 40, 120])),
             hosts: dealer.hosts(),
             founders,

@@ -39,7 +39,8 @@ impl World {
             }
         }
         let (clients, coming) = (scenario.clients, scenario.incidents);
-        World { stage, hosts, quorum: Quorum::default(), clients, coming, active: Vec::new() }
+        let quorum = Quorum::new(scenario.keeps_one_copy);
+        World { stage, hosts, quorum, clients, coming, active: Vec::new() }
     }
 
     /// Returns once all has come to rest, or a promise is broken.

@@ -47,6 +47,17 @@ fn every_promise_holds_while_workers_drain_and_retire() {
     }
 }
 
+#[test]
+fn every_promise_holds_when_segments_are_accepted_as_soon_as_they_are_written() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let first = lazyjoin_simulator::ONE_COPY_SEEDS.start;
+    let sweep = sweep(first..first + SEEDS / 10, threads);
+    assert!(sweep.violations.is_empty(), "{sweep}\nSee why with `simulate replay SEED`.");
+    for path in ["Retire", "Join committed"] {
+        assert!(sweep.counts.keys().any(|what| what.ends_with(path)), "no seed met `{path}`");
+    }
+}
+
 /// A change to placement changes what a seed does, so these may in time stop meeting their defects.
 #[test]
 fn seeds_that_once_found_a_defect_pass() {
@@ -59,7 +70,9 @@ fn seeds_that_once_found_a_defect_pass() {
     let rescans_onto_a_full_disk = 1_000_003_213;
     let retires_through_a_busy_holder = 500_017_078;
     let has_its_table_in_one_split = 1_000_006_271;
+    let holds_two_claims_on_the_same_cells = 600_002_346;
     for seed in [
+        holds_two_claims_on_the_same_cells,
         has_its_table_in_one_split,
         widens_in_vain,
         retires_with_open_claims,

@@ -97,7 +97,7 @@ impl Conversation {
             Ok(encoder) => Some(encoder.encode()),
             Err(fault) => return Ok(Err(fault)),
         };
-        let mut is_first = true;
+        let (mut is_first, mut key_rows_sent) = (true, 0);
         while let Some(encoding) = next {
             let mut batch = match encoding.await {
                 Ok(batch) => batch,
@@ -108,6 +108,7 @@ impl Conversation {
             }
             // Buffers are short when many receivers are slow, and working ahead would not help them.
             next = batch.rest.take_if(|_| !batch.is_lean).map(Encoder::encode);
+            key_rows_sent += StoredBlock::key_rows(&batch.blocks);
             for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
                 let (keys_only, bytes) = (content == Content::Keys, handle.bytes());
                 self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
@@ -127,6 +128,9 @@ impl Conversation {
                 self.flush().await?;
             }
             next = next.or_else(|| batch.rest.map(Encoder::encode));
+        }
+        if pull.wants_keys() {
+            self.connection.queue(&Piece::KeyRows(key_rows_sent))?;
         }
         Ok(Ok(()))
     }
@@ -276,7 +280,7 @@ impl Conversation {
                 (Piece::End(Ok(())), Some(file)) => return self.end(file.commit().await).await,
                 (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
                 (Piece::End(_), None) => return Ok(()),
-                (Piece::Block { .. } | Piece::Dropped(_), _) => {
+                (Piece::Block { .. } | Piece::Dropped(_) | Piece::KeyRows(_), _) => {
                     return Err(broken(std::io::ErrorKind::InvalidData));
                 }
             }

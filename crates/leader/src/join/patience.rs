@@ -124,11 +124,13 @@ impl Join {
 
     pub fn hear_event(&mut self, worker: WorkerId, event: &JobEvent, cluster: &Cluster) {
         use JobEvent::{ClaimFailed, ScanFailed};
-        if let ScanFailed(split, _) = event {
+        if let ScanFailed { split, .. } = event {
             self.evidence.high_waters.note_failed_scan(*split, worker);
         }
         // Scratch is shared too, and is given back when the other job ends.
-        if let ScanFailed(_, Fault::ScratchFull) | ClaimFailed(_, Fault::ScratchFull) = event {
+        if let ScanFailed { fault: Fault::ScratchFull, .. } | ClaimFailed(_, Fault::ScratchFull) =
+            event
+        {
             self.wait_turn(cluster);
         }
     }

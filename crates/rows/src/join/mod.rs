@@ -42,6 +42,12 @@ impl<H> StoredBlock<H> {
     pub(crate) fn subject(&self) -> Subject {
         Subject { side: self.side, content: self.content, partition: self.partition }
     }
+
+    /// The rows of those that have only keys.
+    pub fn key_rows(blocks: &[StoredBlock<H>]) -> u64 {
+        let keys = blocks.iter().filter(|block| block.content == Content::Keys);
+        keys.map(|block| u64::from(block.rows)).sum()
+    }
 }
 
 /// Finds the bytes of a stored block.

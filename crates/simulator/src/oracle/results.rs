@@ -81,11 +81,14 @@ impl World {
         });
         let by_host = BTreeMap::from_iter(true_holders.map(|it| (it.spec.number, &it.spec.site)));
         let machines = BTreeSet::from_iter(by_host.values().map(|site| &site.machine));
-        let copies =
-            if job.redundancy == Redundancy::TwoWorkers { by_host.len() } else { machines.len() };
-        match copies >= 2 {
+        let is_durable = match job.redundancy {
+            Redundancy::OneCopy if self.quorum.keeps_one_copy => !by_host.is_empty(),
+            Redundancy::TwoWorkers => by_host.len() >= 2,
+            _ => machines.len() >= 2,
+        };
+        match is_durable {
             true => Ok(()),
-            false => Err((Promise::Durable, format!("{id} was committed without two copies"))),
+            false => Err((Promise::Durable, format!("{id} was committed with too few copies"))),
         }
     }
 }

@@ -124,7 +124,8 @@ impl Process {
                 Ok(scanned) => Event::Job(job, JobEvent::Scanned(scanned)),
                 Err(fault) => {
                     stage.count(format!("path: a scan failed: {}", variant(&fault)));
-                    Event::Job(job, JobEvent::ScanFailed(scan.split, fault))
+                    let (split, window) = (scan.split, self.jobs[&job].window);
+                    Event::Job(job, JobEvent::ScanFailed { split, window, fault })
                 }
             },
             Task::Join(id) => {

@@ -283,7 +283,7 @@ impl Process {
     }
 
     fn emit(&mut self, event: Event, stage: &mut Stage) {
-        if let Event::Job(job, JobEvent::ScanFailed(_, fault) | JobEvent::ClaimFailed(_, fault)) =
+        if let Event::Job(job, JobEvent::ScanFailed { fault, .. } | JobEvent::ClaimFailed(_, fault)) =
             &event
             && let Some(job) = self.jobs.get_mut(job)
         {

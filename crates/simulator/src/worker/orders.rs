@@ -38,7 +38,8 @@ impl Process {
             Order::Job(job, order) => self.obey_for_job(job, order, gear, stage),
             Order::Close(job) => self.close(job),
             Order::Copy { segment, facts, from } => self.copy(segment, facts, from),
-            Order::Borrow { .. } => unreachable!("only a crowd has loans"),
+            // The largest seeds just make a crowd. Loans are not modelled, so each fails as missing.
+            Order::Borrow { copy, facts, lenders, .. } => self.copy(copy, facts, lenders[0]),
             Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
             Order::DeleteJob(job) => {
                 judge_deletion(job, None, catalog, stage);
@@ -87,6 +88,9 @@ impl Process {
             }
             JobOrder::Sources(sources) => self.pulling.set_sources(id, sources.iter()),
             JobOrder::Claim(claim) => {
+                if job.claims.values().any(|open| open.claim.cover.overlaps(claim.cover)) {
+                    stage.count("path: a worker was given cells that it already had".into());
+                }
                 let (read, block_bytes, is_fetched, written) = Default::default();
                 let open = OpenClaim { claim, read, block_bytes, is_fetched, written };
                 assert!(job.claims.insert(claim.id, open).is_none(), "a claim was given twice");

@@ -287,10 +287,9 @@ impl Process {
                 if runs.is_damaged {
                     job.runs.remove(&split);
                     let fault = Fault::Disk("scratch fails its checksum".into());
-                    self.emit(
-                        Event::Job(pull.job, JobEvent::ScanFailed(split, fault.clone())),
-                        stage,
-                    );
+                    let event =
+                        JobEvent::ScanFailed { split, window: job.window, fault: fault.clone() };
+                    self.emit(Event::Job(pull.job, event), stage);
                     return Err(fault);
                 }
                 let bytes = runs.piece.bytes_in(pull.partitions, &job.brief);

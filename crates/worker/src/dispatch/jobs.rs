@@ -121,7 +121,9 @@ impl Dispatcher {
         let (job, split) = (self.jobs.get_mut(&id).expect("the job is open"), scan.split);
         let event = match (&job.shape, job.scanned.get(&split)) {
             _ if job.scans.contains_key(&split) => return,
-            (Err(fault), _) => JobEvent::ScanFailed(split, fault.clone()),
+            (Err(fault), _) => {
+                JobEvent::ScanFailed { split, window: job.window, fault: fault.clone() }
+            }
             (_, Some((scanned, _))) => JobEvent::Scanned(scanned.clone()),
             (Ok(shape), None) => {
                 let steps = Steps::default();
@@ -162,7 +164,7 @@ impl Dispatcher {
             }
             Err(fault) => {
                 tracing::warn!(job = %id, %split, %fault, "a scan failed");
-                JobEvent::ScanFailed(split, fault)
+                JobEvent::ScanFailed { split, window: job.window, fault }
             }
         };
         self.emit(Event::Job(id, event));
@@ -173,7 +175,8 @@ impl Dispatcher {
         if job.scanned.get(&split).is_some_and(|(_, served)| served.scan == scan) {
             tracing::warn!(job = %id, %split, %fault, "dropping damaged runs");
             job.scanned.remove(&split);
-            self.emit(Event::Job(id, JobEvent::ScanFailed(split, fault)));
+            let event = JobEvent::ScanFailed { split, window: job.window, fault };
+            self.emit(Event::Job(id, event));
         }
     }
 }

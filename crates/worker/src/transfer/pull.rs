@@ -36,6 +36,7 @@ pub async fn pull(
     let mut receipt = Receipt::new(counters.clone());
     let mut first_byte = None;
     let mut dropped = pull.filter.as_ref().map(|_| Tally::default());
+    let mut key_rows_sent = None;
     match &peer {
         Some(peer) => {
             let request = DataRequest::Pull(pull.clone());
@@ -44,16 +45,21 @@ pub async fn pull(
             while let Some(piece) = exchange.next().await? {
                 match (piece, &mut dropped) {
                     (Piece::Dropped(tally), Some(dropped)) => *dropped += tally,
+                    (Piece::KeyRows(rows), _) => key_rows_sent = Some(rows),
                     (piece, _) => take_piece(piece, &pull, &mut spool, &mut receipt).await?,
                 }
             }
         }
-        None => encode_here(&node, &pull, &mut spool, &mut dropped).await?,
+        None => key_rows_sent = Some(encode_here(&node, &pull, &mut spool, &mut dropped).await?),
     }
     if spool.lacking() > 0 {
         return Err(Setback::Broken("the answer ended inside a block".into()));
     }
     let blocks = spool.finish().await.map_err(Setback::Local)?;
+    // A lost key would make its partners stand alone, and no tally would show it.
+    if pull.wants_keys() && key_rows_sent != Some(StoredBlock::key_rows(&blocks)) {
+        return Err(Setback::Broken("the keys that came are not those that were sent".into()));
+    }
     let bytes = blocks.iter().map(|block| block.handle.bytes()).sum();
     let (from, took) = (peer.map(|peer| peer.id.0), began.elapsed());
     let (splits, count) = (splits[0] + splits[1], blocks.len());
@@ -85,17 +91,20 @@ async fn take_piece(
     }
 }
 
+/// Returns the rows of the keys-only blocks that it made.
 async fn encode_here(
     node: &Arc<Node>,
     pull: &Pull,
     spool: &mut SpoolWriter<'_>,
     dropped: &mut Option<Tally>,
-) -> Result<(), Setback> {
+) -> Result<u64, Setback> {
+    let mut key_rows_made = 0;
     let mut next = Some(Encoder::new(node.clone(), pull).map_err(Setback::Refused)?.encode());
     while let Some(encoding) = next {
         let mut batch = encoding.await.map_err(Setback::Refused)?;
         next = batch.rest.take().map(Encoder::encode);
         *dropped = dropped.map(|earlier| earlier + batch.dropped);
+        key_rows_made += StoredBlock::key_rows(&batch.blocks);
         for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
             spool.begin(StoredBlock { side, content, partition, rows, handle: handle.bytes() });
             let mut parts = handle.parts(node);
@@ -104,5 +113,5 @@ async fn encode_here(
             }
         }
     }
-    Ok(())
+    Ok(key_rows_made)
 }

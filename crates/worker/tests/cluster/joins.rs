@@ -91,6 +91,47 @@ async fn a_sender_that_falls_silent_in_mid_answer_is_replaced_and_its_blocks_dis
 }
 
 #[tokio::test]
+async fn an_answer_that_lacks_a_block_of_keys_is_pulled_again() {
+    let mut stage = Stage::new().await;
+    let (workers, [mut receiver, mut sender]) = stage.workers().await;
+    let job = Job::new(&stage.input(), &mut sender, 2000, 10).await;
+    job.scan_all(&mut sender).await;
+    let any_port = Address("127.0.0.1:0".into());
+    let mut lossy = Listener::bind(&any_port, stage.security.clone()).await.unwrap();
+    // The right void alone: the left rows that match none of the right side's keys.
+    let whole = job.brief.extent.whole();
+    let void = Span::single(job.brief.extent.splits.right);
+    let claim = job.claim(1, Cover { splits: Sides { right: void, ..whole.splits }, ..whole });
+    receiver.order(Order::Peers([(WorkerId(9), lossy.local_address())].into())).await;
+    receiver.order(Order::Open(job.brief.clone())).await;
+    receiver.tell(job.sources(&[9, 1])).await;
+    receiver.tell(JobOrder::Claim(claim)).await;
+
+    // Relays a true answer, all but one block of keys.
+    let mut asker = soon(lossy.accept()).await;
+    let mut source = stage.security.connect(&workers[1].address, Purpose::Data).await.unwrap();
+    source.send(&asker.recv::<DataRequest>().await.unwrap()).await.unwrap();
+    let mut has_lost = false;
+    loop {
+        let piece: Piece = source.recv().await.unwrap();
+        if matches!(piece, Piece::Block { keys_only: true, .. }) && !has_lost {
+            assert!(matches!(source.recv().await.unwrap(), Piece::Bytes(_)));
+            has_lost = true;
+            continue;
+        }
+        asker.send(&piece).await.unwrap();
+        if matches!(piece, Piece::End(_)) {
+            break;
+        }
+    }
+    assert!(has_lost);
+    drop((asker, lossy));
+
+    let unmatched = Vec::from_iter(job.expected().into_iter().filter(|pair| pair.1.is_none()));
+    assert_eq!(receiver.result(claim, &workers[0].data).await, unmatched);
+}
+
+#[tokio::test]
 async fn receivers_that_never_read_hold_up_no_other() {
     let mut stage = Stage::new().await;
     let (workers, [mut receiver, mut sender]) = stage.workers().await;
@@ -130,8 +171,9 @@ async fn damaged_scratch_is_reported_and_the_claim_waits_for_a_new_scan() {
     receiver.order(Order::Open(job.brief.clone())).await;
     receiver.tell(job.sources(&[1])).await;
     receiver.tell(JobOrder::Claim(job.whole_claim(1))).await;
-    let is_damage =
-        |it: &Event| matches!(it, Event::Job(_, JobEvent::ScanFailed(_, Fault::Disk(_))));
+    let is_damage = |it: &Event| {
+        matches!(it, Event::Job(_, JobEvent::ScanFailed { fault: Fault::Disk(_), .. }))
+    };
     sender.expect(|event| is_damage(event).then_some(())).await;
 
     job.scan_all(&mut receiver).await;

@@ -109,7 +109,7 @@ impl Session {
         self.tell(JobOrder::Scan(scan.clone())).await;
         self.expect(|event| match event {
             Event::Job(_, JobEvent::Scanned(scanned)) => Some(Ok(scanned.clone())),
-            Event::Job(_, JobEvent::ScanFailed(_, fault)) => Some(Err(fault.clone())),
+            Event::Job(_, JobEvent::ScanFailed { fault, .. }) => Some(Err(fault.clone())),
             _ => None,
         })
         .await
