@@ -129,6 +129,7 @@ Uploads and the Delta log are still not simulated.
 Of the first 20,000, only seed 600000605 failed after that was mended. It has two workers, and one's data port is cut for good. The other has scanned
 every split and could finish alone. But a worker that can reach none of the first sources besides itself never says that it is hungry, so the join
 failed as stuck. With two copies it could not have finished in any case. The seed passes since links are judged differently, but the cause is open.
+Seed 600001751 now fails, and looks the same: of two workers, one has a failing disk, and the sound one stops saying that it is hungry.
 
 ## Full size
 
