@@ -190,7 +190,7 @@ among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish 
 - The clock has a third exception: every sluggish seed. It is needed, by 186 of the 2,000.
 - The other two are wider than their reasons. Any slowed link, or any job that cannot finish, excuses every job. One applied at some time in 1,386 of the 14,000 other seeds, and 2 needed it.
 - A job that cannot finish is also exempt from the derived bound. While it does new work, only the 1,500 s of a whole run limit it. So seed 52530 passes and is not cured.
-  Its last entry comes at 3.7 s and its last fault at 6.4 s, and it fails at 489 s, with 120 s of patience. The error is explicit, and the guarantees allow the delay.
+  Its last entry comes at 3.7 s and its last fault at 6.4 s, and it fails at 489 s, with 120 s of patience. The error is explicit, and the guarantees allow the delay. [The cause](patience.md#a-doomed-job-that-fails-late) has since been traced.
 - During a retirement the clock allows the retirement's time in place of a shorter patience. That is a loosening, though each join is still held to its own patience.
   It applied in 16 of the 4,000 seeds, and none needed it.
 

@@ -110,12 +110,13 @@ The price: a scan that fails for a passing reason must get back to its mark with
 
 ## A doomed job that fails late
 
-In seed 52530 two workers are cut from each other for good, and scratch is short. The last entry comes at 3.7 s, and the job fails at 489 s, with 120 s of patience.
+In seed 52530 two workers are cut from each other for good, and scratch is short. On 280e55c the last entry comes at 3.7 s, and the job fails at 489 s, with 120 s of patience.
 
 Each worker has all of the input, so each can still write segments alone. Only the copies fail. The window goes back for claims whose copies have failed, and so moves on slowly.
 Partitions that nobody had written were written at 118 s, 265 s, 321 s and 362 s. Each set a record that stood, and the job failed a patience after the last.
 
 This was left as it is. Those segments are synced, and would be accepted the moment the cut healed, so they are lasting progress. Each cell can be written for the first time only once, so the delay is bounded.
+On ef50e61 the same seed fails at 174 s, but only since one more entry in the log changed its timing.
 Two cures were thought through, and neither was built.
 
 - Fail once a segment has had no copy for a whole patience. But one cut worker among healthy, slow ones looks the same, and that job can finish.
