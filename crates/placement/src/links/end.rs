@@ -90,6 +90,16 @@ pub(super) struct Round {
     pub lag_noise: f64,
 }
 
+/// What one round says of an end.
+struct Signs {
+    /// Also if its lag is not known.
+    is_queued: bool,
+    /// Plainly, and only a little.
+    is_held_back: bool,
+    is_behind: bool,
+    is_swamped: bool,
+}
+
 /// Why a round should not count against an end.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Excuse {
@@ -143,23 +153,8 @@ impl End {
         self.flows = current.flows();
         let carried = (current.bytes + previous.bytes) / (current.seconds + previous.seconds);
 
-        // When processors or some other link hold everyone back, this link is no slower than theirs.
-        let is_slower = |than: f64| current.pace().is_some_and(|pace| pace < than);
-        let is_queued =
-            current.lag.is_none_or(|lag| lag > QUEUED_SECONDS_MIN + 2.0 * round.lag_noise);
-        let crawls = current.rate() < round.typical * CRAWLING;
-        let is_lined =
-            self.flows >= round.median_flows * if crawls { 1.0 } else { LINE_OVER_USUAL };
-        let is_held_back = (is_queued || is_lined)
-            && match self.limited {
-                true => current.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
-                false => current.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
-            };
-        // Half of all links are slower than the median, even when all wait for the same few senders.
-        let is_behind = is_queued
-            && is_slower(round.median_pace)
-            && carried < round.typical * TYPICAL_ABOVE
-            && current.is_mildly_blamed();
+        let Signs { is_queued, is_held_back, is_behind, is_swamped } =
+            self.signs(current, carried, round);
         self.excused_rounds =
             if is_held_back { self.excused_rounds + u32::from(excuse == Excuse::Brief) } else { 0 };
         let is_excused = match excuse {
@@ -174,11 +169,7 @@ impl End {
             |rounds: u32, goes_on: bool| if has_backlog && goes_on { rounds + 1 } else { 0 };
         self.plain_rounds = count(self.plain_rounds, is_held_back);
         self.mild_rounds = count(self.mild_rounds, is_behind);
-        let is_swamped = is_held_back
-            && is_queued
-            && crawls
-            && excuse != Excuse::Lasting
-            && self.flows >= SWAMPED_FLOWS_MIN;
+        let is_swamped = is_swamped && excuse != Excuse::Lasting;
         let plain_rounds_min = if is_queued { PLAIN_ROUNDS } else { UNQUEUED_ROUNDS };
         let keeps_up = current.rate() > self.bytes_per_second / PROBE_GAIN;
         self.easy_rounds = if keeps_up && !is_held_back { self.easy_rounds + 1 } else { 0 };
@@ -201,6 +192,29 @@ impl End {
         let busy_seconds = current.waited_seconds.min(current.seconds);
         let while_busy = if busy_seconds > 0.0 { current.bytes / busy_seconds } else { 0.0 };
         self.lately = kept.max(while_busy).min(self.bytes_per_second);
+    }
+
+    fn signs(&self, sample: Sample, carried: f64, round: Round) -> Signs {
+        let is_queued =
+            sample.lag.is_none_or(|lag| lag > QUEUED_SECONDS_MIN + 2.0 * round.lag_noise);
+        let crawls = sample.rate() < round.typical * CRAWLING;
+        let line = round.median_flows * if crawls { 1.0 } else { LINE_OVER_USUAL };
+        // When processors or some other link hold everyone back, this link is no slower than theirs.
+        let is_slower = |than: f64| sample.pace().is_some_and(|pace| pace < than);
+        let is_at_fault = match self.limited {
+            true => sample.is_blamed() || is_slower(round.good_pace * TYPICAL_ABOVE),
+            false => sample.is_blamed() && is_slower(round.good_pace * BLAME_BELOW),
+        };
+        Signs {
+            is_queued,
+            is_held_back: is_at_fault && (is_queued || sample.flows() >= line),
+            // Half of all links are slower than the median, even when all wait for the same few senders.
+            is_behind: is_queued
+                && is_slower(round.median_pace)
+                && carried < round.typical * TYPICAL_ABOVE
+                && sample.is_mildly_blamed(),
+            is_swamped: is_at_fault && is_queued && crawls && sample.flows() >= SWAMPED_FLOWS_MIN,
+        }
     }
 
     fn probe(&mut self, carried: f64, typical: f64) {

@@ -20,9 +20,12 @@ struct Odd {
     outbound_speed: f64,
     /// The part of the time for which it has anything to receive.
     busy: f64,
+    /// If this is known, so is that of the others, who have none.
+    lag: Option<Lag>,
 }
 
-const HEALTHY: Odd = Odd { inbound_speed: 1.0, outbound_speed: 1.0, busy: 1.0 };
+const HEALTHY: Odd = Odd { inbound_speed: 1.0, outbound_speed: 1.0, busy: 1.0, lag: None };
+const NO_LAG: Lag = Lag { inbound: 0.0, outbound: 0.0 };
 
 impl Shuffle {
     fn run(mut self, rounds: u32, odd: Odd) -> Shuffle {
@@ -31,6 +34,10 @@ impl Shuffle {
                 let senders = (0..WORKERS).map(WorkerId).filter(|&sender| sender != receiver);
                 let flows = Vec::from_iter(senders.map(|from| flow(from, receiver, odd)));
                 self.links.observe(receiver, ROUND, &flows);
+                if let Some(lag) = odd.lag {
+                    self.links
+                        .observe_lag(receiver, if receiver == ODD_ONE { lag } else { NO_LAG });
+                }
             }
             self.now += ROUND;
             self.links.advance(self.now, ROUND, WORKERS as usize);
@@ -158,4 +165,58 @@ fn receivers_that_all_wait_for_a_few_slow_senders_are_not_slow() {
     let is_sender =
         |&(worker, way, _): &(WorkerId, _, _)| worker.0 < SLOW_SENDERS && way == Outbound;
     assert!(shuffle.slow_ends().iter().all(is_sender), "{:?}", shuffle.slow_ends());
+}
+
+#[test]
+fn a_slow_link_is_found_at_once_by_its_queue_and_only_after_long_without_one() {
+    let slow = |lag| Odd { inbound_speed: 0.1, lag: Some(lag), ..HEALTHY };
+    let warm = || Shuffle::default().run(8, HEALTHY);
+    let ends = warm().run(3, slow(Lag { inbound: 0.05, ..NO_LAG })).slow_ends();
+    assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
+
+    let shuffle = warm().run(6, slow(NO_LAG));
+    assert_eq!(shuffle.slow_ends(), []);
+    let ends = shuffle.run(4, slow(NO_LAG)).slow_ends();
+    assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
+}
+
+#[test]
+fn a_link_with_no_queue_and_no_line_is_never_slow() {
+    let odd = Odd { inbound_speed: 0.5, lag: Some(NO_LAG), ..HEALTHY };
+    assert_eq!(Shuffle::default().run(30, odd).slow_ends(), []);
+}
+
+#[test]
+fn a_link_that_is_rated_too_low_recovers_though_it_is_given_less_than_its_rate() {
+    let mut shuffle = Shuffle::default().run(8, Odd { inbound_speed: 0.5, ..HEALTHY });
+    assert_ne!(shuffle.slow_ends(), []);
+    for _ in 0..30 {
+        let busy = 0.7 * shuffle.links.speed(ODD_ONE, Inbound);
+        shuffle = shuffle.run(1, Odd { busy, lag: Some(NO_LAG), ..HEALTHY });
+    }
+    assert_eq!(shuffle.slow_ends(), []);
+}
+
+/// Who is choked in a crowd on thin links, where each pulls from the next. The odd one receives at
+/// `speed` with `lag`, and everyone's messages are held up by `noise`.
+fn choked(speed: f64, lag: f64, noise: f64) -> Vec<WorkerId> {
+    let (mut links, crowd) = (Links::default(), (0..40).map(WorkerId));
+    for round in 1..=8 {
+        for to in crowd.clone() {
+            let (speed, lag) = if to == ODD_ONE { (speed, lag) } else { (1.0, 0.0) };
+            let (from, bytes) = (WorkerId((to.0 + 1) % 40), (speed * 100e3) as u64);
+            links.observe(to, ROUND, &[Flow { from, bytes, waited_micros: 400_000 }]);
+            links.observe_lag(to, Lag { inbound: lag + noise, outbound: noise });
+        }
+        links.advance(ROUND * round, ROUND, 40);
+    }
+    crowd.filter(|&worker| links.is_choked(worker)).collect()
+}
+
+#[test]
+fn a_thin_link_is_choked_only_if_its_own_queue_is_long_while_it_carries_little() {
+    assert_eq!(choked(0.1, 0.5, 0.0), [ODD_ONE]);
+    assert_eq!(choked(0.1, 0.0, 0.0), [], "it is idle");
+    assert_eq!(choked(1.0, 0.5, 0.0), [], "it is full");
+    assert_eq!(choked(0.1, 0.0, 0.5), [], "the processors are busy");
 }
