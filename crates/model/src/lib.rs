@@ -38,7 +38,9 @@ pub use objects::{
 pub use partitioning::{Fingerprint, KeySample, Partitioning};
 pub use plan::{Homes, Plan, Split};
 pub use region::Region;
-pub use roster::{CROWD_WORKERS_MIN, Losses, Member, Roster, witnesses_needed};
+pub use roster::{
+    CROWD_WORKERS_MIN, Losses, Member, Roster, TINY_PULL_BYTES, are_pulls_tiny, witnesses_needed,
+};
 pub use seating::Seating;
 pub use side::{Side, Sides};
 pub use span::Span;

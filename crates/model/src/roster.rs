@@ -15,6 +15,13 @@ const RETIRED_MAX: usize = 1024;
 
 /// From this size on, a cluster is a *crowd*: one small pull from each worker can swamp a link.
 pub const CROWD_WORKERS_MIN: usize = 32;
+/// A pull of less than this fits in TCP's first window, and is largely overhead.
+pub const TINY_PULL_BYTES: u64 = 16 << 10;
+
+/// Whether a claim of this size is pulled from a crowd, in tiny pieces.
+pub fn are_pulls_tiny(claim_bytes: u64, senders: usize) -> bool {
+    senders >= CROWD_WORKERS_MIN && claim_bytes < TINY_PULL_BYTES * senders as u64
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {

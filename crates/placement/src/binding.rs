@@ -4,7 +4,7 @@
 //! real speeds without any estimate. Estimates only hold a receiver back: from more than it could
 //! send on, and from a claim that it would finish after everyone else.
 
-use lazyjoin_model::{Cover, SegmentId, Span, WorkerId};
+use lazyjoin_model::{Cover, SegmentId, Span, WorkerId, are_pulls_tiny};
 use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Claim, JobOrder};
 
@@ -46,7 +46,7 @@ impl Schedule {
         let receiver = &self.receivers[worker];
         // Before there is anything to pull, every receiver is hungry, the slow ones too.
         let is_resting = view.fleet.now() < receiver.rests_until;
-        let is_telling = self.senders.scanned_fraction() > 0.0;
+        let is_telling = self.senders.scanned_fraction() > self.scanned_fraction_min(view);
         // Its home comes first, since only the shuffle can go anywhere and so even out the end.
         let is_due_home = self.homes.kept_bytes(worker) > 0.0
             && self.senders.has_scanned_all(worker)
@@ -112,9 +112,16 @@ impl Schedule {
         self.claims.insert(Open { claim, worker, cost, is_local, stage, stage_since });
     }
 
+    /// Where pulls are tiny, claims are few and the scan is short. To begin sooner would bind them
+    /// on poor estimates, and send the whole crowd to the first few senders.
+    fn scanned_fraction_min(&self, view: View) -> f64 {
+        let workers = view.roster.staying().count();
+        if are_pulls_tiny(self.outlook.claim_bytes as u64, workers) { 0.9 } else { 0.0 }
+    }
+
     /// A smaller claim would be mostly overhead.
     fn least_claim_bytes(&self) -> f64 {
-        (2.0 * self.outlook.overhead_bytes).min(self.outlook.claim_bytes)
+        (2.0 * self.outlook.overhead_bytes).min(self.outlook.claim_bytes / 2.0)
     }
 
     /// Claims shrink as the worker's share of what is left does.

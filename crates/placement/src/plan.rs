@@ -21,7 +21,7 @@ const CLAIMS_PER_WORKER: u64 = 64;
 const CLAIMS_PER_WORKER_MIN: u64 = 8;
 const PULL_BYTES_MIN: u64 = 32 * KIB;
 /// Below this, a pull is mostly overhead, which is worse than a coarse end.
-const TINY_PULL_BYTES: u64 = 4 * KIB;
+const PULL_BYTES_LEAST: u64 = 4 * KIB;
 const CLAIMS_PER_WORKER_FEWEST: u64 = 3;
 /// What a pull costs a link however few rows it has, with its part of a connection.
 pub(crate) const PULL_OVERHEAD_BYTES: f64 = KIB as f64;
@@ -264,6 +264,6 @@ pub(crate) fn claim_bytes(input_bytes: u64, workers: usize) -> u64 {
     let workers = workers.max(1) as u64;
     let share = input_bytes / workers;
     let bytes = (workers * PULL_BYTES_MIN).min(share / CLAIMS_PER_WORKER_MIN);
-    let least = (workers * TINY_PULL_BYTES).min(share / CLAIMS_PER_WORKER_FEWEST);
+    let least = (workers * PULL_BYTES_LEAST).min(share / CLAIMS_PER_WORKER_FEWEST);
     bytes.max(least).max(share / CLAIMS_PER_WORKER).max(CLAIM_BYTES_MIN)
 }

@@ -16,6 +16,9 @@ const BACKLOG: u32 = 65_535;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(15));
 
+/// Data connections are many, and end by themselves when idle. Probes for a thousand would fill a thin link.
+const DATA_KEEPALIVE: TcpKeepalive = KEEPALIVE.with_time(Duration::from_secs(900));
+
 /// Raises this process's limit on open files as far as it is allowed, and returns the new limit.
 /// Call it before [`Listener::bind`](crate::Listener::bind), which budgets from the limit.
 pub fn raise_descriptor_limit() -> u64 {
@@ -36,7 +39,11 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) fn tune(stream: &TcpStream, purpose: Purpose) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_tcp_keepalive(if purpose == Purpose::Data {
+        &DATA_KEEPALIVE
+    } else {
+        &KEEPALIVE
+    })?;
     if purpose == Purpose::Data {
         tune_for_bulk(&socket);
     }

@@ -8,7 +8,9 @@
 
 use super::end::{Round, Sample};
 
-const CARRIES_LITTLE_BELOW: f64 = 0.25;
+/// Of what comes in, the requests and acknowledgements for what goes out are not counted.
+const RECEIVES_LITTLE_BELOW: f64 = 0.15;
+const SENDS_LITTLE_BELOW: f64 = 0.25;
 /// A queue is long if a typical link would need this much traffic to make it.
 const LONG_QUEUE_BYTES: f64 = 16e3;
 const LONG_QUEUE_SECONDS_MIN: f64 = 0.1;
@@ -21,7 +23,7 @@ const QUEUED_SECONDS_MIN: f64 = 1.5;
 const LINE_FLOWS_MIN: f64 = 24.0;
 const LINED_ROUNDS: u32 = 6;
 /// To swamp a slow link again costs far more than to do without one that has recovered.
-const CHOKED_SECONDS: f64 = 300.0;
+const CHOKED_SECONDS: f64 = 600.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Choke {
@@ -45,22 +47,20 @@ impl Choke {
 
     pub fn close_round(&mut self, inbound: (Sample, Round), outbound: (Sample, Round)) {
         let (sent, seconds) = (outbound.0, outbound.0.seconds);
+        let receives_little = inbound.0.rate() < inbound.1.typical * RECEIVES_LITTLE_BELOW;
+        let sends_little = sent.rate() < outbound.1.typical * SENDS_LITTLE_BELOW;
         if let Some(is_queued) = has_long_queue(inbound) {
-            self.inbound.extend(is_queued && carries_little(inbound), seconds);
+            self.inbound.extend(is_queued && receives_little, seconds);
         }
         // With no lag to show, its heartbeats are stuck, if it is there at all.
         let is_queued = has_long_queue(outbound).unwrap_or(sent.bytes > 0.0);
-        self.outbound.extend(is_queued && carries_little(outbound), seconds);
-        self.line.extend(sent.flows() >= LINE_FLOWS_MIN && carries_little(outbound), seconds);
+        self.outbound.extend(is_queued && sends_little, seconds);
+        self.line.extend(sent.flows() >= LINE_FLOWS_MIN && sends_little, seconds);
 
         let is_found =
             self.inbound.is_long() || self.outbound.is_long() || self.line.rounds >= LINED_ROUNDS;
         self.seconds_left = if is_found { CHOKED_SECONDS } else { self.seconds_left - seconds };
     }
-}
-
-fn carries_little((sample, round): (Sample, Round)) -> bool {
-    sample.rate() < round.typical * CARRIES_LITTLE_BELOW
 }
 
 fn has_long_queue((sample, round): (Sample, Round)) -> Option<bool> {

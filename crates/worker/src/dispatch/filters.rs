@@ -3,14 +3,13 @@
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
-use lazyjoin_model::{JobId, SegmentId};
+use lazyjoin_model::{JobId, SegmentId, TINY_PULL_BYTES};
 use lazyjoin_rows::KeyFilter;
 
 use super::Dispatcher;
 use super::claims::{OpenClaim, Stage};
 use super::tasks::{Done, Task};
 use crate::filtering::Verdict;
-use crate::pulling::TINY_PULL_BYTES;
 use crate::quota::Reservation;
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{CROWD_WORKERS_MIN, JobId, WorkerId};
+use lazyjoin_model::{JobId, TINY_PULL_BYTES, WorkerId, are_pulls_tiny};
 
 use super::Pulling;
 use super::needs::{Batch, Needs};
@@ -27,8 +27,6 @@ const PULLS_READY: usize = 4;
 const SMALL_PULL_DIVISOR: u64 = 4;
 /// The largest of so many is large enough, and to look at a thousand costs more than a tiny pull.
 const BATCHES_COMPARED: usize = 32;
-/// Below this, a pull is mostly overhead, and so it waits for most of what it can become.
-pub const TINY_PULL_BYTES: u64 = 16 << 10;
 /// Small pulls start only while fewer than this many pulls are in flight, and only this often.
 const PULLS_WHEN_IDLE: usize = 2;
 pub const SMALL_PULL_GAP: Duration = Duration::from_millis(20);
@@ -153,7 +151,8 @@ impl Pulling {
             *count += 1;
             *count <= load.per_peer(enough) && self.is_healthy(peer)
         });
-        (is_alone || load.healthy > 0) && supply.nth(enough - 1).is_none()
+        // A claim may be fetched from a second source when no first one answers.
+        (is_alone || load.healthy > 0 || self.claims.is_empty()) && supply.nth(enough - 1).is_none()
     }
 
     fn load(&self) -> Load {
@@ -171,9 +170,9 @@ impl Pulling {
         let (healthy, senders) = self.jobs.values().map(of_job).max().unwrap_or_default();
         // A tiny answer comes all at once, so TCP cannot keep a slow link's queue short, and only
         // the count of pulls can. A pull that is stuck at a slow sender costs this link nothing.
-        let is_tiny = |needs: &Needs| needs.claim.bytes < TINY_PULL_BYTES * senders as u64;
+        let is_tiny = |needs: &Needs| are_pulls_tiny(needs.claim.bytes, senders);
         let (pulls_max, stragglers_max) = match self.lately_ended.len() {
-            ended if senders >= CROWD_WORKERS_MIN && self.claims.iter().all(is_tiny) => {
+            ended if !self.claims.is_empty() && self.claims.iter().all(is_tiny) => {
                 ((TINY_PULLS_MIN + ended / 2).min(PULLS_IN_FLIGHT), ended.min(TINY_STRAGGLERS_MAX))
             }
             _ => (PULLS_IN_FLIGHT, STRAGGLERS_MAX),

@@ -18,7 +18,7 @@ use lazyjoin_model::{CROWD_WORKERS_MIN, Extent, How, JobId, SegmentId, Side, Spl
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Claim, Sources};
 
-pub use choice::{OPEN_CLAIMS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX, TINY_PULL_BYTES};
+pub use choice::{OPEN_CLAIMS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 use needs::{Batch, Needs, Routes};
 pub use reach::Outcome;
 use reach::Reach;
