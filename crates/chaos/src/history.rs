@@ -65,6 +65,10 @@ pub enum Mechanism {
     HotKeyCut,
     /// A new leader took the job up with segments in its ledger.
     Resumed,
+    /// A link in a crowd was judged to be swamped.
+    Choke,
+    /// A file was lent, since all of its holders crawled.
+    Loan,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +83,7 @@ pub struct Call {
     pub span: Span,
     pub request: Request,
     pub end: End,
-    /// The last line of stdout, or null if that is not JSON.
+    /// The last line of stdout, or of a stream's stderr. Null if that is not JSON.
     pub answer: Value,
     /// The end of stderr.
     pub said: String,
@@ -94,6 +98,9 @@ pub enum Request {
     Export {
         table: String,
         patience_s: u64,
+        /// By `cat`, with a reader's keys. There is a folder if an Arrow reader takes the stream for whole.
+        #[serde(default)]
+        streamed: bool,
     },
     Drop {
         table: String,
@@ -106,6 +113,13 @@ pub enum Request {
     },
     Tables,
     Status,
+    Init,
+    /// `replace-coordinator`.
+    Reseat {
+        old: String,
+        new: String,
+        patience_s: u64,
+    },
     /// A command with another cluster's credentials, or none.
     Intrude {
         args: Vec<String>,
@@ -221,6 +235,8 @@ pub enum Goal {
     /// As `Up`, and no table is short of copies.
     Repaired,
     JobsEnded,
+    /// Each new result has a `manifest.json` on some worker's disk.
+    Manifested,
     /// With every table dropped, the workers' disks hold no rows.
     Collected,
 }
@@ -283,8 +299,13 @@ impl Request {
                 let replace = if *replace { " --replace" } else { "" };
                 format!("{command} --job-id {job} --patience {patience_s}s{replace}")
             }
-            Self::Export { table, patience_s } => {
-                format!("export {table} --patience {patience_s}s")
+            Self::Export { table, patience_s, streamed } => {
+                let command = if *streamed { "cat" } else { "export" };
+                format!("{command} {table} --patience {patience_s}s")
+            }
+            Self::Init => "init".into(),
+            Self::Reseat { old, new, patience_s } => {
+                format!("replace-coordinator {old} {new} --patience {patience_s}s")
             }
             Self::Drop { table } => format!("drop {table}"),
             Self::Cancel { job } => format!("cancel {job}"),

@@ -63,7 +63,7 @@ fn job(time: Time, job: &str, state: &str) -> Entry {
 }
 
 fn export_with(time: Time, code: i32, folder: Option<Folder>) -> Entry {
-    let request = Request::Export { table: "t".into(), patience_s: 60 };
+    let request = Request::Export { table: "t".into(), patience_s: 60, streamed: false };
     Entry::Call(Call { folder, ..call(time, request, code, json!({})) })
 }
 
@@ -263,11 +263,34 @@ fn joins_complete_when_enough_survives_and_fail_plainly_when_not() {
 }
 
 #[test]
+fn a_replaced_coordinator_stays_out_and_its_successor_stays_in() {
+    let reseat = |time, old: &str, new: &str, code| {
+        let request = Request::Reseat { old: old.into(), new: new.into(), patience_s: 60 };
+        Entry::Call(call(time, request, code, json!({})))
+    };
+    let status = |time, leader: &str, seats: [&str; 3]| {
+        let seats = seats.map(|address| json!({ "address": address }));
+        let answer = json!({ "leader": leader, "coordinators": seats });
+        Entry::Call(call(time, Request::Status, 0, answer))
+    };
+    let done = || reseat((20, 22), "c", "d", 0);
+    judge([done(), status((21, 23), "c", ["a", "b", "c"])], &[]);
+    judge([done(), status((23, 24), "d", ["a", "b", "d"])], &[]);
+    judge([done(), status((23, 24), "a", ["a", "b", "c"])], &[Reseats]);
+    judge([done(), status((23, 24), "c", ["a", "b", "d"])], &[Reseats]);
+    judge([done(), status((23, 24), "a", ["a", "b", "e"])], &[Reseats]);
+    judge([done(), reseat((23, 26), "d", "e", 0), status((24, 25), "a", ["a", "b", "e"])], &[]);
+    judge([reseat((20, 80), "c", "d", 1)], &[Answers]);
+    judge([Entry::Call(call((20, 21), Request::Init, 1, json!({})))], &[Answers]);
+}
+
+#[test]
 fn nodes_recover_and_keep_their_bounds() {
     for (goal, promise) in [
         (Goal::Up, Rejoins),
         (Goal::Repaired, Rebuilds),
         (Goal::JobsEnded, NoHang),
+        (Goal::Manifested, Manifests),
         (Goal::Collected, Collects),
     ] {
         judge([wait((20, 140), goal, Some("not yet"))], &[promise]);

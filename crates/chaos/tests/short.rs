@@ -19,6 +19,11 @@ fn so_does_one_in_which_nodes_drain_and_retire() {
     keeps_every_promise("--joins 0 --departure-joins 24");
 }
 
+#[test]
+fn so_does_one_in_which_coordinators_are_replaced() {
+    keeps_every_promise("--joins 0 --reseat-joins 1");
+}
+
 fn keeps_every_promise(joins: &str) {
     if let Err(why) = Network::new(1, Links::new(Rate::mbit(1.0), 1500)) {
         return eprintln!("skipped: {why}");

@@ -18,7 +18,7 @@ mod trials;
 mod workdir;
 
 pub use checker::{Checker, Expected, Query, Reference};
-pub use cluster::{Client, Cluster, ClusterSpec, Node, Outcome, Relay};
+pub use cluster::{Client, Cluster, ClusterSpec, Node, Outcome, Predecessor, Relay};
 pub use demo::demo;
 pub use error::{Error, Result};
 pub use naive::NaiveJoin;

@@ -92,6 +92,14 @@ pub fn workers_absent(call: &Call) -> Option<usize> {
     Some(workers.len() - workers_up(call).len())
 }
 
+/// The leader and all who have a seat. `None` unless the call is a `status` that succeeded.
+pub fn coordinators(call: &Call) -> Option<BTreeSet<&str>> {
+    let seats = call.answer["coordinators"].as_array();
+    let seats = seats.filter(|_| matches!(call.request, Request::Status))?;
+    let addresses = seats.iter().map(|seat| &seat["address"]).chain([&call.answer["leader"]]);
+    Some(addresses.filter_map(Value::as_str).collect())
+}
+
 pub fn none_short(status: &Call) -> bool {
     status.answer["short"].as_array().is_some_and(Vec::is_empty)
 }

@@ -5,6 +5,7 @@ mod jobs;
 mod linear;
 mod progress;
 mod report;
+mod seats;
 mod survival;
 mod tables;
 
@@ -36,7 +37,9 @@ pub enum Promise {
     BoundedMemory = 16,
     NoStrangers = 17,
     JsonLast = 18,
+    Manifests = 28,
     BoundedScratch = 29,
+    Reseats = 54,
 }
 
 #[derive(Debug)]
@@ -83,6 +86,7 @@ pub fn check(history: &[Entry]) -> Vec<Violation> {
     found.extend(jobs::check(&record));
     found.extend(tables::check(&record));
     found.extend(progress::check(&record));
+    found.extend(seats::check(&record));
     found.sort_by_key(|violation| violation.at_ms);
     found
 }
@@ -92,6 +96,7 @@ fn unmet(wait: &Wait) -> Option<Violation> {
         Goal::Up => Promise::Rejoins,
         Goal::Repaired => Promise::Rebuilds,
         Goal::JobsEnded => Promise::NoHang,
+        Goal::Manifested => Promise::Manifests,
         Goal::Collected => Promise::Collects,
     };
     let what =

@@ -31,9 +31,9 @@ pub fn check(record: &Record) -> Vec<Violation> {
 
 fn patience_ms(call: &Call) -> u64 {
     match call.request {
-        Request::Make(Make { patience_s, .. }) | Request::Export { patience_s, .. } => {
-            patience_s * 1000
-        }
+        Request::Make(Make { patience_s, .. })
+        | Request::Export { patience_s, .. }
+        | Request::Reseat { patience_s, .. } => patience_s * 1000,
         _ => QUESTION_PATIENCE_MS,
     }
 }

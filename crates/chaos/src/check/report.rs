@@ -16,6 +16,8 @@ pub struct Tally {
     pub violations: usize,
     submissions: BTreeMap<String, usize>,
     exports_checked: usize,
+    /// How the runs of `cat` ended.
+    streams: BTreeMap<String, usize>,
     committed: usize,
     /// Of the committed joins. The others were replaced or dropped by a racing client before anyone read them.
     committed_and_exported: usize,
@@ -37,6 +39,11 @@ impl Tally {
             .iter()
             .filter_map(|entry| if let Entry::Call(call) = entry { Some(call) } else { None });
         self.exports_checked += calls.clone().filter(|call| call.folder.is_some()).count();
+        for call in calls.clone() {
+            if let Request::Export { streamed: true, .. } = call.request {
+                *self.streams.entry(format!("{:?}", call.end)).or_default() += 1;
+            }
+        }
         let joins: Vec<&Call> =
             calls.filter(|call| call.make().is_some_and(|make| make.is_join())).collect();
         self.joins += joins
@@ -112,6 +119,7 @@ impl fmt::Display for Tally {
             "{committed} committed, of which {committed_and_exported} were exported"
         )?;
         writeln!(formatter, "{} exports compared with DuckDB", self.exports_checked)?;
+        writeln!(formatter, "streams, which count as exports, ended so: {:?}", self.streams)?;
         writeln!(formatter, "{} violations", self.violations)
     }
 }

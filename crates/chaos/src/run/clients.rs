@@ -67,6 +67,8 @@ impl Clients<'_> {
         let (soon, later) = (millis(random, 0..150), millis(random, 0..5000));
         let coin: bool = random.random();
         let plot: i32 = match self.outlook {
+            // A crowd has not the tables that the last plot needs.
+            Outlook::Survivable if self.stage.scale == Scale::Crowd => random.random_range(0..7),
             Outlook::Survivable => random.random_range(0..8),
             Outlook::Wrecking => random.random_range(0..3),
             Outlook::Fatal => return Ok(Box::new(move || self.submit(&first))),
@@ -164,15 +166,26 @@ impl Clients<'_> {
     pub fn export(&self, table: &str, twist: Twist) -> Result<()> {
         let patience_s =
             if self.outlook == Outlook::Wrecking { SHORT_PATIENCE_S } else { PATIENCE_S };
-        self.stage.call_with(Request::Export { table: table.into(), patience_s }, twist).map(drop)
+        let streamed = self.stage.is_varied && twist == Twist::None;
+        let request = Request::Export { table: table.into(), patience_s, streamed };
+        self.stage.call_with(request, twist).map(drop)
+    }
+
+    /// Streams an input, so that some reader is under way whenever a fault begins.
+    pub fn stream(&self, random: &mut StdRng) -> Result<()> {
+        let pair = self.stage.stock.pairs.choose(random).expect("some");
+        let patience_s = match self.outlook {
+            Outlook::Survivable => PATIENCE_S,
+            _ => SHORT_PATIENCE_S / 2,
+        };
+        self.ask(Request::Export { table: pair.names[0].clone(), patience_s, streamed: true })
     }
 
     fn join(&self, table: &str, random: &mut StdRng) -> Result<Make> {
         let stock = self.stage.stock;
         let usable = |pair: &&Pair| pair.attached || self.outlook == Outlook::Survivable;
         let wanted = |pair: &&Pair| !self.only_hot || pair.names[0].starts_with(LARGE_HOT);
-        let pairs =
-            if self.stage.scale == Scale::Small { &stock.pairs } else { &stock.large_pairs };
+        let pairs = stock.joined_at(self.stage.scale);
         let pairs: Vec<&Pair> = pairs.iter().filter(usable).filter(wanted).collect();
         let pair =
             pairs.choose_weighted(random, |pair| 1.0 / pair.data.bytes().max(4_000_000) as f64)?;

@@ -5,15 +5,18 @@
 mod clients;
 mod depart;
 mod disk;
+mod input;
 mod lookout;
 mod narrowing;
 mod observe;
 mod round;
 mod scale;
+mod seats;
 mod stage;
 mod stock;
 mod storm;
 pub mod stranger;
+mod stream;
 mod strike;
 
 use std::collections::BTreeSet;
@@ -26,7 +29,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use self::scale::{FIRST_DEPARTING, FIRST_LARGE, FIRST_NARROW, Scale};
+use self::scale::{
+    FIRST_CROWD, FIRST_DEPARTING, FIRST_LARGE, FIRST_NARROW, FIRST_RESEATING, Scale,
+};
 use self::stage::Stage;
 use self::stock::{Stock, hash};
 use self::storm::Kind;
@@ -37,6 +42,8 @@ const JOINS: usize = 500;
 const LARGE_JOINS: usize = 400;
 const NARROW_JOINS: usize = 100;
 const DEPARTURE_JOINS: usize = 100;
+const RESEAT_JOINS: usize = 100;
+const CROWD_JOINS: usize = 36;
 const STORMS_PER_AIMED: usize = 6;
 
 #[derive(clap::Args)]
@@ -54,6 +61,12 @@ pub struct Options {
     /// The same for clusters whose nodes drain and retire, from 5000 [default: 100, or 0 with --joins]
     #[arg(long)]
     departure_joins: Option<usize>,
+    /// The same for clusters whose coordinators are replaced, from 10000 [default: 100, or 0 with --joins]
+    #[arg(long)]
+    reseat_joins: Option<usize>,
+    /// The same for crowds of 40 workers, which lend files, from 20000 [default: 36, or 0 with --joins]
+    #[arg(long)]
+    crowd_joins: Option<usize>,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]
     parallel: usize,
@@ -89,21 +102,29 @@ struct Decks {
     small: Vec<Kind>,
     large: Vec<Kind>,
     departing: Vec<Kind>,
+    reseating: Vec<Kind>,
+    crowd: Vec<Kind>,
 }
 
 pub fn run(options: &Options) -> Result<Tally> {
     let (rig, engine) = (&options.rig, options.rig.engine()?);
     println!("seed {}", rig.seed);
-    let Decks { small, large, departing } = Decks::shuffled(rig)?;
+    let Decks { small, large, departing, reseating, crowd } = Decks::shuffled(rig)?;
     let large_joins = options.large_joins.unwrap_or(options.joins.map_or(LARGE_JOINS, |_| 0));
     let narrow_joins = options.narrow_joins.unwrap_or(options.joins.map_or(NARROW_JOINS, |_| 0));
     let departure_joins =
         options.departure_joins.unwrap_or(options.joins.map_or(DEPARTURE_JOINS, |_| 0));
-    let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it) != Scale::Small);
+    let reseat_joins = options.reseat_joins.unwrap_or(options.joins.map_or(RESEAT_JOINS, |_| 0));
+    let crowd_joins = options.crowd_joins.unwrap_or(options.joins.map_or(CROWD_JOINS, |_| 0));
+    let with_large = options.cluster.map_or(large_joins > 0, |it| Scale::of(it).has_large_tables());
+    let with_crowd = options.cluster.map_or(crowd_joins > 0, |it| Scale::of(it) == Scale::Crowd);
     let listed = if with_large { &large } else { &small };
     let listed = listed.iter().chain(departing.iter().filter(|_| departure_joins > 0));
+    let listed = listed.chain(reseating.iter().filter(|_| reseat_joins > 0));
+    let listed = listed.chain(crowd.iter().filter(|_| with_crowd));
     let tally = Mutex::new(Tally::of_kinds(listed.copied().map(storm::name)));
-    let stock = Stock::new(&rig.work_dir, rig.seed, with_large)?;
+    let is_needed = |scale| if scale == Scale::Crowd { with_crowd } else { with_large };
+    let stock = Stock::new(&rig.work_dir, rig.seed, is_needed)?;
     let run = Run { options, engine, stock, tally };
     let series = [
         Series::new(FIRST_LARGE, large_joins, large.clone()),
@@ -111,6 +132,8 @@ pub fn run(options: &Options) -> Result<Tally> {
         Series::new(FIRST_NARROW + FIRST_LARGE, narrow_joins.min(large_joins), large),
         Series::new(FIRST_NARROW, narrow_joins, small),
         Series::new(FIRST_DEPARTING, departure_joins, departing),
+        Series::new(FIRST_RESEATING, reseat_joins, reseating),
+        Series::new(FIRST_CROWD, crowd_joins, crowd),
     ];
     match options.cluster {
         Some(number) => {
@@ -120,7 +143,10 @@ pub fn run(options: &Options) -> Result<Tally> {
         None => at_once(0..options.parallel, |lane| {
             // Large clusters need much more CPU, so only some lanes begin with them.
             let order = if lane % 2 == 0 { [1, 4, 0, 3, 2] } else { [0, 1, 2, 3, 4] };
-            order.into_iter().try_for_each(|index| run.series(&series[index]))
+            order
+                .into_iter()
+                .chain(5..series.len())
+                .try_for_each(|index| run.series(&series[index]))
         })?,
     }
     Ok(run.tally.into_inner().expect("no panic"))
@@ -137,11 +163,13 @@ impl Decks {
             large.extend(kinds.iter().chain(aimed.iter().cycle().nth(index)));
         }
         let departing: Vec<Kind> = storm::DEPARTURES.into_iter().filter(wanted).collect();
+        let [reseating, crowd] = [storm::reseatings(), storm::on_loans()]
+            .map(|kinds| Vec::from_iter(kinds.into_iter().filter(wanted)));
         ensure!(
-            !large.is_empty() || !departing.is_empty(),
+            [&large, &departing, &reseating, &crowd].iter().any(|deck| !deck.is_empty()),
             "no kind of fault is named like `{fault}`"
         );
-        Ok(Self { small, large, departing })
+        Ok(Self { small, large, departing, reseating, crowd })
     }
 }
 
@@ -158,7 +186,7 @@ impl Series {
 
 impl Run<'_> {
     fn series(&self, series: &Series) -> Result<()> {
-        let fewest = self.options.rounds * round::CLIENTS;
+        let fewest = self.options.rounds * Scale::of(series.first).clients();
         let begun = || series.begun.lock().expect("no panic");
         let next = || {
             let (number, joins) = &mut *begun();
@@ -194,7 +222,7 @@ impl Run<'_> {
             }
         };
         let mut live = || {
-            stage.open()?;
+            stage.open(hash((seed, number)))?;
             let mut kept = None;
             for round in number * rounds..(number + 1) * rounds {
                 let mut random = StdRng::seed_from_u64(hash((seed, round)));

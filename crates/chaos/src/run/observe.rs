@@ -9,14 +9,14 @@ use anyhow::Result;
 
 use super::stage::Stage;
 use super::stock::{FEW_MATCHES, LARGE_BYTES};
-use super::storm::{Strike, is_worker};
+use super::storm::{Strike, Target, is_worker};
 use crate::check::answers;
 use crate::history::{Damage, Entry, Make, Mechanism, Source};
 
 /// Well under the life of a claim.
 const POLL: Duration = Duration::from_millis(5);
 const POLLS_PER_SCRATCH_SAMPLE: usize = 10;
-const HOT_RECEIVERS_MAX: usize = 3;
+const HUNTED_MAX: usize = 3;
 
 impl Stage<'_> {
     /// Follows the logs and measures scratch until `done`.
@@ -45,16 +45,19 @@ impl Stage<'_> {
         Ok(())
     }
 
-    /// Strikes workers as they are given claims on a hot key, one after another. It destroys only one's disk.
+    /// Strikes nodes as they are seen in the part that is hunted, one after another. It destroys only one's disk.
     pub fn hunt(&self, strike: &Strike, done: &AtomicBool, hold: impl Fn()) -> Result<()> {
-        let mut left = if strike.act.damage() == Damage::None { HOT_RECEIVERS_MAX } else { 1 };
+        let mut left = if strike.act.damage() == Damage::None { HUNTED_MAX } else { 1 };
         let mut since_ms = self.now_ms();
         while left > 0 && !done.load(Ordering::SeqCst) {
-            let claim = self.lookout().hot_claim.filter(|&(_, at_ms)| at_ms > since_ms);
+            let seen = self.lookout().sightings.get(&strike.target).copied();
             let mut victims = strike.victims.clone();
-            victims
-                .retain(|&node| claim.is_some_and(|claim| claim.0 == self.cluster.address(node)));
+            victims.retain(|&node| seen.is_some_and(|seen| seen.0 == node && seen.1 > since_ms));
             if !victims.is_empty() {
+                // Half of the loans are struck later, when they may have arrived.
+                if strike.target != Target::HotReceiver && strike.seed.is_multiple_of(2) {
+                    thread::sleep(strike.delay.unwrap_or_default());
+                }
                 self.inflict(&Strike { victims, ..strike.clone() }, &hold)?;
                 (left, since_ms) = (left - 1, self.now_ms());
             }

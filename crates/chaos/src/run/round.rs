@@ -14,13 +14,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::clients::{Clients, Outlook, Script};
+use super::scale::Scale;
 use super::stage::{Stage, Twist};
 use super::storm::{self, Act, Kind, Strike, Target};
 use crate::check::answers::{self, JobState};
 use crate::history::{Damage, Entry, Fault, Goal, Request, Wait};
 use crate::rig::at_once;
 
-pub const CLIENTS: usize = 4;
 /// The default `--patience`, since the documents give no other bound on a recovery.
 pub const WAIT_MAX: Duration = Duration::from_secs(120);
 /// A worker's own small files, such as its identity, fit in this. No table's rows do.
@@ -32,13 +32,20 @@ const IDLE_DISK_BYTES_MAX: u64 = 16 << 10;
 pub struct Stuck;
 
 impl Stage<'_> {
-    pub fn open(&self) -> Result<()> {
+    pub fn open(&self, seed: u64) -> Result<()> {
+        if self.is_varied {
+            self.found_under_a_fault(seed)?;
+        } else {
+            self.cluster.run(&["init"])?.succeeded()?;
+        }
         self.wait_for_status(Goal::Up)?;
         self.stock_up(true)
     }
 
     pub fn round(&self, first: Kind, kept: &mut Option<String>, random: &mut StdRng) -> Result<()> {
-        let storm = storm::plan(first, &self.roster().clone(), &mut StdRng::from_rng(random));
+        let roster = self.roster().clone();
+        let mut storm = storm::plan(first, &roster, &mut StdRng::from_rng(random));
+        storm.extend((self.scale == Scale::Crowd).then(|| storm::crawl(&roster, random)));
         let plan: Vec<_> =
             storm.iter().map(|strike| (strike.act, &strike.victims, strike.hold)).collect();
         self.record(Entry::Note { at_ms: self.now_ms(), text: format!("STORM {plan:?}") });
@@ -49,7 +56,8 @@ impl Stage<'_> {
         };
         let only_hot = first.1 == Target::HotReceiver;
         let clients = Clients { stage: self, outlook, only_hot, submitted: Vec::new().into() };
-        let scripts = (0..CLIENTS).map(|_| clients.script(random)).collect::<Result<_>>()?;
+        let scripts =
+            (0..self.scale.clients()).map(|_| clients.script(random)).collect::<Result<_>>()?;
         self.weather(&storm, &clients, scripts, random.random())?;
 
         let submitted = clients.submitted.lock().expect("no panic").clone();
@@ -60,6 +68,9 @@ impl Stage<'_> {
         self.wait_for_status(if spoiled { Goal::Up } else { Goal::Repaired })?;
 
         let mut tables: BTreeSet<String> = submitted.into_iter().map(|make| make.table).collect();
+        if self.is_varied && storm.iter().all(|it| it.damage_to_workers() == Damage::None) {
+            self.wait_for_manifests(&tables)?;
+        }
         tables.extend(kept.clone());
         let read_all = || at_once(&tables, |table| clients.export(table, Twist::CountCopies));
         if spoiled {
@@ -154,7 +165,7 @@ impl Stage<'_> {
                 ready.store(true, Ordering::SeqCst);
                 strike.hold.map_or_else(|| wait_for(&done), thread::sleep);
             };
-            if strike.target == Target::HotReceiver {
+            if strike.target.is_hunted() {
                 return self.hunt(strike, &done, hold);
             }
             thread::sleep(strike.delay.unwrap_or_default());
@@ -170,16 +181,24 @@ impl Stage<'_> {
             }
             Ok(())
         };
+        let stream = || {
+            let mut random = StdRng::seed_from_u64(seed);
+            while self.is_varied && self.scale == Scale::Small && !done.load(Ordering::SeqCst) {
+                clients.stream(&mut random)?;
+            }
+            Ok(())
+        };
         let act = || {
             wait_for(&ready);
             let outcome = at_once(scripts, |script| script());
             done.store(true, Ordering::SeqCst);
             outcome
         };
-        let parts: [Script; 4] = [
+        let parts: [Script; 5] = [
             Box::new(|| at_once(storm, strike)),
             Box::new(|| self.observe(&done)),
             Box::new(watch),
+            Box::new(stream),
             Box::new(act),
         ];
         at_once(parts, |part| part())
@@ -233,6 +252,19 @@ impl Stage<'_> {
                 jobs.remove(&job);
             }
             Ok(None)
+        })
+    }
+
+    fn wait_for_manifests(&self, tables: &BTreeSet<String>) -> Result<()> {
+        let present = answers::tables(&self.call(Request::Tables)?).unwrap_or_default();
+        let is_stored = |version: &str| {
+            let path = format!("store/{version}/manifest.json");
+            self.cluster.workers().any(|node| self.cluster.data_dir(node).join(&path).exists())
+        };
+        self.wait(Goal::Manifested, || {
+            let mut new = present.iter().filter(|(name, _)| tables.contains(*name));
+            let lacking = new.find(|(_, listed)| !is_stored(&listed.version));
+            Ok(lacking.map(|(name, _)| format!("no worker has the manifest of {name}")))
         })
     }
 

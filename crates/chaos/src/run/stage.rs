@@ -11,30 +11,30 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use lazyjoin_testbed::network::{Links, Network};
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node, Predecessor};
 
 use super::disk::{Disk, Flip, contents_under, contents_unflipped};
 use super::lookout::{LOG_FILTER, Lookout};
-use super::scale::{FIRST_NARROW, Scale};
+use super::scale::{FIRST_NARROW, FIRST_RESEATING, Scale};
 use super::stock::{Pair, Stock};
+use super::stream;
 use crate::history::{Call, End, Entry, Folder, Request, Source, Span};
 
-/// Each attached file is on two of these many workers.
-pub const INPUT_HOLDERS: usize = 4;
-pub const WORKERS: usize = 5;
 const SPARE_WORKERS: usize = 2;
-/// A worker's host on which no worker of this cluster ever runs.
-pub const STRANGER: Node = Node::Worker(WORKERS + SPARE_WORKERS);
 /// Longer than the checker allows any call.
 const CALL_TIME_MAX: Duration = Duration::from_secs(150);
 const SAID_LINES: usize = 6;
 
 pub struct Stage<'a> {
+    /// They run on, with their old disks, through all later faults.
+    pub predecessors: Mutex<Vec<Predecessor>>,
     pub cluster: Cluster,
     pub stock: &'a Stock,
     pub scale: Scale,
     /// Whether its joins have predicates and selections.
     pub narrows: bool,
+    /// Whether it is founded under a fault, has litter among its input, and is also read by streams.
+    pub is_varied: bool,
     lookout: Mutex<Lookout>,
     /// Those of this round.
     flips: Mutex<BTreeMap<Node, Vec<Flip>>>,
@@ -46,7 +46,7 @@ pub struct Stage<'a> {
 
 #[derive(Clone)]
 pub struct Roster {
-    /// The first `INPUT_HOLDERS` have the attached files.
+    /// The first [`Scale::input_holders`] have the attached files.
     pub workers: Vec<usize>,
     pub spares: VecDeque<usize>,
     /// As of the last `status` between rounds.
@@ -71,6 +71,7 @@ impl<'a> Stage<'a> {
         out: &Path,
     ) -> Result<Self> {
         let (scale, memory_bytes) = (Scale::of(number), 16 << 20 << (number % 2));
+        let workers = scale.workers();
         let mut env = vec![("LD_PRELOAD".into(), stock.shim.display().to_string())];
         if scale != Scale::Small {
             let more = std::env::var("LAZYJOIN_LOG").map(|more| format!(",{more}"));
@@ -86,18 +87,20 @@ impl<'a> Stage<'a> {
             work_dir: work_dir.canonicalize()?,
             log_dir: Some(out.join("logs")),
             timeout: CALL_TIME_MAX,
-            ..ClusterSpec::new(engine, WORKERS)
+            ..ClusterSpec::new(engine, workers)
         })?;
         let roster = Roster {
-            workers: (0..WORKERS).collect(),
-            spares: (WORKERS..WORKERS + SPARE_WORKERS).collect(),
+            workers: (0..workers).collect(),
+            spares: (workers..workers + SPARE_WORKERS).collect(),
             leader: 0,
         };
         let stage = Self {
+            predecessors: Mutex::default(),
             cluster,
             stock,
             scale,
             narrows: number >= FIRST_NARROW,
+            is_varied: (FIRST_RESEATING..FIRST_NARROW).contains(&number),
             lookout: Mutex::default(),
             flips: Mutex::default(),
             roster: Mutex::new(roster),
@@ -114,30 +117,22 @@ impl<'a> Stage<'a> {
         stage.nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
         *stage.lookout() = Lookout::follow(cluster)?;
         cluster.run(&["keygen", &stage.other_keys()])?.succeeded()?;
-        cluster.run(&["init"])?.succeeded()?;
-        Ok(stage)
-    }
-
-    /// The first file of every table is on the first two holders.
-    fn scatter_input(&self) -> Result<()> {
-        const HOLDERS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
-        for pair in self.pairs().filter(|pair| pair.attached) {
-            for (table, name) in pair.data.tables().into_iter().zip(&pair.names) {
-                for (file, holders) in table.files.iter().zip(HOLDERS.iter().cycle()) {
-                    for dir in holders.map(|holder| self.cluster.input_dir(holder).join(name)) {
-                        fs::create_dir_all(&dir)?;
-                        fs::hard_link(table.dir.join(&file.name), dir.join(&file.name))?;
-                    }
-                }
-            }
+        fs::create_dir(stage.reader_keys())?;
+        for file in ["ca.crt", "reader.crt", "reader.key"] {
+            fs::copy(cluster.keys_dir().join(file), Path::new(&stage.reader_keys()).join(file))?;
         }
-        Ok(())
+        Ok(stage)
     }
 
     /// The tables that this cluster has.
     pub fn pairs(&self) -> impl Iterator<Item = &'a Pair> {
-        let large = self.stock.large_pairs.iter().filter(|_| self.scale != Scale::Small);
-        self.stock.pairs.iter().chain(large)
+        let small = self.stock.pairs.iter().filter(|_| self.scale.has_large_tables());
+        small.chain(self.stock.joined_at(self.scale))
+    }
+
+    /// A worker's host on which no worker of this cluster ever runs.
+    pub fn stranger(&self) -> Node {
+        Node::Worker(self.scale.workers() + SPARE_WORKERS)
     }
 
     pub fn lookout(&self) -> MutexGuard<'_, Lookout> {
@@ -183,6 +178,10 @@ impl<'a> Stage<'a> {
         self.cluster.dir().join("other-keys").display().to_string()
     }
 
+    fn reader_keys(&self) -> String {
+        self.cluster.dir().join("reader-keys").display().to_string()
+    }
+
     pub fn new_name(&self, prefix: &str) -> String {
         format!("{prefix}{}", self.names_given.fetch_add(1, Ordering::Relaxed))
     }
@@ -226,13 +225,16 @@ impl<'a> Stage<'a> {
 
     pub fn call_with(&self, request: Request, twist: Twist) -> Result<Call> {
         let export = self.cluster.dir().join(self.new_name("export-"));
-        let folder = match &request {
+        let is_stream = matches!(request, Request::Export { streamed: true, .. });
+        let keys = format!("--keys={}", self.reader_keys());
+        let last = match &request {
+            _ if is_stream => Some(keys.as_str()),
             Request::Export { .. } => export.to_str(),
             Request::Make(make) if let Source::Load { dir } = &make.source => dir.to_str(),
             _ => None,
         };
-        let line = request.line();
-        let args: Vec<&str> = line.split(' ').chain(folder).chain(["--json"]).collect();
+        let (line, format) = (request.line(), if is_stream { "--events" } else { "--json" });
+        let args: Vec<&str> = line.split(' ').chain(last).chain([format]).collect();
         let (time_max, end_at_time_max) = match twist {
             Twist::KillAfter(time) => (time, End::Killed),
             _ => (CALL_TIME_MAX, End::Hung),
@@ -247,9 +249,12 @@ impl<'a> Stage<'a> {
         while !client.has_ended() && began.elapsed() < time_max {
             thread::sleep(Duration::from_millis(5));
         }
-        let said = tail(&client.stderr());
+        let (said, stdout) = (tail(&client.stderr()), client.stdout_path());
         let (end, answer) = if client.has_ended() {
-            let outcome = client.wait()?;
+            let mut outcome = client.wait()?;
+            if is_stream {
+                outcome.stdout = outcome.stderr.clone();
+            }
             (outcome.code.map_or(End::Crashed, End::Exit), outcome.json().unwrap_or_default())
         } else {
             drop(client);
@@ -257,6 +262,13 @@ impl<'a> Stage<'a> {
         };
         let span = self.since(start_ms);
 
+        if is_stream {
+            // One that was killed cannot break its stream, as the documents say.
+            if matches!(end, End::Exit(_)) {
+                stream::save(&stdout, &export)?;
+            }
+            fs::remove_file(stdout)?;
+        }
         let folder = export.exists().then(|| Folder {
             copies_min: copies_min(&export, &disks),
             digest: self.stock.of_folder(&export).map_err(|error| error.to_string()),

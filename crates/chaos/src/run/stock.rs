@@ -10,12 +10,14 @@ use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
 use lazyjoin_testbed::{Checker, Expected, Query, Workdir};
 
 use super::disk::{build_shim, files_under, hash_file};
+use super::scale::Scale;
 use crate::history::Digest;
 
 pub struct Stock {
     pub pairs: Vec<Pair>,
-    /// Empty if no cluster of the run needs them.
-    pub large_pairs: Vec<Pair>,
+    /// These and the next are empty if no cluster of the run needs them.
+    large_pairs: Vec<Pair>,
+    crowd_pairs: Vec<Pair>,
     pub shim: PathBuf,
     checker: Checker,
     /// By the hash of the question, since many exports are the same bytes.
@@ -50,18 +52,30 @@ const LARGE_RECIPES: [(&str, Keys, u64, bool); 4] = [
     ("tiny", Keys::Hot, 400_000, true),
 ];
 
+const CROWD_RECIPES: [(&str, Keys, u64, bool); 3] = [
+    ("crowdzipf", Keys::Zipf, 12_000_000, true),
+    ("crowduniform", Keys::Uniform, 12_000_000, true),
+    ("crowdnulls", Keys::Nulls, 12_000_000, false),
+];
+/// So small that they are worth lending, and yet travel in several pieces.
+const CROWD_FILES: usize = 320;
+
 impl Stock {
-    pub fn new(work_dir: &Path, seed: u64, with_large: bool) -> Result<Self> {
+    /// `is_needed` says which kinds of cluster the run has.
+    pub fn new(work_dir: &Path, seed: u64, is_needed: impl Fn(Scale) -> bool) -> Result<Self> {
         let dir = Workdir::new_in(work_dir)?;
-        let generate = |(name, keys, bytes, attached): (&str, _, _, _)| {
-            let data = Nightly { bytes, files: 16, keys, seed }.generate(&dir.path().join(name))?;
+        let generate_in = |files, (name, keys, bytes, attached): (&str, _, _, _)| {
+            let data = Nightly { bytes, files, keys, seed }.generate(&dir.path().join(name))?;
             Ok(Pair {
                 names: data.tables().map(|table| format!("{name}_{}", table.name)),
                 data,
                 attached,
             })
         };
-        let recipes = LARGE_RECIPES.into_iter().filter(|_| with_large);
+        let generate = |recipe| generate_in(16, recipe);
+        let crowd_recipes = CROWD_RECIPES.into_iter().filter(|_| is_needed(Scale::Crowd));
+        let crowd_pairs = crowd_recipes.map(|recipe| generate_in(CROWD_FILES, recipe));
+        let recipes = LARGE_RECIPES.into_iter().filter(|_| is_needed(Scale::Large));
         let mut large_pairs = recipes.map(generate).collect::<Result<Vec<_>>>()?;
         // One seed spells keys alike at any size, so the large scans match the tiny table, hot key included.
         if let [hot, .., tiny] = &mut large_pairs[..] {
@@ -69,12 +83,21 @@ impl Stock {
         }
         Ok(Self {
             large_pairs,
+            crowd_pairs: crowd_pairs.collect::<Result<_>>()?,
             pairs: RECIPES.into_iter().map(generate).collect::<Result<_>>()?,
             shim: build_shim(dir.path())?,
             checker: Checker::install()?.working_in(work_dir),
             known: Mutex::default(),
             _dir: dir,
         })
+    }
+
+    pub fn joined_at(&self, scale: Scale) -> &[Pair] {
+        match scale {
+            Scale::Small => &self.pairs,
+            Scale::Large | Scale::Tight => &self.large_pairs,
+            Scale::Crowd => &self.crowd_pairs,
+        }
     }
 
     pub fn of_join(&self, query: &Query) -> Result<Digest> {

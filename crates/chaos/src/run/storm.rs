@@ -46,9 +46,15 @@ pub enum Act {
     /// As `Lose`, but by `lazyjoin retire`: while it runs, or after it has been killed.
     Retire,
     RetireDead,
+    /// By `replace-coordinator`. The old one runs, or is killed or paused first and wakes afterwards.
+    Reseat,
+    ReseatDead,
+    ReseatPaused,
+    /// Far slower than a `SlowLink`, and from before the clients start.
+    Crawl,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Target {
     Worker,
     Leader,
@@ -56,6 +62,13 @@ pub enum Target {
     Spare,
     /// Whichever worker has just been given some of a hot key. Until then every worker is a victim.
     HotReceiver,
+    /// Like that, for the three parties to a loan that has just been ordered.
+    Lender,
+    Borrower,
+    LendingLeader,
+    /// A coordinator, while `init` runs.
+    Founding,
+    FifthOfWorkers,
     LeaderAndWorker,
     TwoWorkers,
     TwoCoordinators,
@@ -140,6 +153,40 @@ pub const DEPARTURES: [Kind; 6] = [
     (Act::RetireDead, Target::Worker),
 ];
 
+/// Those of the clusters whose coordinators are replaced. The kinds that are not replacements are for the streams.
+pub fn reseatings() -> Vec<Kind> {
+    use {Act::*, Target::*};
+    let replacements = [Reseat, ReseatDead, ReseatPaused].map(|it| [(it, Leader), (it, Follower)]);
+    let others = [
+        (Kill, Worker),
+        (Pause, Worker),
+        (FlipBits, Worker),
+        (Disk(Health::Failing), Worker),
+        (Pause, BothInputCopies),
+        (EmptyDisk, Leader),
+        (OldDisk, TwoCoordinators),
+        (PowerLoss, Everyone),
+    ];
+    let replacements = replacements.into_iter().flatten().cycle();
+    replacements.zip(others).flat_map(<[Kind; 2]>::from).collect()
+}
+
+/// Those of a crowd.
+pub fn on_loans() -> Vec<Kind> {
+    use {Act::*, Target::*};
+    let acts = [Kill, Pause, Restart, CutFull, PowerLoss, EmptyDisk];
+    acts.into_iter()
+        .flat_map(|act| [(act, Borrower), (act, Lender), (act, LendingLeader)])
+        .collect()
+}
+
+/// What a crowd meets in every round, besides its storm.
+pub fn crawl(roster: &Roster, random: &mut StdRng) -> Strike {
+    let (act, target) = (Act::Crawl, Target::FifthOfWorkers);
+    let victims = victims(target, roster, random);
+    Strike { act, target, victims, delay: None, hold: None, seed: random.random() }
+}
+
 pub fn name((act, target): Kind) -> String {
     format!("{act:?}:{target:?}")
 }
@@ -170,6 +217,9 @@ pub fn plan(first: Kind, roster: &Roster, random: &mut StdRng) -> Vec<Strike> {
                 | Act::CutFromClients
                 | Act::Pester(_)
                 | Act::WrongKeys
+                | Act::Reseat
+                | Act::ReseatDead
+                | Act::ReseatPaused
         );
         let may_last = may_last && (act != Act::Drain || victims.len() == 1);
         let lasts = act.damage() == Damage::Machine
@@ -207,7 +257,9 @@ fn victims(target: Target, roster: &Roster, random: &mut StdRng) -> Vec<Node> {
     coordinators.shuffle(random);
     match target {
         Target::Worker => vec![workers[0]],
-        Target::HotReceiver => workers,
+        Target::HotReceiver | Target::Lender | Target::Borrower => workers,
+        Target::LendingLeader | Target::Founding => coordinators.into(),
+        Target::FifthOfWorkers => workers[..workers.len() / 5].into(),
         Target::Leader => vec![leader],
         Target::Follower => vec![follower],
         Target::Spare => roster.spares.front().copied().map(Node::Worker).into_iter().collect(),
@@ -225,13 +277,19 @@ impl Act {
     pub fn harms(self) -> bool {
         !matches!(
             self,
-            Self::Arrive | Self::ClockJump | Self::SlowLink | Self::Pester(_) | Self::WrongKeys
+            Self::Arrive
+                | Self::ClockJump
+                | Self::SlowLink
+                | Self::Crawl
+                | Self::Pester(_)
+                | Self::WrongKeys
         )
     }
 
     pub fn damage(self) -> Damage {
         match self {
             Self::EmptyDisk | Self::OldDisk => Damage::Stored,
+            Self::Reseat | Self::ReseatDead | Self::ReseatPaused => Damage::Stored,
             Self::FlipBits => Damage::Silent,
             Self::Lose | Self::Retire | Self::RetireDead => Damage::Machine,
             _ => Damage::None,
@@ -240,6 +298,11 @@ impl Act {
 }
 
 impl Target {
+    /// Whether the logs say whom to strike, and when.
+    pub fn is_hunted(self) -> bool {
+        matches!(self, Self::HotReceiver | Self::Lender | Self::Borrower | Self::LendingLeader)
+    }
+
     pub fn is_fatal(self) -> bool {
         matches!(self, Self::Quorum | Self::BothInputCopies | Self::AllWorkersButOne)
     }

@@ -14,12 +14,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::disk::Health;
-use super::stage::{INPUT_HOLDERS, STRANGER, Stage, Twist, WORKERS};
+use super::stage::{Stage, Twist};
 use super::storm::{Act, Strike, is_worker, name};
 use crate::history::{Entry, Fault, Request};
 
 /// Unlike its path, this survives a rebuild during the run.
 const THIS_PROGRAM: &str = "/proc/self/exe";
+const CRAWLING_PART: f64 = 0.04;
 const CLOCK_JUMPS_S: [i64; 6] = [-400 * 86_400, -3600, -45, 45, 86_400, 400 * 86_400];
 
 impl Stage<'_> {
@@ -109,6 +110,17 @@ impl Stage<'_> {
                 self.replace_worker(cluster.host(victim))?;
                 return Ok(detail);
             }
+            Act::Reseat | Act::ReseatDead | Act::ReseatPaused => {
+                match strike.act {
+                    Act::ReseatDead => self.kill(victim),
+                    Act::ReseatPaused => cluster.pause(victim),
+                    _ => {}
+                }
+                let mut old = self.replace_coordinator(victim, random)?;
+                hold();
+                old.wake()?;
+                self.predecessors.lock().expect("no panic").push(old);
+            }
             Act::Arrive => self.start_spare()?,
             Act::Disk(health) => {
                 disk.set_health(health)?;
@@ -144,16 +156,18 @@ impl Stage<'_> {
                 disk.set_clock(0)?;
                 return Ok(format!("by {offset_s} s"));
             }
-            Act::SlowLink => {
+            Act::SlowLink | Act::Crawl => {
                 let way =
                     *[Direction::In, Direction::Out, Direction::Both].choose(random).expect("some");
-                self.network().shape(
-                    &[cluster.host(victim)],
-                    way,
-                    Some(self.scale.link_rate().times(0.1)),
-                )?;
+                let (way, part) = match (strike.act, way) {
+                    (Act::SlowLink, _) => (way, 0.1),
+                    (_, Direction::In) => (Direction::Both, CRAWLING_PART),
+                    _ => (way, CRAWLING_PART),
+                };
+                let hosts = Vec::from_iter(victims.iter().map(|&node| cluster.host(node)));
+                self.network().shape(&hosts, way, Some(self.scale.link_rate().times(part)))?;
                 hold();
-                self.network().shape(&[cluster.host(victim)], way, Some(self.scale.link_rate()))?;
+                self.network().shape(&hosts, way, Some(self.scale.link_rate()))?;
                 return Ok(format!("{way:?}"));
             }
             Act::CutFull
@@ -170,7 +184,8 @@ impl Stage<'_> {
                 return Ok(format!("{cuts:?}"));
             }
             Act::Pester(mischief) => {
-                let mut stranger = self.network().command(cluster.host(STRANGER), THIS_PROGRAM);
+                let mut stranger =
+                    self.network().command(cluster.host(self.stranger()), THIS_PROGRAM);
                 stranger
                     .args(["stranger", mischief.to_possible_value().expect("named").get_name()]);
                 stranger
@@ -216,14 +231,14 @@ impl Stage<'_> {
 
     /// Does what an operator would: gives the lost machine's input to one that has none.
     fn replace_worker(&self, lost: usize) -> Result<()> {
-        if self.roster().workers.len() == WORKERS {
+        if self.roster().workers.len() == self.scale.workers() {
             self.start_spare()?;
         }
         let mut roster = self.roster();
         let seat = roster.workers.iter().position(|&worker| worker == lost).expect("on the roster");
         roster.workers.swap_remove(seat);
         roster.spares.push_back(lost);
-        if seat < INPUT_HOLDERS {
+        if seat < self.scale.input_holders() {
             for table in fs::read_dir(self.cluster.input_dir(lost))? {
                 let table = table?;
                 fs::rename(
@@ -274,20 +289,20 @@ impl Stage<'_> {
         let cluster = &self.cluster;
         let coordinators: Vec<_> =
             cluster.coordinators().map(|node| cluster.address(node).to_string()).collect();
-        let mut worker = self.network().command(cluster.host(STRANGER), "timeout");
+        let mut worker = self.network().command(cluster.host(self.stranger()), "timeout");
         worker.args(["--signal=KILL", &time.as_secs_f64().to_string()]).arg(&cluster.spec().binary);
         worker.args([
             "worker",
             "--listen",
-            &cluster.address(STRANGER).to_string(),
+            &cluster.address(self.stranger()).to_string(),
             "--keys",
             &self.other_keys(),
         ]);
         worker
             .args(["--coordinators", &coordinators.join(","), "--data"])
-            .arg(cluster.data_dir(STRANGER));
+            .arg(cluster.data_dir(self.stranger()));
         let mut worker = worker.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let (keys, table) = (self.other_keys(), &self.stock.pairs[0].names[0]);
+        let (keys, table) = (self.other_keys(), &self.pairs().next().expect("some").names[0]);
         let attempts = [
             vec!["tables", "--keys", &keys],
             vec!["drop", table, "--keys", &keys],

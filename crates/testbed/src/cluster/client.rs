@@ -88,6 +88,11 @@ impl Client {
         self.process.ended().is_some()
     }
 
+    /// The file that its standard output goes to.
+    pub fn stdout_path(&self) -> PathBuf {
+        self.stdout.clone()
+    }
+
     /// The progress that it has printed so far.
     pub fn stderr(&self) -> String {
         read(&self.stderr)

@@ -21,6 +21,7 @@ mod nodes;
 mod relay;
 mod site;
 mod spec;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -37,6 +38,7 @@ pub use relay::Relay;
 use serde_json::Value;
 use site::Site;
 pub use spec::ClusterSpec;
+pub use succession::Predecessor;
 
 use crate::network::{Direction, Host, Network};
 use crate::workdir::create_dir;
@@ -48,6 +50,7 @@ pub struct Cluster {
     spec: ClusterSpec,
     /// Declared before the site and the directory, so that the processes end first.
     nodes: BTreeMap<Node, Mutex<nodes::Life>>,
+    lines: Vec<Mutex<succession::Line>>,
     site: Site,
     clients_started: AtomicUsize,
     dir: Workdir,
@@ -77,6 +80,7 @@ impl Cluster {
             (0..workers).map(Node::Worker).chain((0..spec.coordinators).map(Node::Coordinator));
         let cluster = Self {
             nodes: nodes.map(|node| (node, Mutex::default())).collect(),
+            lines: (0..spec.coordinators).map(|_| Mutex::default()).collect(),
             site: Site::new(workers + spec.coordinators + 1, spec.links)?,
             clients_started: AtomicUsize::new(0),
             dir: Workdir::new_in(&spec.work_dir)?,
@@ -127,7 +131,12 @@ impl Cluster {
     }
 
     pub fn address(&self, node: Node) -> SocketAddr {
-        self.site.address(self.host(node))
+        self.address_after(node, self.line(node).map_or(0, |line| line.begun))
+    }
+
+    fn address_after(&self, node: Node, successions: u16) -> SocketAddr {
+        let first = self.site.address(self.host(node));
+        SocketAddr::new(first.ip(), first.port() + successions)
     }
 
     /// Where the node serves HTTP, if the spec asks for that.
@@ -196,15 +205,20 @@ impl Cluster {
         }
     }
 
-    fn coordinator_addresses(&self) -> String {
-        self.coordinators().map(|node| self.address(node).to_string()).collect::<Vec<_>>().join(",")
+    /// Only a successor itself knows its address before that is announced.
+    fn coordinator_addresses(&self, asker: Option<Node>) -> String {
+        let address = |node| {
+            let line = *self.line(node).expect("a coordinator");
+            self.address_after(node, if asker == Some(node) { line.begun } else { line.announced })
+        };
+        self.coordinators().map(|node| address(node).to_string()).collect::<Vec<_>>().join(",")
     }
 
     /// The `lazyjoin` binary on `host`, told where the cluster is.
     fn lazyjoin(&self, host: Host) -> Command {
         let mut command = self.site.command(host, &self.spec.binary);
         command
-            .env("LAZYJOIN_COORDINATORS", self.coordinator_addresses())
+            .env("LAZYJOIN_COORDINATORS", self.coordinator_addresses(None))
             .env("LAZYJOIN_KEYS", self.keys_dir());
         command.envs(self.spec.env.iter().cloned()).stdin(Stdio::null());
         command

@@ -23,7 +23,7 @@ pub enum Node {
 #[derive(Default)]
 pub(super) struct Life {
     /// Present from `start_node` until `kill`, even if the process has ended by itself.
-    process: Option<Process>,
+    pub(super) process: Option<Process>,
     earlier_usage: Usage,
 }
 
@@ -34,14 +34,7 @@ impl Cluster {
     pub fn start_node(&self, node: Node) -> Result<()> {
         let mut life = self.life(node);
         if !life.is_running() {
-            let log = File::options()
-                .create(true)
-                .append(true)
-                .open(self.log_path(node))
-                .doing("open a log")?;
-            let mut command = self.node_command(node);
-            command.stdout(log.try_clone().doing("open a log")?).stderr(log);
-            life.process = Some(Process::spawn(command)?);
+            life.process = Some(Process::spawn(self.node_command(node)?)?);
         }
         Ok(())
     }
@@ -128,7 +121,11 @@ impl Cluster {
     }
 
     pub fn data_dir(&self, node: Node) -> PathBuf {
-        self.dir().join(node.to_string()).join("data")
+        let home = match self.line(node).map_or(0, |line| line.begun) {
+            0 => node.to_string(),
+            successions => format!("{node}.{successions}"),
+        };
+        self.dir().join(home).join("data")
     }
 
     pub fn input_dir(&self, worker: usize) -> PathBuf {
@@ -139,11 +136,13 @@ impl Cluster {
         self.log_dir().join(format!("{node}.log"))
     }
 
-    fn node_command(&self, node: Node) -> Command {
-        let mut command = self.lazyjoin(self.host(node));
+    pub(super) fn node_command(&self, node: Node) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.log_path(node));
+        let (log, mut command) = (log.doing("open a log")?, self.lazyjoin(self.host(node)));
+        command.stdout(log.try_clone().doing("open a log")?).stderr(log);
         match node {
             Node::Coordinator(_) => {
-                command.args(["coordinator", "--peers", &self.coordinator_addresses()])
+                command.args(["coordinator", "--peers", &self.coordinator_addresses(Some(node))])
             }
             Node::Worker(index) => command
                 .args(["worker", "--memory", &format!("{}MiB", self.spec.memory_bytes >> 20)])
@@ -157,7 +156,7 @@ impl Cluster {
         if self.spec.http {
             command.args(["--http", &self.http_address(node).to_string()]);
         }
-        command
+        Ok(command)
     }
 
     fn signal(&self, node: Node, signal: Signal) {
@@ -166,7 +165,7 @@ impl Cluster {
         }
     }
 
-    fn life(&self, node: Node) -> MutexGuard<'_, Life> {
+    pub(super) fn life(&self, node: Node) -> MutexGuard<'_, Life> {
         self.nodes[&node].lock().expect("no panic while changing a node")
     }
 }
