@@ -15,6 +15,7 @@ use std::sync::Arc;
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
 use lazyjoin_model::{Address, JobId, Mark, Table, WorkerId, witnesses_needed};
 use lazyjoin_placement::Fleet;
+use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Answer, Question};
 use serde::Serialize;
 
@@ -248,7 +249,10 @@ impl Log {
         let manifest: Arc<str> = manifest.expect("a manifest has no maps").into();
 
         let mut keepers = Vec::new();
-        for &holder in version.table.files.iter().flat_map(|file| &file.holders) {
+        let holders = || version.table.files.iter().flat_map(|file| &file.holders);
+        // The commit waits for them, and a manifest can be megabytes.
+        let sound = holders().filter(|&&holder| !fleet.is_slow(holder, Direction::Inbound));
+        for &holder in sound.chain(holders()) {
             if keepers.len() < MANIFEST_KEEPERS
                 && fleet.is_live(holder)
                 && !keepers.contains(&holder)

@@ -130,7 +130,8 @@ impl Fleet {
         let unreachable = heartbeat.unreachable.iter().copied().filter(|&p| known(p)).collect();
         self.links.observe(id, heartbeat.interval, &flows);
         if let Some(stamps) = heartbeat.stamps {
-            self.links.observe_lag(id, self.workers[id].lag.read(stamps, self.now));
+            let pace = self.pace();
+            self.links.observe_lag(id, self.workers[id].lag.read(stamps, pace, self.now));
         }
         for flow in &flows {
             let (now, sender) = (self.now, &mut self.workers[flow.from]);

@@ -70,6 +70,9 @@ impl Schedule {
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
             let since = self.receivers[worker].slow_since.or(Some(view.fleet.now()));
             self.receivers[worker].slow_since = since.filter(|_| is_slow);
+            if can_hand_over && !self.shares.are_fixed() {
+                self.free_choked(worker, view, out);
+            }
             if is_live
                 && can_hand_over
                 && !self.shares.are_fixed()
@@ -148,6 +151,16 @@ impl Schedule {
         }
     }
 
+    /// All that a choked link can carry is needed for its heartbeats and its loans.
+    fn free_choked(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
+        if view.fleet.links().is_choked(worker) {
+            for id in Vec::from_iter(self.claims.of(worker).map(|open| open.claim.id)) {
+                self.revoke(id, "its link is choked", out);
+                self.moves += 1;
+            }
+        }
+    }
+
     /// A full, crawling inbound link delays the requests and acknowledgements for all that its worker
     /// sends. That is worth far more than what the link could receive, so it is only probed.
     fn rest_inbound(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
@@ -158,9 +171,7 @@ impl Schedule {
         let probe = view.fleet.probe();
         let is_probed = pulling().any(|open| view.fleet.now() > open.stage_since + probe);
         let is_faster = |other| self.shares.speed_both_ways(view.fleet, other) >= SLOW;
-        let must_rest =
-            view.fleet.links().is_choked(worker) || (is_drowning && must_send && is_probed);
-        if must_rest && view.fleet.willing().any(is_faster) {
+        if is_drowning && must_send && is_probed && view.fleet.willing().any(is_faster) {
             self.receivers[worker].rests_until = view.fleet.now() + probe * REST_PER_PROBE;
             self.receivers[worker].relieved_at = view.fleet.now();
             for id in Vec::from_iter(pulling().map(|open| open.claim.id)) {

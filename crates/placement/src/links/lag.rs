@@ -25,7 +25,8 @@ pub struct LagGauge {
 }
 
 impl LagGauge {
-    pub fn read(&mut self, stamps: Stamps, now: Duration) -> Lag {
+    /// The leader sends its pace every `pace`.
+    pub fn read(&mut self, stamps: Stamps, pace: Duration, now: Duration) -> Lag {
         let inbound = stamps.pace_heard_at.as_secs_f64() - stamps.pace_sent_at.as_secs_f64();
         let outbound = now.as_secs_f64() - stamps.sent_at.as_secs_f64();
         let (before, at) = self.quickest.unwrap_or((Lag { inbound, outbound }, now));
@@ -35,7 +36,12 @@ impl LagGauge {
             outbound: outbound.min(before.outbound + drift),
         };
         self.quickest = Some((quickest, now));
-        Lag { inbound: inbound - quickest.inbound, outbound: outbound - quickest.outbound }
+        // If the next pace is overdue, it is in the queue.
+        let overdue = stamps.sent_at.saturating_sub(stamps.pace_heard_at + 2 * pace).as_secs_f64();
+        Lag {
+            inbound: inbound - quickest.inbound + overdue,
+            outbound: outbound - quickest.outbound,
+        }
     }
 }
 
@@ -51,7 +57,7 @@ mod tests {
             pace_heard_at: at_worker(seconds + waits.0),
             sent_at: at_worker(seconds + 0.5),
         };
-        gauge.read(stamps, Duration::from_secs_f64(seconds + 0.5 + waits.1))
+        gauge.read(stamps, Duration::from_secs(1), Duration::from_secs_f64(seconds + 0.5 + waits.1))
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Fetches a small input file from all of its holders at once, each at its own pace.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -15,6 +15,8 @@ use crate::node::Node;
 /// A lender's link crawls, and its heartbeats wait behind all that it has been asked for.
 const EXCERPT_BYTES: u64 = 16 * KIB;
 const EXCERPTS_PER_LENDER: usize = 2;
+/// Its queue may be many seconds long at first.
+const FAILURES_PER_LENDER: usize = 4;
 /// Bounds what waits in memory for an earlier excerpt.
 const EXCERPTS_AHEAD_MAX: u64 = 32;
 
@@ -31,38 +33,49 @@ pub async fn borrow(
         let request = DataRequest::Excerpt { location: location.clone(), facts, start, bytes };
         (lender, index, excerpt(&node, lender, &request).await)
     };
+    let count = facts.bytes.div_ceil(EXCERPT_BYTES);
     let mut idle = Vec::from_iter((0..EXCERPTS_PER_LENDER).flat_map(|_| &lenders));
-    let mut wanted = BTreeSet::from_iter(0..facts.bytes.div_ceil(EXCERPT_BYTES));
-    let (mut flights, mut early, mut stored) = (FuturesUnordered::new(), BTreeMap::new(), 0);
-    let mut arrival = Arrival::new(node.clone(), copy, facts);
-    let mut setback = Setback::Broken("nobody lends the file".into());
-    loop {
-        while let Some(&index) = wanted.first().filter(|&&it| it < stored + EXCERPTS_AHEAD_MAX)
-            && let Some(lender) = idle.pop()
-        {
-            wanted.remove(&index);
+    let mut failures_left = FAILURES_PER_LENDER * lenders.len();
+    let (mut flights, mut early) = (FuturesUnordered::new(), BTreeMap::new());
+    // How many lenders are being asked for each excerpt.
+    let mut askers = BTreeMap::<u64, usize>::new();
+    let (mut arrival, mut stored) = (Arrival::new(node.clone(), copy, facts), 0);
+    while stored < count {
+        // After a full queue, one connection may back off for long. So idle ones race it.
+        for lender in idle.drain(..) {
+            let lacking = (stored..count.min(stored + EXCERPTS_AHEAD_MAX))
+                .filter(|it| !early.contains_key(it));
+            let index = lacking
+                .min_by_key(|it| askers.get(it).copied().unwrap_or(0))
+                .expect("the next one is lacking");
+            *askers.entry(index).or_default() += 1;
             flights.push(fetch(lender, index));
         }
-        match flights.next().await {
-            Some((lender, index, Ok(bytes))) => {
-                meter.count(bytes.len(), 0);
+        let nobody = || Setback::Broken("nobody lends the file".into());
+        let (lender, index, outcome) = flights.next().await.ok_or_else(nobody)?;
+        askers.entry(index).and_modify(|it| *it -= 1);
+        match outcome {
+            Ok(bytes) => {
                 idle.push(lender);
-                early.insert(index, bytes);
+                if index >= stored && !early.contains_key(&index) {
+                    meter.count(bytes.len(), 0);
+                    early.insert(index, bytes);
+                }
             }
-            Some((_, index, Err(latest))) => {
-                wanted.insert(index);
-                setback = latest;
+            Err(Setback::Broken(_)) if failures_left > 0 => {
+                failures_left -= 1;
+                idle.push(lender);
             }
-            None if wanted.is_empty() => {
-                return arrival.commit().await.map_err(Setback::of_arrival);
-            }
-            None => return Err(setback),
+            Err(setback) if flights.is_empty() => return Err(setback),
+            Err(_) => {}
         }
         while let Some(bytes) = early.remove(&stored) {
             arrival.append(&bytes).await.map_err(Setback::of_arrival)?;
+            askers.remove(&stored);
             stored += 1;
         }
     }
+    arrival.commit().await.map_err(Setback::of_arrival)
 }
 
 async fn excerpt(node: &Node, lender: &Peer, request: &DataRequest) -> Result<Vec<u8>, Setback> {
