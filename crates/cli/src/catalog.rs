@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_client::Client;
-use lazyjoin_model::Address;
-use lazyjoin_protocol::client::{TableStatus, WorkerState, WorkerStatus};
+use lazyjoin_model::{Address, WorkerState};
+use lazyjoin_protocol::client::{TableStatus, WorkerStatus};
 use serde_json::{Value, json};
 
 use crate::args::ExportArgs;

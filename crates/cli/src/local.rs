@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use lazyjoin_client::Client;
-use lazyjoin_model::Address;
-use lazyjoin_protocol::client::WorkerState;
+use lazyjoin_model::{Address, WorkerState};
 use lazyjoin_wire::{Role, Security, Token};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
+use lazyjoin_model::Direction;
+use lazyjoin_protocol::client::{Phase, Progress, SlowLink};
 use serde_json::{Value, json};
 
 use crate::{console, units};

@@ -9,8 +9,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Table, TableFile, WorkerId};
-use lazyjoin_protocol::client::{Progress, WorkerState, WorkerStatus};
+use lazyjoin_model::{Table, TableFile, WorkerId, WorkerState};
+use lazyjoin_protocol::client::{Progress, WorkerStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Whereabouts;

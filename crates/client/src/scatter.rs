@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Redundancy, WorkerId};
-use lazyjoin_protocol::client::{WorkerState, WorkerStatus};
+use lazyjoin_model::{Redundancy, WorkerId, WorkerState};
+use lazyjoin_protocol::client::WorkerStatus;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazyjoin_catalog::Command;
 use lazyjoin_model::{
     Failure, FileFacts, JobId, Labels, Location, Schema, Summary, Table, TableFile, WorkerId,
+    WorkerState,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::WorkerState;
 use lazyjoin_protocol::session::{Answer, Described, Question};
 
 use crate::Cluster;

@@ -11,12 +11,12 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Command, Version};
-use lazyjoin_model::{Address, Failure, Losses, SegmentId, TableFile, WorkerId};
-use lazyjoin_protocol::client::{Reply, Response, Retirement, WorkerState};
+use lazyjoin_model::{Address, Failure, Losses, SegmentId, TableFile, WorkerId, WorkerState};
+use lazyjoin_protocol::client::{Reply, Response, Retirement};
 use lazyjoin_protocol::session::{Answer, Hello, Order, Question};
 
+use crate::active::Active;
 use crate::outbox::Topic;
-use crate::runs::Run;
 use crate::{Action, Leader};
 
 /// How a file would fare without the copy of a worker that is leaving.
@@ -81,8 +81,8 @@ impl Leader {
             return;
         }
         for worker in self.cluster.outbox.sessions() {
-            let is_needed = |run: &Run| self.is_needed_by(run, worker);
-            if self.cluster.fleet.is_draining(worker) && !self.runs.values().any(is_needed) {
+            let is_needed = |run: &Active| self.is_needed_by(run, worker);
+            if self.cluster.fleet.is_draining(worker) && !self.active.values().any(is_needed) {
                 self.cluster.outbox.order(worker, Order::Dismiss);
             }
         }
@@ -138,17 +138,17 @@ impl Leader {
         self.cluster.fleet.is_live(holder) && file.location.segment().is_none_or(is_proved)
     }
 
-    fn is_needed_by(&self, run: &Run, worker: WorkerId) -> bool {
-        let Run::Join(join) = run else { return false };
+    fn is_needed_by(&self, run: &Active, worker: WorkerId) -> bool {
+        let Active::Join(join) = run else { return false };
         self.cluster.view(join.job).is_some_and(|view| join.schedule.needs(worker, view))
     }
 
     /// An attach or a load may yet name the worker as a holder, so each is waited for.
     fn job_in_the_way(&self, worker: WorkerId) -> Option<String> {
         let job = self.cluster.catalog().jobs().all_running().iter().find(|job| {
-            match self.runs.get(&job.id) {
+            match self.active.get(&job.id) {
                 // It may itself be waiting for a dead worker to be retired.
-                Some(Run::Attach(attach)) => attach.may_name(worker, &self.cluster),
+                Some(Active::Attach(attach)) => attach.may_name(worker, &self.cluster),
                 run => job.join.is_none() || run.is_some_and(|it| self.is_needed_by(it, worker)),
             }
         })?;

@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Outcome, Plan, Redundancy, Side, Sides};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, Outcome, Plan, Redundancy, Side, Sides};
 use lazyjoin_protocol::forecast::{Forecast, InputForecast, Pace};
 
 use crate::Cluster;

@@ -18,6 +18,7 @@
 //!
 //! An `attach` or a `load` takes the place of steps 3 and 4. All work on one `cluster`.
 
+mod active;
 mod attach;
 mod cluster;
 mod custody;
@@ -33,7 +34,6 @@ mod overview;
 mod planning;
 mod repairs;
 mod requests;
-mod runs;
 mod sessions;
 mod status;
 mod submit;
@@ -48,12 +48,12 @@ use lazyjoin_model::{Address, ClusterId, JobId, Mark, Seating, SegmentId, Timest
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Capacity, Event, Holdings, Order};
 
+use crate::active::Active;
 use crate::cluster::Cluster;
 use crate::custody::Custody;
 use crate::gathering::Gathering;
 use crate::objects::Tidying;
 use crate::requests::Poll;
-use crate::runs::Run;
 use crate::submit::Submission;
 use crate::succession::Succession;
 
@@ -64,7 +64,7 @@ const RATES_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 pub struct Leader {
     settings: Settings,
     cluster: Cluster,
-    runs: BTreeMap<JobId, Run>,
+    active: BTreeMap<JobId, Active>,
     custody: Custody,
     tidying: Tidying,
     submissions: Vec<Submission>,
@@ -131,7 +131,7 @@ impl Leader {
     /// `catalog` must have every entry of earlier terms. Time counts from this call.
     pub fn new(settings: Settings, catalog: Catalog) -> Leader {
         Leader {
-            runs: BTreeMap::new(),
+            active: BTreeMap::new(),
             custody: Custody::new(&catalog),
             tidying: Tidying::default(),
             submissions: Vec::new(),
@@ -185,7 +185,7 @@ impl Leader {
         self.hang_up_on_the_down();
         self.announce_peers();
         self.set_pace();
-        self.review_runs();
+        self.review_active();
         self.custody.review(&mut self.cluster);
         self.tidying.review(&mut self.cluster);
         self.review_departures();
@@ -196,7 +196,7 @@ impl Leader {
 
     fn set_pace(&mut self) {
         let Cluster { fleet, outbox, .. } = &mut self.cluster;
-        let is_busy = !self.runs.is_empty() || self.custody.is_repairing();
+        let is_busy = !self.active.is_empty() || self.custody.is_repairing();
         if is_busy {
             self.busy_at = fleet.now();
         } else if fleet.now() - self.busy_at > RATES_FORGOTTEN_AFTER {

@@ -13,9 +13,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
-use lazyjoin_model::{Address, JobId, Mark, Table, WorkerId, witnesses_needed};
+use lazyjoin_model::{Address, Direction, JobId, Mark, Table, WorkerId, witnesses_needed};
 use lazyjoin_placement::Fleet;
-use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Answer, Question};
 use serde::Serialize;
 

@@ -9,8 +9,8 @@ use lazyjoin_model::{Failure, Outcome, Work};
 use lazyjoin_protocol::overview::{Gist, JoinState, Overview, Story};
 
 use crate::Leader;
+use crate::active::Active;
 use crate::join::Join;
-use crate::runs::Run;
 
 impl Leader {
     /// It has no story if the job of that name is not a join.
@@ -113,6 +113,6 @@ impl Leader {
     }
 
     fn join(&self, job: &Job) -> Option<&Join> {
-        if let Run::Join(join) = self.runs.get(&job.id)? { Some(join) } else { None }
+        if let Active::Join(join) = self.active.get(&job.id)? { Some(join) } else { None }
     }
 }

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::iter::repeat;
 
-use lazyjoin_model::{FileFacts, JobId, Policy, Redundancy, SegmentId, WorkerId};
+use lazyjoin_model::{FileFacts, JobId, Policy, Redundancy, SegmentId, WorkerId, WorkerState};
 use lazyjoin_placement::{Copies, Fleet, Shares, Step};
-use lazyjoin_protocol::client::WorkerState;
 
 use crate::Cluster;
 

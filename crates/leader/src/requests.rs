@@ -6,7 +6,7 @@ use lazyjoin_catalog::Command;
 use lazyjoin_model::Failure;
 use lazyjoin_protocol::client::{Reply, Request, Response};
 
-use crate::runs::Run;
+use crate::active::Active;
 use crate::submit::Aim;
 use crate::{Action, Cluster, Leader, Ticket};
 
@@ -45,7 +45,7 @@ impl Leader {
             Request::Submit(request) => return self.submit(ticket, *request, Aim::Start),
             Request::Forecast(request) => return self.submit(ticket, *request, Aim::Forecast),
             Request::Job { name, wait } => {
-                if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
+                if let Some((Active::Load(load), cluster)) = self.run_named(&name) {
                     load.hear_client(cluster);
                 }
                 return self.poll(ticket, name, wait.min(POLL_WAIT_MAX));
@@ -62,7 +62,7 @@ impl Leader {
                 self.job_reply(&name)
             }
             Request::Loaded { name, schema, files } => {
-                if let Some((Run::Load(load), cluster)) = self.run_named(&name) {
+                if let Some((Active::Load(load), cluster)) = self.run_named(&name) {
                     load.uploaded(schema, files, cluster);
                 }
                 return self.poll(ticket, name, LOADED_WAIT);
@@ -86,9 +86,9 @@ impl Leader {
         }
     }
 
-    fn run_named(&mut self, name: &str) -> Option<(&mut Run, &mut Cluster)> {
+    fn run_named(&mut self, name: &str) -> Option<(&mut Active, &mut Cluster)> {
         let job = self.cluster.catalog().jobs().named(name)?.0.id;
-        Some((self.runs.get_mut(&job)?, &mut self.cluster))
+        Some((self.active.get_mut(&job)?, &mut self.cluster))
     }
 
     pub(crate) fn job_reply(&self, name: &str) -> Reply {

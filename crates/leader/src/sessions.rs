@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command};
-use lazyjoin_model::{Member, SegmentId, WorkerId};
-use lazyjoin_protocol::client::WorkerState;
+use lazyjoin_model::{Member, SegmentId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Event, Hello, Holdings, Order};
 
+use crate::active::Active;
 use crate::outbox::Topic;
-use crate::runs::Run;
 use crate::succession::coordinators;
 use crate::{Action, Leader};
 
@@ -56,7 +55,7 @@ impl Leader {
         self.custody.take_inventory(worker);
         self.adopt(worker, holdings);
         if is_last {
-            self.review_runs();
+            self.review_active();
         }
     }
 
@@ -102,22 +101,22 @@ impl Leader {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);
                 self.custody.hear(worker, &heartbeat, cluster);
-                for run in self.runs.values_mut() {
+                for run in self.active.values_mut() {
                     match run {
-                        Run::Join(join) => join.hear(worker, &heartbeat, cluster),
-                        Run::Load(load) => load.hear(worker, &heartbeat, cluster),
+                        Active::Join(join) => join.hear(worker, &heartbeat, cluster),
+                        Active::Load(load) => load.hear(worker, &heartbeat, cluster),
                         _ => {}
                     }
                 }
             }
             Event::Job(job, event) => {
-                if let Some(run) = self.runs.get_mut(&job).and_then(Run::as_join) {
+                if let Some(run) = self.active.get_mut(&job).and_then(Active::as_join) {
                     run.handle(worker, event, cluster);
                 }
             }
-            Event::Copied(segment, result) => match self.runs.get_mut(&segment.job) {
-                Some(Run::Join(join)) => join.copied(worker, segment, result, cluster),
-                Some(Run::Load(load)) => load.copied(worker, segment, result, cluster),
+            Event::Copied(segment, result) => match self.active.get_mut(&segment.job) {
+                Some(Active::Join(join)) => join.copied(worker, segment, result, cluster),
+                Some(Active::Load(load)) => load.copied(worker, segment, result, cluster),
                 _ => self.custody.copied(worker, segment, result, cluster),
             },
             Event::Lost(segment) => self.lost(worker, segment),
@@ -135,9 +134,9 @@ impl Leader {
         if self.cluster.catalog().credits(worker, segment) {
             tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
         }
-        match self.runs.get_mut(&segment.job) {
-            Some(Run::Join(join)) => join.lost(worker, segment, &mut self.cluster),
-            Some(Run::Load(load)) => load.lost(worker, &[segment]),
+        match self.active.get_mut(&segment.job) {
+            Some(Active::Join(join)) => join.lost(worker, segment, &mut self.cluster),
+            Some(Active::Load(load)) => load.lost(worker, &[segment]),
             _ => self.custody.lost(worker, segment, &mut self.cluster),
         }
     }
@@ -158,7 +157,7 @@ impl Leader {
                 }
             }
             Topic::Job(job, subject) => {
-                if let Some(run) = self.runs.get_mut(&job) {
+                if let Some(run) = self.active.get_mut(&job) {
                     run.answer(worker, subject, answer, cluster);
                 }
             }

@@ -1,13 +1,11 @@
 //! Describes the cluster, its tables and its jobs to clients.
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Location, Outcome, WorkerId};
-use lazyjoin_protocol::client::{
-    Direction, JobState, JobStatus, Progress, Status, TableStatus, WorkerStatus,
-};
+use lazyjoin_model::{Direction, Location, Outcome, WorkerId};
+use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Status, TableStatus, WorkerStatus};
 
 use crate::Leader;
-use crate::runs::Run;
+use crate::active::Active;
 
 impl Leader {
     pub(crate) fn status(&self) -> Status {
@@ -65,10 +63,10 @@ impl Leader {
     }
 
     pub(crate) fn job_status(&self, job: &Job, outcome: Option<&Outcome>) -> JobStatus {
-        let state = match (outcome, self.runs.get(&job.id)) {
+        let state = match (outcome, self.active.get(&job.id)) {
             (Some(outcome), _) => JobState::Ended(outcome.clone()),
-            (None, Some(Run::Join(join))) => JobState::Running(join.progress(&self.cluster)),
-            (None, Some(Run::Publishing(it))) => JobState::Running(it.progress(&self.cluster)),
+            (None, Some(Active::Join(join))) => JobState::Running(join.progress(&self.cluster)),
+            (None, Some(Active::Publishing(it))) => JobState::Running(it.progress(&self.cluster)),
             (None, _) => JobState::Running(Progress::default()),
         };
         JobStatus { id: job.id, request: job.request.clone(), redundancy: job.redundancy, state }

@@ -10,11 +10,11 @@ use lazyjoin_protocol::session::Answer;
 use lazyjoin_rows::DeltaSchema;
 use rand::Rng;
 
+use crate::active::Active;
 use crate::forecast::forecast;
 use crate::gathering::GATHERING_TIME;
 use crate::objects::Preview;
 use crate::planning::{Asked, Planned, Planning};
-use crate::runs::Run;
 use crate::{Leader, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;
@@ -148,7 +148,7 @@ impl Leader {
         match self.cluster.log.apply(Command::Submit { job, request, redundancy, plan }) {
             Ok(()) => {
                 let sequence = self.cluster.catalog().sequence();
-                self.runs.insert(job, Run::Unlogged { sequence });
+                self.active.insert(job, Active::Unlogged { sequence });
                 Ok(())
             }
             Err(Denial::Request(failure)) => Err(failure),

@@ -11,7 +11,7 @@ use lazyjoin_model::Seating;
 use lazyjoin_protocol::client::Response;
 use lazyjoin_protocol::session::Order;
 
-use crate::runs::Run;
+use crate::active::Active;
 use crate::{Leader, Ticket};
 
 /// Longer than workers go on calling after they have found a leader.
@@ -56,8 +56,8 @@ impl Leader {
         if jobs.clone().any(|job| job.handovers >= HANDOVERS_PER_JOB_MAX) {
             return false;
         }
-        let is_stalled = jobs.any(|job| match self.runs.get(&job.id) {
-            Some(Run::Join(join)) => join.watch.is_stalling(&self.cluster),
+        let is_stalled = jobs.any(|job| match self.active.get(&job.id) {
+            Some(Active::Join(join)) => join.watch.is_stalling(&self.cluster),
             _ => false,
         });
         if is_stalled || seekers > self.cluster.fleet.live().count() {

@@ -20,7 +20,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Side, Sides, Span};
+use crate::{How, Side, Sides, Span};
 
 /// The size of a job's box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +41,13 @@ impl Extent {
     /// The splits of `side` whose rows a claim over `cover` takes in.
     pub fn splits_read(self, cover: Cover, side: Side) -> Span {
         cover.splits[side].intersect(Span::new(0, self.splits[side]))
+    }
+
+    /// The splits whose keys a claim on `cover` needs. To emit the other side's rows that stand
+    /// alone, it must have seen them all.
+    pub fn splits_keyed(self, cover: Cover, side: Side, how: How) -> Span {
+        let needs_all = self.owns(cover, side.other()) && how.emits_alone(side.other());
+        self.splits_read(if needs_all { self.whole() } else { cover }, side)
     }
 
     /// Whether `cover` decides the fate of its rows from `side` that stand alone. Exactly one

@@ -23,6 +23,7 @@ mod table;
 mod tally;
 mod timestamp;
 mod units;
+mod workers;
 
 pub use cover::{Cover, Extent};
 pub use estimate::Estimate;
@@ -49,3 +50,4 @@ pub use table::{Checksum, FileFacts, Location, Part, Schema, Table, TableFile};
 pub use tally::{SplitTotals, Tally};
 pub use timestamp::Timestamp;
 pub use units::{GIB, KIB, MIB};
+pub use workers::{Direction, WorkerState};

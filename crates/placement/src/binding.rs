@@ -4,8 +4,7 @@
 //! real speeds without any estimate. Estimates only hold a receiver back: from more than it could
 //! send on, and from a claim that it would finish after everyone else.
 
-use lazyjoin_model::{Cover, SegmentId, Span, WorkerId, are_pulls_tiny};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Cover, Direction, SegmentId, Span, WorkerId, are_pulls_tiny};
 use lazyjoin_protocol::session::{Claim, JobOrder};
 
 use crate::claims::{Open, Stage};
@@ -138,10 +137,11 @@ impl Schedule {
         let (unclaimed, shuffled) =
             (self.claims.unclaimed(), self.window.clip(self.sizes.shuffled()));
         if !self.senders.is_scanned() {
-            let is_spare = self.outlook.unclaimed_bytes > self.outlook.input_bytes * RESERVE;
+            let is_beyond_reserve =
+                self.outlook.unclaimed_bytes > self.outlook.input_bytes * RESERVE;
             let cover =
                 || self.sizes.carve(unclaimed.within(shuffled), bytes, self.outlook.claim_bytes);
-            return is_spare.then(cover)?;
+            return is_beyond_reserve.then(cover)?;
         }
         let carve = |within| self.sizes.carve(unclaimed.within(within), bytes, f64::INFINITY);
         while let Some(&partition) = self.hot.last() {
@@ -183,10 +183,15 @@ impl Schedule {
                 && unsent_bytes < unsent_max * speed)
     }
 
-    fn is_within_quota(&self, worker: WorkerId, cost: f64, view: View) -> bool {
+    /// What the worker is to be bound in all, if shares are fixed.
+    pub(crate) fn quota(&self, worker: WorkerId, view: View) -> f64 {
         let outlook = &self.outlook;
         let part = self.shares.speed_both_ways(view.fleet, worker) / outlook.speed_total;
-        let quota = (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part;
+        (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part
+    }
+
+    fn is_within_quota(&self, worker: WorkerId, cost: f64, view: View) -> bool {
+        let quota = self.quota(worker, view);
         self.receivers[worker].bound_bytes + cost.min(quota) / 4.0 <= quota
     }
 

@@ -8,9 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{FileFacts, Redundancy, Roster, SegmentId, WorkerId};
+use lazyjoin_model::{Direction, FileFacts, Redundancy, Roster, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::{Heartbeat, Order};
 
 use crate::shares::CRAWLING;
@@ -151,7 +150,8 @@ impl Copies {
         }
     }
 
-    /// Has a copy that crawls start again from this other holder, if that one is idle.
+    /// Has a copy that crawls start again from this other holder, if that one is idle. A retiring
+    /// worker is, and would otherwise wait for a slow one to send what it has too.
     pub fn turn_to(&mut self, id: SegmentId, idle: WorkerId, fleet: &Fleet, out: &mut Vec<Step>) {
         let Some(want) = self.wants.get_mut(&id).filter(|want| !want.has_turned) else { return };
         let rate = fleet.measured_rate(idle, Direction::Outbound).or(fleet.typical_rate());

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{Direction, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::{Direction, WorkerState};
 use lazyjoin_protocol::session::{Capacity, Computation, Event, Heartbeat, JobEvent};
 
 use crate::ByWorker;

@@ -7,8 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use lazyjoin_model::{Cover, Plan, Side, Span, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Cover, Direction, Plan, Side, Span, WorkerId};
 
 use crate::shares::CRAWLING;
 use crate::{ByWorker, Schedule, Step, View};
@@ -140,7 +139,7 @@ impl Home {
 
 impl Schedule {
     /// Works out what is left of each home, and whether its owner is still the one to claim it.
-    pub(crate) fn survey_homes(&mut self, view: View) {
+    pub(crate) fn measure_homes(&mut self, view: View) {
         self.homes.homes.iter_mut().for_each(|home| home.pulled_bytes = 0.0);
         for open in self.claims.counted() {
             if let Some(home) = self.homes.overlapping(open.claim.cover).next() {
@@ -166,7 +165,7 @@ impl Schedule {
         }
     }
 
-    /// Needs the outlook, which in turn needs the survey.
+    /// Needs the outlook, which in turn needs their measure.
     pub(crate) fn open_homes(&mut self, view: View) {
         let slack = 2.0 * self.seconds_afresh(self.outlook.claim_bytes, view);
         let deadline = self.outlook.seconds_left * BEHIND_ABOVE + slack;

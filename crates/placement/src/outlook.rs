@@ -1,8 +1,7 @@
 //! When the job will end if every link is kept full. Each decision that could make a straggler is
 //! held against this.
 
-use lazyjoin_model::{Redundancy, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, Redundancy, WorkerId};
 
 use crate::claims::{Open, Stage};
 use crate::plan::{PULL_OVERHEAD_BYTES, claim_bytes};
@@ -64,7 +63,7 @@ impl Schedule {
             self.receivers[open.worker].bound_bytes += cost - open.cost;
             open.cost = cost;
         }
-        self.survey_homes(view);
+        self.measure_homes(view);
         let shuffled = self.claims.unclaimed().within(self.sizes.shuffled());
         let shuffled: f64 = shuffled.map(|cover| self.sizes.cost(cover)).sum();
         let (unclaimed, kept) =

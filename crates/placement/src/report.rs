@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, Region, SegmentId, Span, WorkerId};
-use lazyjoin_protocol::client::{Direction, Phase, Progress, SlowLink};
+use lazyjoin_model::{Cover, Direction, Region, SegmentId, Span, WorkerId};
+use lazyjoin_protocol::client::{Phase, Progress, SlowLink};
 
 use crate::claims::{Open, Stage};
 use crate::shares::{CRAWLING, SLOW};
@@ -110,14 +110,12 @@ impl Schedule {
 
     /// A fixed share does not move, so the join lasts as long as a crawling link needs for it.
     fn seconds_for_quota(&self, worker: WorkerId, view: View) -> f64 {
-        let (links, outlook) = (view.fleet.links(), &self.outlook);
+        let links = view.fleet.links();
         let speed = links.speed(worker, Direction::Inbound);
-        if !self.shares.are_fixed() || speed >= CRAWLING {
+        if !self.shares.are_fixed() || speed >= CRAWLING || self.outlook.speed_total == 0.0 {
             return 0.0;
         }
-        let part = self.shares.speed_both_ways(view.fleet, worker) / outlook.speed_total.max(1.0);
-        let quota = (outlook.bound_bytes_total + outlook.unclaimed_bytes) * part;
-        let unbound = (quota - self.receivers[worker].bound_bytes).max(0.0);
+        let unbound = (self.quota(worker, view) - self.receivers[worker].bound_bytes).max(0.0);
         (unbound + self.backlog(worker).inbound_bytes) / (speed * links.typical())
     }
 

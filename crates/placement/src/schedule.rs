@@ -22,7 +22,7 @@ use crate::homes::Homes;
 use crate::outlook::Outlook;
 use crate::senders::{Senders, split_bytes};
 use crate::sizes::Sizes;
-use crate::stragglers::Patience;
+use crate::stragglers::Doubts;
 use crate::unclaimed::Unclaimed;
 use crate::upkeep::Upkeep;
 use crate::window::Window;
@@ -43,7 +43,7 @@ pub struct Schedule {
     pub(crate) homes: Homes,
     pub(crate) receivers: ByWorker<Receiver>,
     pub(crate) outlook: Outlook,
-    pub(crate) patience: Patience,
+    pub(crate) doubts: Doubts,
     pub(crate) upkeep: Upkeep,
     pub(crate) window: Window,
     /// The hot partitions that still have unclaimed cells, the largest last.
@@ -105,7 +105,7 @@ impl Schedule {
             homes: Homes::new(plan),
             receivers: ByWorker::default(),
             outlook: Outlook::new(plan.estimates.bytes()),
-            patience: Patience::default(),
+            doubts: Doubts::default(),
             upkeep: Upkeep::default(),
             window: Window::new(plan.extent(), how),
             hot: Vec::new(),
@@ -379,7 +379,7 @@ impl Schedule {
         let (now, redundancy) = (view.fleet.now(), view.ledger.redundancy());
         if open.stage == Stage::Joining {
             let began_at = open.stage_since.max(self.receivers[open.worker].wrote_at);
-            self.patience.note_join(now - began_at);
+            self.doubts.note_join(now - began_at);
             let joined = &mut self.receivers[open.worker].joined;
             *joined = (joined.0 + (now - began_at).as_secs_f64(), joined.1 + open.cost);
         }
@@ -408,7 +408,6 @@ impl Schedule {
                     self.revoke(rival, "its cells have proved too large", out);
                 }
                 self.sizes.note_too_large(open.claim.cover, rows);
-                self.hot.extend(open.claim.cover.partitions.iter());
                 self.bind_all(view, out);
             }
             Fault::Unreadable(reason) => out.push(Step::Fail(Failure::BadJoin(reason))),
@@ -425,7 +424,7 @@ impl Schedule {
             unreachable!("only a written claim has copies")
         };
         if !self.claims.has_spares() {
-            self.patience.forgive();
+            self.doubts.forgive();
         }
         let cover = open.claim.cover;
         self.claims.unclaimed_mut().remove(cover);

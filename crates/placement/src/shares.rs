@@ -1,9 +1,9 @@
-//! How much each link should be given. This is all that the three policies differ in.
+//! How much each link should be given. `lazy` follows the latest rates. The other two policies
+//! fix every share, and so move no work off a live worker and leave no rows at home.
 
 use std::time::Duration;
 
-use lazyjoin_model::{Policy, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, Policy, WorkerId};
 
 use crate::Fleet;
 use crate::links::Links;

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{SegmentId, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, SegmentId, WorkerId};
 use lazyjoin_protocol::session::Computation;
 
 use crate::claims::{Open, Stage};
@@ -29,14 +28,14 @@ const OUTGROWN: f64 = 3.0;
 
 /// How long work may take before it is doubted.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Patience {
+pub(crate) struct Doubts {
     join_mean: Duration,
     join_max: Duration,
     /// Each doubt lengthens the next wait, so that work which is just long does get done.
     doubts: u32,
 }
 
-impl Patience {
+impl Doubts {
     pub fn note_join(&mut self, took: Duration) {
         self.join_mean = (self.join_mean * 15 + took) / 16;
         self.join_max = self.join_max.max(took);
@@ -110,8 +109,7 @@ impl Schedule {
         out: &mut Vec<Step>,
     ) {
         let (fleet, receiver) = (view.fleet, self.receivers[worker].clone());
-        let stuck_after =
-            STUCK_MIN.max(self.patience.join_max * 4).mul_f64(self.patience.stretch());
+        let stuck_after = STUCK_MIN.max(self.doubts.join_max * 4).mul_f64(self.doubts.stretch());
         let is_old = |at: Duration| fleet.now() - at > stuck_after;
         let mut is_stuck = false;
 
@@ -127,7 +125,7 @@ impl Schedule {
                     // Until some join has ended, nothing says that another worker would be quicker.
                     Stage::Joining => {
                         is_old(receiver.wrote_at)
-                            && !(fleet.is_computing(worker) && self.patience.join_max.is_zero())
+                            && !(fleet.is_computing(worker) && self.doubts.join_max.is_zero())
                     }
                     Stage::Copying(_) => false,
                 };
@@ -146,7 +144,7 @@ impl Schedule {
             }
         }
         if is_stuck {
-            self.patience.doubt();
+            self.doubts.doubt();
             self.strike(worker, "its claims do not advance", view, out);
         }
     }
@@ -247,9 +245,8 @@ impl Schedule {
             return;
         }
         let is_overdue = |since: Duration, cost: f64| {
-            let usual =
-                self.seconds_afresh(cost, view) + 2.0 * self.patience.join_mean.as_secs_f64();
-            let allowed = (2.0 * usual).max(OVERDUE_MIN_SECONDS) * self.patience.stretch();
+            let usual = self.seconds_afresh(cost, view) + 2.0 * self.doubts.join_mean.as_secs_f64();
+            let allowed = (2.0 * usual).max(OVERDUE_MIN_SECONDS) * self.doubts.stretch();
             (view.fleet.now() - since).as_secs_f64() > allowed
         };
         // A second claim would only wait for the same sender, and slow the first.
@@ -271,7 +268,7 @@ impl Schedule {
             .collect();
 
         if !claims.is_empty() || !repairs.is_empty() {
-            self.patience.doubt();
+            self.doubts.doubt();
         }
         self.moves += (claims.len() + repairs.len()) as u64;
         for id in claims {
@@ -295,7 +292,7 @@ impl Schedule {
         }
         let seconds = (view.fleet.now() - attempt.started_at).as_secs_f64();
         let done_bytes = (written.facts.bytes as f64 - attempt.bytes_left).max(1.0);
-        let afresh = self.seconds_afresh(open.cost, view) + self.patience.join_mean.as_secs_f64();
+        let afresh = self.seconds_afresh(open.cost, view) + self.doubts.join_mean.as_secs_f64();
         seconds * attempt.bytes_left / done_bytes > afresh + GAIN_MIN_SECONDS
     }
 

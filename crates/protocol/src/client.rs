@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, ClusterId, Failure, JobId, JobRequest, Losses, Outcome, Redundancy, Schema, Site,
-    Table, TableFile, WorkerId,
+    Address, ClusterId, Direction, Failure, JobId, JobRequest, Losses, Outcome, Redundancy, Schema,
+    Site, Table, TableFile, WorkerId, WorkerState,
 };
 use serde::{Deserialize, Serialize};
 
@@ -145,18 +145,6 @@ pub struct WorkerStatus {
     pub outbound_bytes_per_second: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum WorkerState {
-    Up,
-    /// Heard from, but given no work: it is draining or retiring, or its disk is stalled.
-    Resting,
-    /// Not heard from for a moment. Its work goes to others.
-    Silent,
-    /// Not heard from for so long that its copies are being made again.
-    Down,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retirement {
     NotAsked,
@@ -229,11 +217,4 @@ pub struct SlowLink {
     pub bytes_per_second: u64,
     /// The rate of a typical link in the cluster.
     pub typical_bytes_per_second: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Direction {
-    Inbound,
-    Outbound,
 }

@@ -1,7 +1,7 @@
 //! The metrics of the cluster as a whole, which only its leader gives.
 
-use lazyjoin_model::Timestamp;
-use lazyjoin_protocol::client::{Direction, JobState, Status, WorkerState};
+use lazyjoin_model::{Direction, Timestamp, WorkerState};
+use lazyjoin_protocol::client::{JobState, Status};
 use lazyjoin_protocol::overview::{Gist, JoinState, Overview};
 
 use crate::metrics::Scrape;

@@ -43,10 +43,6 @@ impl Connection {
         self.peer.purpose
     }
 
-    pub fn peer_address(&self) -> SocketAddr {
-        self.peer.address
-    }
-
     /// From now on counts this connection's bytes on `meter`, and on no earlier one.
     pub fn attach_meter(&self, meter: Meter) {
         self.socket.attach_meter(meter);
@@ -69,11 +65,6 @@ impl Connection {
         (self.sender, self.receiver)
     }
 
-    /// Both halves at once, for a connection that stays whole.
-    pub fn halves(&mut self) -> (&mut Sender, &mut Receiver) {
-        (&mut self.sender, &mut self.receiver)
-    }
-
     pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), WireError> {
         self.sender.send(message).await
     }
@@ -86,8 +77,8 @@ impl Connection {
         self.sender.queue(message)
     }
 
-    pub fn queue_bytes(&mut self, frame: &[u8]) -> Result<(), WireError> {
-        self.sender.queue_bytes(frame)
+    pub fn queued_bytes(&self) -> usize {
+        self.sender.queued_bytes()
     }
 
     pub async fn flush(&mut self) -> Result<(), WireError> {
@@ -105,6 +96,7 @@ impl Connection {
 
 impl fmt::Debug for Connection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Connection").field(&self.peer).finish()
+        let Peer { address, role, purpose } = &self.peer;
+        write!(f, "Connection({address}, {role}, {purpose:?})")
     }
 }

@@ -29,7 +29,7 @@ pub use lobby::{Lobby, Seat};
 pub use meter::Meter;
 pub use options::raise_descriptor_limit;
 pub use preamble::{PROTOCOL_VERSION, Purpose};
-pub use receiver::{FRAME_BYTES_MAX_DEFAULT, Receiver};
+pub use receiver::Receiver;
 pub use security::Security;
 pub use sender::Sender;
 pub use socket::Unacknowledged;

@@ -11,7 +11,7 @@ use crate::WireError;
 use crate::sender::HEADER_BYTES;
 use crate::socket::Transport;
 
-pub const FRAME_BYTES_MAX_DEFAULT: usize = 4 * 1024 * 1024;
+const FRAME_BYTES_MAX_DEFAULT: usize = 4 * 1024 * 1024;
 
 /// A frame's buffer starts at most this large, and then at most doubles.
 const FIRST_ALLOCATION_BYTES: usize = 64 * 1024;
@@ -35,7 +35,7 @@ impl Receiver {
         }
     }
 
-    /// Sets the largest frame that this end accepts. It starts at [`FRAME_BYTES_MAX_DEFAULT`].
+    /// Sets the largest frame that this end accepts. It starts at 4 MiB.
     pub fn set_frame_limit(&mut self, bytes_max: usize) {
         self.frame_bytes_max = bytes_max;
     }

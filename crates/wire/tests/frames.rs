@@ -26,7 +26,7 @@ async fn frames_arrive_in_order_and_then_the_end() {
     for (mut dialer, mut accepted) in pairs().await {
         assert_eq!(accepted.purpose(), Purpose::Data);
         dialer.queue(&(7u32, "seven")).unwrap();
-        dialer.queue_bytes(&[]).unwrap();
+        dialer.send_bytes(&[]).await.unwrap();
         dialer.send_bytes(b"last").await.unwrap();
         drop(dialer);
         assert_eq!(accepted.recv::<(u32, String)>().await.unwrap(), (7, "seven".into()));

@@ -21,7 +21,7 @@ use crate::runs::Runs;
 use crate::scratch::Stashes;
 use crate::store::Store;
 use crate::sums::SumsCache;
-use crate::transfer::Links;
+use crate::transfer::Connections;
 use crate::vitals::Pulse;
 use crate::witness::Witness;
 
@@ -41,7 +41,7 @@ pub struct Node {
     pub sums: SumsCache,
     pub runs: Runs,
     pub blocks: Stashes,
-    pub links: Links,
+    pub connections: Connections,
     pub objects: Objects,
     pub outflow: Outflow,
     pub pulse: Pulse,
@@ -70,7 +70,7 @@ impl Node {
         budget: Budget,
         disk: Arc<Disk>,
         input: Option<PathBuf>,
-        links: Links,
+        connections: Connections,
         damage: mpsc::UnboundedSender<Damage>,
         runtime: Handle,
     ) -> Node {
@@ -85,7 +85,7 @@ impl Node {
             sums: SumsCache::new(budget.sums_bytes),
             runs: Runs::new(&budget, disk.clone()),
             blocks: Stashes::new("blocks", budget.blocks, disk.clone()),
-            links,
+            connections,
             outflow: Outflow::default(),
             pulse: Pulse::default(),
             coordinators: Coordinators::load(disk.clone()),

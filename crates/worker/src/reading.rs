@@ -124,16 +124,16 @@ mod tests {
     use super::*;
     use crate::disk::Disk;
     use crate::store::{Draft, confirm};
-    use crate::transfer::Links;
+    use crate::transfer::Connections;
     use crate::{Budget, MEMORY_BYTES_MIN};
 
     #[tokio::test]
     async fn a_read_that_fails_loses_no_copy_but_has_it_checked_again() {
         let (data, (reporter, damage)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
         let (budget, disk) = (Budget::new(MEMORY_BYTES_MIN, 0, 1), Disk::new(data.path().into()));
-        let (links, runtime) =
-            (Links::new(Security::insecure(), None), tokio::runtime::Handle::current());
-        let node = Arc::new(Node::new(budget, disk.into(), None, links, reporter, runtime));
+        let (connections, runtime) =
+            (Connections::new(Security::insecure(), None), tokio::runtime::Handle::current());
+        let node = Arc::new(Node::new(budget, disk.into(), None, connections, reporter, runtime));
 
         let mut checksummer = Checksummer::new();
         checksummer.update(b"rows");

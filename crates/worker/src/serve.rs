@@ -33,13 +33,14 @@ pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
     loop {
         tokio::select! {
             connection = listener.accept() => {
-                let limit = if connection.role() == Role::Node { CONNECTIONS_MAX } else { CONNECTIONS_MAX - KEPT_FOR_NODES };
+                let kept = if connection.role() == Role::Node { 0 } else { KEPT_FOR_NODES };
+                let limit = CONNECTIONS_MAX - kept;
                 if conversations.len() >= limit {
                     tracing::warn!(role = %connection.role(), limit, "too many data connections");
                 } else if connection.purpose() == Purpose::Data {
                     let meter = Meter::default();
                     connection.attach_meter(meter.clone());
-                    node.links.cap(&connection);
+                    node.connections.cap(&connection);
                     conversations.spawn(Conversation { node: node.clone(), connection, meter }.run());
                 }
             }
@@ -58,8 +59,18 @@ struct Conversation {
     meter: Meter,
 }
 
-/// The outer error ends the connection. The inner one is the answer.
-type Served = Result<Result<(), Fault>, WireError>;
+/// Why a request was not served to its end.
+#[derive(Debug, thiserror::Error)]
+enum Stop {
+    /// This is the answer.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+    /// This ends the connection.
+    #[error(transparent)]
+    Wire(#[from] WireError),
+}
+
+type Served = Result<(), Stop>;
 
 impl Conversation {
     async fn run(mut self) -> Result<(), WireError> {
@@ -72,37 +83,35 @@ impl Conversation {
     }
 
     async fn answer(&mut self, request: DataRequest) -> Result<(), WireError> {
-        let end = match request {
+        let served = match request {
             DataRequest::Pull(pull) if self.connection.role() == Role::Node => {
-                self.pull(pull).await?
+                self.pull(pull).await
             }
-            DataRequest::Pull(_) => Err(Fault::Forbidden),
+            DataRequest::Pull(_) => Err(Fault::Forbidden.into()),
             DataRequest::Excerpt { location, facts, start, bytes } => {
-                self.excerpt(location, facts, start, bytes).await?
+                self.excerpt(location, facts, start, bytes).await
             }
             DataRequest::Read { location, facts, credit_bytes } => {
-                self.read(location, facts, credit_bytes).await?
+                self.read(location, facts, credit_bytes).await
             }
-            DataRequest::Sums { location, facts } => self.sums(location, facts).await?,
+            DataRequest::Sums { location, facts } => self.sums(location, facts).await,
             DataRequest::Chunk { location, facts, index } => {
-                self.chunk(location, facts, index).await?
+                self.chunk(location, facts, index).await
             }
             DataRequest::Write { segment, facts } => return self.write(segment, facts).await,
         };
-        self.end(end).await
+        match served {
+            Ok(()) => self.end(Ok(())).await,
+            Err(Stop::Fault(fault)) => self.end(Err(fault)).await,
+            Err(Stop::Wire(error)) => Err(error),
+        }
     }
 
     async fn pull(&mut self, pull: Pull) -> Served {
-        let mut next = match Encoder::new(self.node.clone(), &pull) {
-            Ok(encoder) => Some(encoder.encode()),
-            Err(fault) => return Ok(Err(fault)),
-        };
+        let mut next = Some(Encoder::new(self.node.clone(), &pull)?.encode());
         let (mut is_first, mut key_rows_sent) = (true, 0);
         while let Some(encoding) = next {
-            let mut batch = match encoding.await {
-                Ok(batch) => batch,
-                Err(fault) => return Ok(Err(fault)),
-            };
+            let mut batch = encoding.await?;
             if std::mem::take(&mut is_first) && batch.rest.is_none() {
                 self.await_outflow().await?;
             }
@@ -113,12 +122,8 @@ impl Conversation {
                 let (keys_only, bytes) = (content == Content::Keys, handle.bytes());
                 self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
                 let mut parts = handle.parts(&self.node);
-                loop {
-                    match parts.next().await {
-                        Ok(Some(part)) => self.queue_bytes(part).await?,
-                        Ok(None) => break,
-                        Err(fault) => return Ok(Err(fault)),
-                    }
+                while let Some(part) = parts.next().await? {
+                    self.queue_bytes(part).await?;
                 }
             }
             if batch.dropped.rows > 0 {
@@ -132,7 +137,7 @@ impl Conversation {
         if pull.wants_keys() {
             self.connection.queue(&Piece::KeyRows(key_rows_sent))?;
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
     /// A receiver says nothing more until it has its answer, unless it hangs up.
@@ -161,15 +166,12 @@ impl Conversation {
                 if reading.is_at_end() {
                     reading.verify(cancelled)?;
                 }
-                Ok((bytes, room, Some(reading).filter(|reading| !reading.is_at_end())))
+                Ok::<_, Fault>((bytes, room, Some(reading).filter(|reading| !reading.is_at_end())))
             })
         };
         let mut next = Some(step(None));
         while let Some(reading) = next {
-            let (bytes, _room, rest) = match reading.await {
-                Ok(read) => read,
-                Err(fault) => return Ok(Err(fault)),
-            };
+            let (bytes, _room, rest) = reading.await?;
             next = rest.map(|reading| step(Some(reading)));
             let mut bytes = Bytes::from(bytes);
             while !bytes.is_empty() {
@@ -182,7 +184,7 @@ impl Conversation {
                 self.queue_bytes(allowed).await?;
             }
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
     async fn excerpt(
@@ -194,14 +196,12 @@ impl Conversation {
     ) -> Served {
         let end = start.saturating_add(bytes.into());
         if end > facts.bytes || bytes as usize > PIECE_BYTES_MAX {
-            return Ok(Err(Fault::Forbidden));
+            return Err(Fault::Forbidden.into());
         }
         let node = self.node.clone();
         let read = move || Reading::open(node, location, facts)?.read_at(start..end);
-        match self.node.disk.streams.run(read).await {
-            Ok(bytes) => self.queue_bytes(bytes.into()).await.map(Ok),
-            Err(fault) => Ok(Err(fault)),
-        }
+        let bytes = self.node.disk.streams.run(read).await?;
+        Ok(self.queue_bytes(bytes.into()).await?)
     }
 
     /// Hashes a piece at a time, so that a large file holds no thread for long.
@@ -220,16 +220,13 @@ impl Conversation {
                     reading.read(READ_BYTES)?;
                 }
                 let sums = reading.is_at_end().then(|| reading.verify(cancelled)).transpose()?;
-                Ok((sums.map(|sums| node.sums.insert(sums)), Some(reading)))
+                Ok::<_, Fault>((sums.map(|sums| node.sums.insert(sums)), Some(reading)))
             });
-            (known, reading) = match step.await {
-                Ok(stepped) => stepped,
-                Err(fault) => return Ok(Err(fault)),
-            };
+            (known, reading) = step.await?;
             self.connection.queue(&Piece::Bytes(Bytes::new()))?;
             self.flush().await?;
         };
-        self.queue_bytes(sums.encode().into()).await.map(Ok)
+        Ok(self.queue_bytes(sums.encode().into()).await?)
     }
 
     /// The reader checks the chunk. It is checked here too, so that a damaged copy is made again.
@@ -253,13 +250,10 @@ impl Conversation {
                 Ok((bytes, room, start, checksummer))
             });
             let (bytes, _room);
-            (bytes, _room, start, checksummer) = match step.await {
-                Ok(stepped) => stepped,
-                Err(fault) => return Ok(Err(fault)),
-            };
+            (bytes, _room, start, checksummer) = step.await?;
             self.queue_bytes(bytes.into()).await?;
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
     /// A refusal is sent at once, but the upload is read to its end, since closing on unread bytes
@@ -291,7 +285,7 @@ impl Conversation {
         while !bytes.is_empty() {
             let piece = bytes.split_to(bytes.len().min(PIECE_BYTES_MAX));
             self.connection.queue(&Piece::Bytes(piece))?;
-            if self.connection.halves().0.queued_bytes() >= PIECE_BYTES_MAX / 2 {
+            if self.connection.queued_bytes() >= PIECE_BYTES_MAX / 2 {
                 self.flush().await?;
             }
         }

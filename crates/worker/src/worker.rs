@@ -17,7 +17,7 @@ use crate::disk::Disk;
 use crate::dispatch::Dispatcher;
 use crate::node::{Damage, Node};
 use crate::session::Sessions;
-use crate::transfer::Links;
+use crate::transfer::Connections;
 use crate::{Config, MEMORY_BYTES_MIN, WorkerError, serve, store};
 
 /// How long a stopping worker waits for its scratch to be cleared. The next start does the rest.
@@ -51,10 +51,11 @@ impl Worker {
             let (lock, free_bytes) = take_data_folder(&disk)?;
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
-            let links = Links::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
+            let connections =
+                Connections::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
             Ok::<_, WorkerError>((
                 lock,
-                Node::new(budget, disk, settings.input, links, reporter, runtime),
+                Node::new(budget, disk, settings.input, connections, reporter, runtime),
             ))
         });
         let (_data_lock, node) = opening.await?;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use lazyjoin_chronicle::{Chronicler, Gauge, Kind, Look, Sighting};
-use lazyjoin_model::{Address, Incarnation, JobId, Sides, Site, Timestamp, Traffic, WorkerId};
-use lazyjoin_protocol::client::{Phase, WorkerState, WorkerStatus};
+use lazyjoin_model::{
+    Address, Incarnation, JobId, Sides, Site, Timestamp, Traffic, WorkerId, WorkerState,
+};
+use lazyjoin_protocol::client::{Phase, WorkerStatus};
 use lazyjoin_protocol::overview::{Gist, JoinState, Overview, Story};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

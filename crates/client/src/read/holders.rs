@@ -5,9 +5,9 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use lazyjoin_model::{FileFacts, JobId, Location, Table, TableFile, WorkerId};
+use lazyjoin_model::{FileFacts, JobId, Location, Table, TableFile, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::{WorkerState, WorkerStatus};
+use lazyjoin_protocol::client::WorkerStatus;
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_rows::{CHUNK_BYTES, ChunkSums};
 use lazyjoin_wire::{Connection, Purpose, WireError};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Command;
 use lazyjoin_chronicle::{Chronicle, Chronicler, Gauge, Kind, Look, Sighting};
-use lazyjoin_model::{JobId, Roster, Timestamp, WorkerId};
+use lazyjoin_model::{Direction, JobId, Roster, Timestamp, WorkerId};
 use lazyjoin_placement::{Fleet, View};
-use lazyjoin_protocol::client::{Direction, Phase, Progress};
+use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
 
 use super::Join;

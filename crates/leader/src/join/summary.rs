@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{Phases, Summary, Traffic, WorkerId, WorkerShare};
+use lazyjoin_model::{Direction, Phases, Summary, Traffic, WorkerId, WorkerShare};
 use lazyjoin_placement::{Schedule, View};
-use lazyjoin_protocol::client::Direction;
 use lazyjoin_protocol::session::JobEvent;
 
 pub(crate) struct Figures {

@@ -1,7 +1,6 @@
 //! The estimate for one direction of one worker's link, and how each round of samples changes it.
 
-use lazyjoin_model::WorkerId;
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, WorkerId};
 
 use super::BLAME_BELOW;
 use crate::shares::CRAWLING;

@@ -18,8 +18,7 @@ mod lag;
 
 use std::time::Duration;
 
-use lazyjoin_model::{CROWD_WORKERS_MIN, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{CROWD_WORKERS_MIN, Direction, WorkerId};
 use lazyjoin_protocol::session::Flow;
 
 use crate::ByWorker;

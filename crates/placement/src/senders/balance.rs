@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::WorkerId;
-use lazyjoin_protocol::client::{Direction, WorkerState};
+use lazyjoin_model::{Direction, WorkerId, WorkerState};
 use lazyjoin_protocol::session::Computation;
 
 use super::{Senders, SplitState};

@@ -5,8 +5,9 @@
 //! who then counts as one more holder. The borrowed copy is a stored file of the job that no
 //! manifest names, and is deleted with the job's other orphans.
 
-use lazyjoin_model::{CROWD_WORKERS_MIN, Location, SegmentId, SplitId, WorkerId};
-use lazyjoin_protocol::client::{Direction, WorkerState};
+use lazyjoin_model::{
+    CROWD_WORKERS_MIN, Direction, Location, SegmentId, SplitId, WorkerId, WorkerState,
+};
 use lazyjoin_protocol::session::Order;
 
 use super::{Senders, SplitState};

@@ -20,10 +20,7 @@ impl Scope {
 
     /// All that claims inside `cover` pull.
     pub fn of(cover: Cover, extent: Extent, how: How) -> Scope {
-        let keys = Sides::from_fn(|side| {
-            let needs_all = extent.owns(cover, side.other()) && how.emits_alone(side.other());
-            extent.splits_read(if needs_all { extent.whole() } else { cover }, side)
-        });
+        let keys = Sides::from_fn(|side| extent.splits_keyed(cover, side, how));
         Scope { rows: Sides::from_fn(|side| extent.splits_read(cover, side)), keys }
     }
 

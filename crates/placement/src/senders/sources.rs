@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use lazyjoin_model::{KIB, WorkerId};
-use lazyjoin_protocol::client::Direction;
+use lazyjoin_model::{Direction, KIB, WorkerId};
 use lazyjoin_protocol::session::{JobOrder, Order, Sources};
 
 use super::{Senders, SplitState};

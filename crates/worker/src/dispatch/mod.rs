@@ -174,7 +174,7 @@ impl Dispatcher {
                 for (peer, address) in peers.iter() {
                     if self.roster.insert(*peer, address.clone()).is_some_and(|old| old != *address)
                     {
-                        self.node.links.forget(*peer);
+                        self.node.connections.forget(*peer);
                     }
                 }
             }
@@ -246,7 +246,7 @@ impl Dispatcher {
         let now = Instant::now();
         self.last_beat = now;
         self.node.pulse.beat(now, self.session.is_some());
-        self.node.links.close_old(now);
+        self.node.connections.close_old(now);
         let backlog = |events: &mpsc::Sender<Event>| events.max_capacity() - events.capacity();
         if self.session.as_ref().is_some_and(|events| backlog(events) > BACKLOG_MAX) {
             return;
@@ -260,7 +260,7 @@ impl Dispatcher {
                 pace_heard_at,
                 sent_at: now - self.epoch,
             }),
-            flows: self.node.links.take_flows(now),
+            flows: self.node.connections.take_flows(now),
             unreachable: self.pulling.unreachable(now),
             progress: self.pulling.progress().chain(self.copy_progress()).collect(),
             computing: computations().filter(|&(_, steps)| steps > 0).collect(),

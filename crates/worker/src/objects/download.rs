@@ -59,7 +59,7 @@ impl Download {
             let relay = async {
                 let mut pieces = pin!(bucket.read(&object, size, range).await?);
                 while let Some(piece) = pieces.try_next().await? {
-                    node.links.pay(piece.len(), 0).await;
+                    node.connections.pay(piece.len(), 0).await;
                     sender.send(Ok(piece)).await.ok();
                 }
                 Ok(())

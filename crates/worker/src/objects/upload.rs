@@ -66,7 +66,7 @@ async fn attempt(
         });
         async {
             let part = part.await?;
-            node.links.pay(0, part.len()).await;
+            node.connections.pay(0, part.len()).await;
             Ok(part)
         }
     };

@@ -108,8 +108,8 @@ impl Needs {
     pub fn new(claim: Claim, extent: Extent, how: How, me: WorkerId) -> Needs {
         let read = Sides::from_fn(|side| extent.splits_read(claim.cover, side));
         let waiting: Sides<Vec<bool>> = Sides::from_fn(|side| {
-            let all_keys = extent.owns(claim.cover, side.other()) && how.emits_alone(side.other());
-            (0..extent.splits[side]).map(|index| all_keys || read[side].contains(index)).collect()
+            let keyed = extent.splits_keyed(claim.cover, side, how);
+            (0..extent.splits[side]).map(|index| keyed.contains(index)).collect()
         });
         let wanted = waiting.map(|splits| splits.iter().filter(|&&wanted| wanted).count() as u32);
         Needs {

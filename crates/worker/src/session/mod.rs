@@ -129,12 +129,11 @@ impl Sessions {
         loop {
             let bytes = meter.bytes_read();
             let hopeless = SILENCE_HOPELESS + *pace.borrow() * PACES_HOPELESS;
-            let (spared, until) = match silence {
-                silence if silence < SILENCE_SUSPECT => (None, SILENCE_SUSPECT),
-                silence if silence < hopeless => (Some(Some(leader)), hopeless),
-                _ => (Some(None), Duration::MAX),
+            let (is_searching, except, until) = match silence {
+                silence if silence < SILENCE_SUSPECT => (false, None, SILENCE_SUSPECT),
+                silence if silence < hopeless => (true, Some(leader), hopeless),
+                _ => (true, None, Duration::MAX),
             };
-            let search = async { Some(self.search.find(spared?).await) };
             let watch = async {
                 while silence < until && meter.bytes_read() == bytes {
                     sleep(SILENCE_STEP).await;
@@ -142,7 +141,7 @@ impl Sessions {
                 }
             };
             tokio::select! {
-                Some(offer) = search => return offer.ok(),
+                offer = self.search.find(except), if is_searching => return offer.ok(),
                 () = watch => {}
             }
             if meter.bytes_read() > bytes {

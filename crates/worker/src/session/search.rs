@@ -19,7 +19,7 @@ use crate::node::Node;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// The wait for a greeting, which grows by this much after each that never came.
-const PATIENCE_STEP: Duration = Duration::from_secs(2);
+const WAIT_STEP: Duration = Duration::from_secs(2);
 /// How many leaders that are named in hints, but not on the command line, one search follows.
 const HINTS_MAX: usize = 8;
 
@@ -45,7 +45,7 @@ struct Probe {
     address: Address,
     /// Kept while the coordinator keeps it, which spares it a handshake for every hello.
     connection: Option<Connection>,
-    patience: Duration,
+    wait: Duration,
 }
 
 enum Reply {
@@ -57,16 +57,16 @@ enum Reply {
 }
 
 impl Search {
-    /// Says nothing to `spared`, for whom a hello would end the session that it has. Fails only
+    /// Says nothing to `except`, for whom a hello would end the session that it has. Fails only
     /// if the worker has been retired, or has never had a session and every coordinator refuses it.
-    pub async fn find(&self, spared: Option<&Address>) -> Result<Welcome, WorkerError> {
+    pub async fn find(&self, except: Option<&Address>) -> Result<Welcome, WorkerError> {
         let began = Instant::now();
         let probe = |address, pause| {
-            self.probe(Probe { address, connection: None, patience: PATIENCE_STEP }, pause)
+            self.probe(Probe { address, connection: None, wait: WAIT_STEP }, pause)
         };
         let named = self.node.coordinators.named();
         let listed =
-            self.coordinators.iter().chain(&named).filter(|&address| Some(address) != spared);
+            self.coordinators.iter().chain(&named).filter(|&address| Some(address) != except);
         let mut refusals: BTreeMap<_, _> = listed.map(|address| (address.clone(), None)).collect();
         let mut probes: FuturesUnordered<_> =
             refusals.keys().map(|address| probe(address.clone(), Duration::ZERO)).collect();
@@ -75,9 +75,9 @@ impl Search {
             let pause = pause.mul_f64(rand::random_range(0.5..1.5));
             match reply {
                 Reply::Welcome(welcome) => return Ok(*welcome),
-                // A hint may be another spelling of a coordinator that is spared or being asked.
+                // A hint may be another spelling of a coordinator that is left out or being asked.
                 Reply::Hint(leader)
-                    if spared.is_none()
+                    if except.is_none()
                         && !refusals.contains_key(&leader)
                         && refusals.len() < self.coordinators.len() + named.len() + HINTS_MAX =>
                 {
@@ -102,12 +102,12 @@ impl Search {
 
     async fn probe(&self, mut probe: Probe, pause: Duration) -> (Probe, Reply) {
         sleep(pause).await;
-        let reply = match timeout(probe.patience, self.greet(&mut probe)).await {
+        let reply = match timeout(probe.wait, self.greet(&mut probe)).await {
             Ok(Ok((greeting, connection))) => self.judge(greeting, connection, &mut probe),
             Ok(Err(error)) if error.is_misconfiguration() => Reply::Refusal(error.to_string()),
             Ok(Err(_)) => Reply::Nothing,
             Err(_) => {
-                probe.patience = (probe.patience + PATIENCE_STEP).min(CONNECT_TIMEOUT);
+                probe.wait = (probe.wait + WAIT_STEP).min(CONNECT_TIMEOUT);
                 Reply::Nothing
             }
         };

@@ -79,7 +79,7 @@ pub async fn borrow(
 }
 
 async fn excerpt(node: &Node, lender: &Peer, request: &DataRequest) -> Result<Vec<u8>, Setback> {
-    let mut exchange = node.links.ask(lender, Meter::default(), request).await?;
+    let mut exchange = node.connections.ask(lender, Meter::default(), request).await?;
     match exchange.next().await? {
         Some(Piece::Bytes(bytes)) if exchange.next().await?.is_none() => Ok(bytes.into()),
         _ => Err(Setback::Broken("an excerpt did not come as one piece".into())),

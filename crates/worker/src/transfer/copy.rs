@@ -43,7 +43,7 @@ pub async fn copy(
     let mut credit = Credit::new(facts.bytes, Instant::now());
     let (location, credit_bytes) = (Location::Store(segment), credit.grant().unwrap_or(0));
     let request = DataRequest::Read { location, facts, credit_bytes };
-    let mut exchange = node.links.ask(&peer, meter, &request).await?;
+    let mut exchange = node.connections.ask(&peer, meter, &request).await?;
     let mut arrival = Arrival::new(node.clone(), segment, facts);
     while let Some(piece) = exchange.next().await? {
         let Piece::Bytes(bytes) = piece else {

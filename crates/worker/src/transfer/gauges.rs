@@ -8,11 +8,11 @@ use lazyjoin_model::{CROWD_WORKERS_MIN, WorkerId};
 use lazyjoin_protocol::session::Flow;
 use lazyjoin_wire::Meter;
 
-const PATIENCE_MIN: Duration = Duration::from_secs(4);
-const PATIENCE_MAX: Duration = Duration::from_secs(20);
+const SILENCE_MIN: Duration = Duration::from_secs(4);
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// With many receivers, the line at a slow sender is long. If they all gave up and dialled again,
 /// their handshakes alone would fill its link.
-const PATIENCE_PER_PEER: Duration = Duration::from_millis(200);
+const SILENCE_PER_PEER: Duration = Duration::from_millis(200);
 /// Fewer transfers than this say nothing about this worker's own link.
 const WITNESSES_MIN: usize = 3;
 
@@ -87,8 +87,8 @@ impl Gauges {
         silences.sort();
         let median = silences.get(silences.len() / 2).filter(|_| silences.len() >= WITNESSES_MIN);
         let usual = self.usual_silence.max(median.copied().unwrap_or_default());
-        let line = PATIENCE_PER_PEER * peers.saturating_sub(CROWD_WORKERS_MIN) as u32;
-        silence >= (PATIENCE_MIN.saturating_mul(1 + strikes) + 4 * usual + line).min(PATIENCE_MAX)
+        let line = SILENCE_PER_PEER * peers.saturating_sub(CROWD_WORKERS_MIN) as u32;
+        silence >= (SILENCE_MIN.saturating_mul(1 + strikes) + 4 * usual + line).min(SILENCE_MAX)
     }
 
     /// The flows since the last call.
@@ -160,6 +160,6 @@ mod tests {
             assert!(!gauges.is_stalled(other, SECOND, 0, 4));
         }
         assert!(!gauges.is_stalled(ours, 5 * SECOND, 0, 4));
-        assert!(gauges.is_stalled(ours, PATIENCE_MAX, 9, 4));
+        assert!(gauges.is_stalled(ours, SILENCE_MAX, 9, 4));
     }
 }

@@ -1,17 +1,17 @@
 //! What this worker fetches from others: the blocks of its claims, copies of segments, and loans.
 
 mod borrow;
+mod connections;
 mod copy;
 mod credit;
 mod gauges;
-mod links;
 mod pull;
 
 use lazyjoin_protocol::Fault;
 
 pub use borrow::borrow;
+pub use connections::{Connections, IDLE_MAX, Peer};
 pub use copy::{Arrival, copy};
-pub use links::{IDLE_MAX, Links, Peer};
 pub use pull::{Delivery, pull};
 
 /// Why a transfer failed, by who is to blame.

@@ -40,7 +40,7 @@ pub async fn pull(
     match &peer {
         Some(peer) => {
             let request = DataRequest::Pull(pull.clone());
-            let mut exchange = node.links.ask(peer, meter, &request).await?;
+            let mut exchange = node.connections.ask(peer, meter, &request).await?;
             first_byte = Some(began.elapsed());
             while let Some(piece) = exchange.next().await? {
                 match (piece, &mut dropped) {

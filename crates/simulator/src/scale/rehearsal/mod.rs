@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lazyjoin_client::Client;
-use lazyjoin_model::{JobRequest, MIB, Summary};
-use lazyjoin_protocol::client::WorkerState;
+use lazyjoin_model::{JobRequest, MIB, Summary, WorkerState};
 use lazyjoin_testbed::Workdir;
 use lazyjoin_wire::{Role, Security};
 use tokio::task::JoinSet;

@@ -21,7 +21,7 @@ const IDLE_CONNECTIONS_MAX: usize = 1100;
 /// Silence is counted in these steps and not by the clock, so a paused worker blames nobody.
 const SILENCE_STEP: Duration = Duration::from_millis(500);
 
-pub struct Links {
+pub struct Connections {
     security: Security,
     cap: Option<Cap>,
     /// The most recently used is last.
@@ -59,7 +59,7 @@ pub struct Exchange<'a> {
 }
 
 struct Watch<'a> {
-    links: &'a Links,
+    connections: &'a Connections,
     peer: &'a Peer,
     meter: Meter,
     transfer: u64,
@@ -67,9 +67,9 @@ struct Watch<'a> {
     ended_well: bool,
 }
 
-impl Links {
-    pub fn new(security: Security, cap: Option<Cap>) -> Links {
-        Links { security, cap, idle: Mutex::default(), gauges: Mutex::default() }
+impl Connections {
+    pub fn new(security: Security, cap: Option<Cap>) -> Connections {
+        Connections { security, cap, idle: Mutex::default(), gauges: Mutex::default() }
     }
 
     /// Sends `request`, and returns once the answer has begun. `meter` counts what arrives.
@@ -100,7 +100,7 @@ impl Links {
         };
         let meter = meter.clone();
         let mut watch =
-            Watch { links: self, peer, meter, transfer, waiting: false, ended_well: false };
+            Watch { connections: self, peer, meter, transfer, waiting: false, ended_well: false };
         let (first, connection) = watch.wait(asking).await?;
         Ok(Exchange { watch, connection: Some(connection), first: Some(first), has_granted: false })
     }
@@ -168,7 +168,7 @@ impl Exchange<'_> {
         if let Some(connection) =
             self.connection.take().filter(|_| outcome.is_ok() || !self.has_granted)
         {
-            self.watch.links.keep_idle(self.watch.peer.id, connection);
+            self.watch.connections.keep_idle(self.watch.peer.id, connection);
         }
         outcome.map(|()| None).map_err(Setback::Refused)
     }
@@ -196,7 +196,7 @@ impl Watch<'_> {
             }
             let heard = self.meter.bytes_read() > before;
             silence = if heard { Duration::ZERO } else { silence + SILENCE_STEP };
-            if lock(&self.links.gauges).is_stalled(
+            if lock(&self.connections.gauges).is_stalled(
                 self.transfer,
                 silence,
                 self.peer.strikes,
@@ -207,13 +207,13 @@ impl Watch<'_> {
         };
         self.set_waiting(false);
         outcome.map_err(|reason| {
-            self.links.close_idle(|idle| idle.peer == self.peer.id);
+            self.connections.close_idle(|idle| idle.peer == self.peer.id);
             Setback::Broken(reason)
         })
     }
 
     fn set_waiting(&mut self, waiting: bool) {
-        let (mut gauges, Peer { id, weight, .. }) = (lock(&self.links.gauges), self.peer);
+        let (mut gauges, Peer { id, weight, .. }) = (lock(&self.connections.gauges), self.peer);
         let waiting = waiting && *weight > 0.0;
         match (std::mem::replace(&mut self.waiting, waiting), waiting) {
             (false, true) => gauges.start_waiting(*id, *weight, Instant::now()),
@@ -226,6 +226,6 @@ impl Watch<'_> {
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
         self.set_waiting(false);
-        lock(&self.links.gauges).end(self.transfer, self.ended_well);
+        lock(&self.connections.gauges).end(self.transfer, self.ended_well);
     }
 }

@@ -15,7 +15,7 @@ use crate::{Cluster, Leader};
 /// More joins at once would only divide the same links and memory further. The rest wait.
 const JOINS_MAX: usize = 4;
 
-pub(crate) enum Run {
+pub(crate) enum Active {
     /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
     /// can get a tombstone.
     Unlogged {
@@ -33,9 +33,9 @@ pub(crate) enum Run {
     Publishing(Publishing),
 }
 
-impl Run {
+impl Active {
     pub fn as_join(&mut self) -> Option<&mut Join> {
-        if let Run::Join(join) = self { Some(join) } else { None }
+        if let Active::Join(join) = self { Some(join) } else { None }
     }
 
     pub fn answer(
@@ -46,15 +46,17 @@ impl Run {
         cluster: &mut Cluster,
     ) {
         match (self, subject) {
-            (Run::Join(join), Subject::Copies(at)) => join.confirmed(worker, at, answer, cluster),
-            (Run::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
-            (Run::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
-            (Run::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
-            (Run::Vetting(vetting), Subject::Vetting) => vetting.answer(worker, answer, cluster),
-            (Run::Join(join), Subject::Inspection(_)) => {
+            (Active::Join(join), Subject::Copies(at)) => {
+                join.confirmed(worker, at, answer, cluster)
+            }
+            (Active::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
+            (Active::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
+            (Active::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
+            (Active::Vetting(vetting), Subject::Vetting) => vetting.answer(worker, answer, cluster),
+            (Active::Join(join), Subject::Inspection(_)) => {
                 join.inspected(worker, subject, answer, cluster)
             }
-            (Run::Publishing(it), Subject::Publication) => it.answer(worker, answer, cluster),
+            (Active::Publishing(it), Subject::Publication) => it.answer(worker, answer, cluster),
             // Another worker was quicker, and the job has moved on.
             (_, Subject::Vetting | Subject::Inspection(_)) => {}
             _ => unreachable!("a job asks only its own kind of question"),
@@ -63,13 +65,13 @@ impl Run {
 
     fn review(&mut self, cluster: &mut Cluster) {
         match self {
-            Run::Unlogged { .. } | Run::Queued => {}
-            Run::Join(join) => join.review(cluster),
-            Run::Attach(attach) => attach.review(cluster),
-            Run::Load(load) => load.review(cluster),
-            Run::Listing(listing) => listing.review(cluster),
-            Run::Vetting(vetting) => vetting.review(cluster),
-            Run::Publishing(publishing) => publishing.review(cluster),
+            Active::Unlogged { .. } | Active::Queued => {}
+            Active::Join(join) => join.review(cluster),
+            Active::Attach(attach) => attach.review(cluster),
+            Active::Load(load) => load.review(cluster),
+            Active::Listing(listing) => listing.review(cluster),
+            Active::Vetting(vetting) => vetting.review(cluster),
+            Active::Publishing(publishing) => publishing.review(cluster),
         }
     }
 }
@@ -87,19 +89,20 @@ impl Leader {
 
     fn stop_ended(&mut self) {
         let jobs = self.cluster.catalog().jobs();
-        let ended = Vec::from_iter(self.runs.extract_if(.., |&job, _| jobs.running(job).is_none()));
+        let ended =
+            Vec::from_iter(self.active.extract_if(.., |&job, _| jobs.running(job).is_none()));
         if !ended.is_empty() {
             ended.into_iter().for_each(|(job, run)| self.stop(job, run));
             self.review_polls();
         }
     }
 
-    fn stop(&mut self, job: JobId, mut run: Run) {
+    fn stop(&mut self, job: JobId, mut run: Active) {
         let name = run.as_join().map(|join| join.name.as_str());
         tracing::info!(%job, name, "a job has ended");
-        if let Run::Join(join) = &mut run {
+        if let Active::Join(join) = &mut run {
             join.close(&mut self.cluster);
-            for rival in self.runs.values_mut().filter_map(Run::as_join) {
+            for rival in self.active.values_mut().filter_map(Active::as_join) {
                 rival.schedule.note_rival_ended();
             }
         }
@@ -112,14 +115,14 @@ impl Leader {
 
     /// Takes the joins into S3 from one stage to the next.
     fn move_on(&mut self) {
-        for (&job, run) in &mut self.runs {
-            if matches!(run, Run::Vetting(vetting) if vetting.is_passed) {
-                *run = Run::Queued;
-            } else if let Run::Join(join) = run
+        for (&job, run) in &mut self.active {
+            if matches!(run, Active::Vetting(vetting) if vetting.is_passed) {
+                *run = Active::Queued;
+            } else if let Active::Join(join) = run
                 && let Some(intent) = self.cluster.catalog().jobs().intent(job)
             {
                 join.close(&mut self.cluster);
-                *run = Run::Publishing(Publishing::new(job, intent, &self.cluster));
+                *run = Active::Publishing(Publishing::new(job, intent, &self.cluster));
             }
         }
     }
@@ -129,52 +132,52 @@ impl Leader {
         let running = self.cluster.catalog().jobs().all_running();
         for job in Vec::from_iter(running.iter().map(|job| job.id)) {
             // A job from an earlier term is logged already.
-            let is_new = match *self.runs.entry(job).or_insert(Run::Queued) {
-                Run::Unlogged { sequence } if self.cluster.log.is_logged(sequence) => true,
-                Run::Queued => false,
+            let is_new = match *self.active.entry(job).or_insert(Active::Queued) {
+                Active::Unlogged { sequence } if self.cluster.log.is_logged(sequence) => true,
+                Active::Queued => false,
                 _ => continue,
             };
             if let Some(mut run) = self.start(job, is_new) {
                 if !self.is_gathering() {
                     run.review(&mut self.cluster);
                 }
-                self.runs.insert(job, run);
+                self.active.insert(job, run);
                 has_started = true;
             }
         }
         has_started
     }
 
-    fn start(&mut self, job: JobId, is_new: bool) -> Option<Run> {
-        let joins = self.runs.values().filter(|run| matches!(run, Run::Join(_))).count();
+    fn start(&mut self, job: JobId, is_new: bool) -> Option<Active> {
+        let joins = self.active.values().filter(|run| matches!(run, Active::Join(_))).count();
         let request = &self.cluster.catalog().jobs().running(job)?.request;
         let watch = Watch::new(job, request.patience, self.cluster.fleet.now());
         if let Some(intent) = self.cluster.catalog().jobs().intent(job) {
-            return Some(Run::Publishing(Publishing::new(job, intent, &self.cluster)));
+            return Some(Active::Publishing(Publishing::new(job, intent, &self.cluster)));
         }
         // Workers would drop what they have of an older join while it was vetted.
         if let Some(table) = request.destination().filter(|_| is_new) {
-            return Some(Run::Vetting(Vetting::new(job, table, watch)));
+            return Some(Active::Vetting(Vetting::new(job, table, watch)));
         }
         Some(match &request.work {
             Work::Attach { folder, .. } if let Ok(folder) = Url::parse(folder) => {
-                Run::Listing(Listing::new(job, folder, watch))
+                Active::Listing(Listing::new(job, folder, watch))
             }
             Work::Join(_) if joins >= JOINS_MAX => return None,
             Work::Join(join) => {
                 let policy = join.policy;
-                Run::Join(Box::new(Join::start(job, policy, watch, &mut self.cluster)))
+                Active::Join(Box::new(Join::start(job, policy, watch, &mut self.cluster)))
             }
             Work::Attach { folder, allows_absent } => {
-                Run::Attach(Attach::new(job, folder.clone(), *allows_absent, watch))
+                Active::Attach(Attach::new(job, folder.clone(), *allows_absent, watch))
             }
-            Work::Load => Run::Load(Load::new(job, watch)),
+            Work::Load => Active::Load(Load::new(job, watch)),
         })
     }
 
-    pub(crate) fn review_runs(&mut self) {
+    pub(crate) fn review_active(&mut self) {
         if !self.is_gathering() || self.gathering.has_ended() {
-            for run in self.runs.values_mut() {
+            for run in self.active.values_mut() {
                 run.review(&mut self.cluster);
             }
         }
@@ -183,7 +186,7 @@ impl Leader {
     pub(crate) fn adopt(&mut self, worker: WorkerId, holdings: Holdings) {
         self.follow_catalog();
         let mut held = holdings.jobs;
-        for (&job, run) in &mut self.runs {
+        for (&job, run) in &mut self.active {
             if let Some(join) = run.as_join() {
                 let holdings = held.extract_if(.., |holdings| holdings.job == job).next();
                 join.adopt(worker, holdings, &mut self.cluster);
