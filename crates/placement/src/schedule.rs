@@ -304,6 +304,10 @@ impl Schedule {
         if self.senders.is_scanned() {
             self.shares.memory_filled(view.fleet);
         }
+        // No claim can be fetched until this is announced, and one that is fetched is not cut.
+        if is_last {
+            self.recut_outgrown(out);
+        }
         if is_due || is_last {
             self.announce(view, out);
             self.bind_all(view, out);

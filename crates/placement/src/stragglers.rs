@@ -297,7 +297,7 @@ impl Schedule {
     }
 
     /// A key can turn hot after its partition was bound.
-    fn recut_outgrown(&mut self, out: &mut Vec<Step>) {
+    pub(crate) fn recut_outgrown(&mut self, out: &mut Vec<Step>) {
         let outgrown = self.claims.all().filter(|open| {
             let expected = self.outlook.claim_bytes.max(open.claim.bytes as f64);
             open.is_fetching() && self.sizes.bytes(open.claim.cover) > OUTGROWN * expected
