@@ -130,6 +130,8 @@ Of the first 20,000, only seed 600000605 failed after that was mended. It has tw
 every split and could finish alone. But a worker that can reach none of the first sources besides itself never says that it is hungry, so the join
 failed as stuck. With two copies it could not have finished in any case. The seed passes since links are judged differently, but the cause is open.
 Seed 600001751 now fails, and looks the same: of two workers, one has a failing disk, and the sound one stops saying that it is hungry.
+Seed 600012336 showed a cause. The only worker left had a claim of a doomed job, whose sender was gone. With no healthy sender it asked
+for a claim only while it had none at all, so a second job, which it could have done alone, got none. It now asks for any job of which it has none.
 
 ## Full size
 

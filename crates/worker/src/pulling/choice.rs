@@ -112,7 +112,7 @@ impl Pulling {
 
     pub(super) fn hungry_job(&self) -> Option<JobId> {
         let mut jobs = self.jobs.iter().filter(|(_, job)| job.may_say_hungry).map(|(&id, _)| id);
-        jobs.find(|&job| self.has_room(job)).filter(|_| self.is_running_short())
+        jobs.find(|&job| self.has_room(job) && self.is_running_short(job))
     }
 
     fn has_room(&self, job: JobId) -> bool {
@@ -136,7 +136,7 @@ impl Pulling {
 
     /// Whether too few good pulls are in flight or ready. A backlog at one peer does not count,
     /// since it cannot fill the link.
-    fn is_running_short(&self) -> bool {
+    fn is_running_short(&self, job: JobId) -> bool {
         let load = self.load();
         let is_alone = load.senders == 0;
         let enough =
@@ -152,7 +152,8 @@ impl Pulling {
             *count <= load.per_peer(enough) && self.is_healthy(peer)
         });
         // A claim may be fetched from a second source when no first one answers.
-        (is_alone || load.healthy > 0 || self.claims.is_empty()) && supply.nth(enough - 1).is_none()
+        let has_none = self.claims.iter().all(|needs| needs.claim.id.job != job);
+        (is_alone || load.healthy > 0 || has_none) && supply.nth(enough - 1).is_none()
     }
 
     fn load(&self) -> Load {
