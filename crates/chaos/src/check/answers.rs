@@ -56,8 +56,10 @@ pub fn traffic_bytes(call: &Call) -> Option<(u64, u64)> {
     Some((scanned, call.answer["shuffled_bytes"].as_u64()?))
 }
 
+/// A stream's is one level down.
 pub fn error(call: &Call) -> &str {
-    call.answer["error"].as_str().unwrap_or_default()
+    let error = &call.answer["error"];
+    error.as_str().or(error["error"].as_str()).unwrap_or_default()
 }
 
 /// `None` unless the call is a `tables` that succeeded.
