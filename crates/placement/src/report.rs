@@ -70,7 +70,8 @@ impl Schedule {
             contested.remove(cover);
         }
         let alone = alone.into_iter().map(|open| steps(open) * open.claim.cover.cells() as f64);
-        done + alone.chain(repairs).sum::<f64>()
+        // A scan for a later window adds nothing to the ledger, and no claim may be open to show it.
+        done + alone.chain(repairs).sum::<f64>() + self.senders.scanned_fraction()
     }
 
     pub fn progress(&self, view: View) -> Progress {

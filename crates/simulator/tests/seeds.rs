@@ -68,6 +68,7 @@ fn seeds_that_once_found_a_defect_pass() {
     let bisects_in_vain = 1_000_002_813;
     let loses_claims_behind_the_window = 1_000_007_176;
     let is_shut_out_by_a_doomed_job = 600_012_336;
+    let rescans_with_no_claim_open = 1_000_007_655;
     let rescans_onto_a_full_disk = 1_000_003_213;
     let retires_through_a_busy_holder = 500_017_078;
     let has_its_table_in_one_split = 1_000_006_271;
@@ -83,6 +84,7 @@ fn seeds_that_once_found_a_defect_pass() {
         bisects_in_vain,
         loses_claims_behind_the_window,
         is_shut_out_by_a_doomed_job,
+        rescans_with_no_claim_open,
         rescans_onto_a_full_disk,
         retires_through_a_busy_holder,
     ] {
