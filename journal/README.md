@@ -19,6 +19,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 ## Slow links
 
 - [Telling which link is slow](judging-links.md)
+- [A witness for slow links: the lag of a link's own queue](lag.md)
 - [Binding claims and copies late](binding.md)
 - [Choosing the next pull](pulling.md)
 - [Crowds: when every pull is tiny](crowds.md)

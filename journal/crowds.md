@@ -56,6 +56,28 @@ Two delay-based controls on one link compete, and the one that tolerates less de
 
 The last cure has a price: in a crowd on links under 8 Mbit/s, a swamped link that recovers goes unused for those five minutes.
 
+## A second look
+
+The cures above left `late` at 1.50 times calm, and 1,000 workers did not finish. The excuses in the first, second and last rows of that table are gone:
+slow links in a crowd are now found by their [lag](lag.md), and a *choked* worker gets no work for ten minutes. These are single runs again.
+
+| Fault | Seen as | Cure |
+|---|---|---|
+| A slow worker that was not yet found had the least to send, so it was chosen to borrow six files. | `slow-both` not done in 200 s | A borrower is a link that has been seen to be fast, and takes one file. |
+| One holder lent two large files while their other holders idled. | the last loan took 66 s | A file comes from all of its holders at once, 16 KB at a time. `slow-both` then took 105 s. |
+| After a link slows, its queue is 20 s long, and TCP backs off. A loan waited for one such connection. | `late` in 137 s | Idle connections race the stuck one, and a failure does not retire it. 114 s. |
+| A choked worker went on sending its segments, beside its loans. | copies of 40 s | It loses every claim at once. |
+| A home was claimed in two or three pieces, each with a pull from every sender. | three pulls in ten brought almost nothing | A piece must be worth eight times that overhead. |
+| Keepalives on 2,000 idle connections. | 5% of each link of the 1,000, which is half of a slow one | Data connections end by themselves, so they are probed only after 15 minutes. |
+| Everyone pulled from the first few senders to finish a scan. | on 1,000, eight sound senders choked in the first 15 s | Tiny claims are bound once nine tenths of the scan is done. No sound link was then choked. |
+
+What is left at 1,000 is size. A worker has only three or four claims, of a minute each. A key with 0.05% of the rows makes one claim three times as large, and no
+scan can see that: a split has about one row in each partition. So the links are 85% full for 300 s, and then a few dozen claims take two minutes more. The keys sampled for homes could
+show such partitions. And 44% of the bytes on the links are beyond what the limit counts: handshakes, requests, and blocks of forty rows that compress badly.
+
+We weighed relaying through a second worker, which would make the pulls thirty times as large. It doubles the shuffle, and a relay is a new kind of source, with its own failures.
+At full size pulls are megabytes, so it would serve only the testbed. We did not build it.
+
 ## Wrong guesses
 
 - *More pulls in flight would hide the round trips.* They lengthened the queues, and more links were misjudged.

@@ -23,6 +23,8 @@ what a cluster with too few cores looks like.
 | 7 | Do not time pulls that hold only the small table's rows. | Those last one round trip whatever the link. They had rated healthy receivers at 2%, and kept them there. |
 | 8 | Step 6 counts only flows that got less than their other ends offered. | At full size it had blamed half of the receivers for [waiting on slow senders](slow-senders.md). |
 
+On a hundred workers these rules still convicted a third of the sound links. [Lag](lag.md) cured that.
+
 ## A slow inbound link looks slow outbound
 
 Requests and acknowledgements for what a worker sends wait in its inbound queue, half a second at a tenth of the

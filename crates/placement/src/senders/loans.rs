@@ -85,8 +85,11 @@ impl Senders {
             let (file, loan) = (state.file(view), self.loans.get(&at).copied().unwrap_or_default());
             let holders = || state.holders(view).filter(|&holder| is_there(holder));
             let file_bytes = file.facts.bytes as f64;
+            // A choked link that a crowd asks for rows delivers almost none, however few are left.
+            let is_worth_it = file_bytes < left * (claims * PULL_OVERHEAD_BYTES + file_bytes)
+                || (left > 0.0 && holders().all(|it| fleet.links().is_choked(it)));
             let is_wanted = matches!(loan, Loan { stage: Stage::Ended, tries: ..TRIES_MAX })
-                && file_bytes < left * (claims * PULL_OVERHEAD_BYTES + file_bytes)
+                && is_worth_it
                 && state.split.part.count == 1
                 && !matches!(file.location, Location::Object(_))
                 && holders().next().is_some()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use lazyjoin_model::{Direction, KIB, WorkerId};
+use lazyjoin_model::{Direction, KIB, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{JobOrder, Order, Sources};
 
 use super::{Senders, SplitState};
@@ -12,13 +12,8 @@ use crate::{ByWorker, Shares, Step, View};
 
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
-        let is_on_loan = self.is_on_loan(at);
+        let is_shunned = self.is_on_loan(at) || self.splits[at].would_swamp(view, shares);
         let state = &mut self.splits[at];
-        let is_choked = |&it: &WorkerId| !shares.are_fixed() && view.fleet.links().is_choked(it);
-        // Pulls would only swamp it, for the moment that it takes another holder to scan the split.
-        let is_shunned = is_on_loan
-            || (state.scanned_by.iter().all(is_choked)
-                && state.assignee.is_some_and(|it| !is_choked(&it)));
         if state.scanned_by.len() <= 1 && state.scanned_by == state.sources && !is_shunned {
             return;
         }
@@ -92,5 +87,17 @@ impl Senders {
             cut_off.extend(found);
         }
         cut_off
+    }
+}
+
+impl SplitState {
+    /// Whether all who have scanned it are choked, and it is better to wait than to ask them. Either
+    /// another holder is about to scan it, or they have been swamped into silence. They would stay
+    /// so for as long as the crowd went on dialling.
+    fn would_swamp(&self, view: View, shares: &Shares) -> bool {
+        let is_choked = |&worker: &WorkerId| view.fleet.links().is_choked(worker);
+        let is_down = |&worker: &WorkerId| view.fleet.state(worker) == WorkerState::Down;
+        let has_heir = !shares.are_fixed() && self.assignee.is_some_and(|it| !is_choked(&it));
+        self.scanned_by.iter().all(is_choked) && (has_heir || self.scanned_by.iter().all(is_down))
     }
 }
