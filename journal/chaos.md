@@ -195,3 +195,36 @@ among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish 
   It applied in 16 of the 4,000 seeds, and none needed it.
 
 The whole of `chaos run --seed 8 --parallel 14` was then run once more at 82d8a4a, by that change's author and beside the test suite: 1,513 joins, and no violation.
+
+## The audit of release 0.1
+
+A new list of promises was drawn from the README and the pages in `docs/`, and then held against [the old one](../docs/audit.md). The largest gap was of size, and not of kind.
+No fault met a crowd while it lent a file. Replacing a coordinator, streaming, founding and the rule for folders had only scripted tests. Two series were added, and no old series was changed.
+
+A crowd is 40 workers at 4 Mbit/s, of whom a new fifth crawls in each round. The strikes follow the leader's log, as those on hot keys do. In the last run 136 of 161 joins ordered a loan.
+The new series found no defect, in over 1,500 joins and 100 foundings.
+
+### Each new check can fail
+
+| Bug planted in the engine | Caught as |
+|---|---|
+| `cat` ends a short stream well | 2 and 5 |
+| `attach` does not know unfinished files | 8 |
+| No manifest is stored | 28 |
+| `replace-coordinator` reports success and asks nobody | 54 |
+| A loan on its way never ends | 8 and 10 |
+
+The first and the last are kept in `planted/`. Our first bug for loans was **missed**, in two runs: it only kept a review from ending the loan of a dead borrower.
+A borrower that returns has its loans recalled anyway. Under the two strikes that lasted, the joins still committed, in up to 95 s. We did not trace how.
+So the series catches a loan that hangs a job, and not one that only delays it.
+
+### What the simulator found
+
+- **600012336.** [A stuck claim of one job shut out another](simulator.md#segments-that-are-accepted-at-once). Mended.
+- **1000007655.** A scan for a later window enters no totals in the ledger. It counted as progress only through the claims that it fed, or if one split took a fifth of the patience.
+  Here no claim was open, and one worker did short scans for two jobs in turn. The job failed 120 s after its last long scan. A crowd with short scratch would be exposed too,
+  since it binds nothing until nine tenths are scanned. The scanned part is now among a job's steps, where it counts only while it sets records.
+- **1000007964, open.** Each scan of the only copy takes 89 s and ends in a disk error. Another split's totals came in the same tick as the first error, but before it.
+  That most likely wiped the scan's mark, so that the second try [counted again](patience.md#a-failed-scan-that-counted-twice), and the failure would come one scan late.
+  Keeping the marks of all running scans would cure it, but might fail a sound job whose worker restarts. It was left.
+- **1000010071, open.** Three jobs share 350 KB of scratch a worker, and their [windows](patience.md#windows-that-crawl) fall to one or two partitions. It was not traced further.
