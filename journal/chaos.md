@@ -202,7 +202,7 @@ A new list of promises was drawn from the README and the pages in `docs/`, and t
 No fault met a crowd while it lent a file. Replacing a coordinator, streaming, founding and the rule for folders had only scripted tests. Two series were added, and no old series was changed.
 
 A crowd is 40 workers at 4 Mbit/s, of whom a new fifth crawls in each round. The strikes follow the leader's log, as those on hot keys do. In the last run 136 of 161 joins ordered a loan.
-The new series found no defect, in over 1,500 joins and 100 foundings.
+Up to 81d4938 the new series found no defect, in over 1,500 joins and 100 foundings. On eff4aff [one round in a crowd was too slow](../docs/audit.md#after-one-more-change), and that is open.
 
 ### Each new check can fail
 
