@@ -201,6 +201,7 @@ impl Conversation {
         let node = self.node.clone();
         let read = move || Reading::open(node, location, facts)?.read_at(start..end);
         let bytes = self.node.disk.streams.run(read).await?;
+        self.await_outflow().await?;
         Ok(self.queue_bytes(bytes.into()).await?)
     }
 

@@ -13,10 +13,13 @@ use super::Dispatcher;
 use super::tasks::{Done, Task};
 use crate::pulling::Outcome;
 use crate::traffic::Receipt;
-use crate::transfer::{self, Setback};
+use crate::transfer::{self, Peer, Setback};
 
 /// The rest wait their turns in order.
 pub const COPIES_IN_FLIGHT: usize = 16;
+
+/// A lender is known to crawl, so it is heard out for as long as a peer that has failed this often.
+const LENDER_STRIKES: u32 = 4;
 
 pub struct CopyTask {
     /// A loan has several sources.
@@ -49,8 +52,10 @@ impl Dispatcher {
         lenders: &[WorkerId],
         source: Location,
     ) {
-        let (lenders, meter) =
-            (lenders.iter().map(|&it| self.peer(it)).collect(), Meter::default());
+        let (lenders, meter) = (
+            lenders.iter().map(|&it| Peer { strikes: LENDER_STRIKES, ..self.peer(it) }).collect(),
+            Meter::default(),
+        );
         let work =
             transfer::borrow(self.node.clone(), lenders, (copy, facts, source), meter.clone());
         let task = self.tasks.spawn(work, move |outcome| Done::Copy(copy, outcome));

@@ -12,13 +12,13 @@ use lazyjoin_wire::Meter;
 use super::{Arrival, Peer, Setback};
 use crate::node::Node;
 
-/// A lender's link crawls, and its heartbeats wait behind all that it has been asked for.
-const EXCERPT_BYTES: u64 = 16 * KIB;
+/// A lender's link crawls, and may have many loans to share. Its heartbeats wait behind a few of these.
+const EXCERPT_BYTES: u64 = 8 * KIB;
 const EXCERPTS_PER_LENDER: usize = 2;
 /// Its queue may be many seconds long at first.
 const FAILURES_PER_LENDER: usize = 4;
 /// Bounds what waits in memory for an earlier excerpt.
-const EXCERPTS_AHEAD_MAX: u64 = 32;
+const EXCERPTS_AHEAD_MAX: u64 = 64;
 
 /// Stores the file as `copy`. It fails only once every lender has. `meter` counts what has arrived.
 pub async fn borrow(
