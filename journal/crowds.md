@@ -64,12 +64,19 @@ slow links in a crowd are now found by their [lag](lag.md), and a *choked* worke
 | Fault | Seen as | Cure |
 |---|---|---|
 | A slow worker that was not yet found had the least to send, so it was chosen to borrow six files. | `slow-both` not done in 200 s | A borrower is a link that has been seen to be fast, and takes one file. |
-| One holder lent two large files while their other holders idled. | the last loan took 66 s | A file comes from all of its holders at once, 16 KB at a time. `slow-both` then took 105 s. |
+| One holder lent two large files while their other holders idled. | the last loan took 66 s | A file comes from all of its holders at once, a few KB at a time. `slow-both` then took 105 s. |
 | After a link slows, its queue is 20 s long, and TCP backs off. A loan waited for one such connection. | `late` in 137 s | Idle connections race the stuck one, and a failure does not retire it. 114 s. |
 | A choked worker went on sending its segments, beside its loans. | copies of 40 s | It loses every claim at once. |
 | A home was claimed in two or three pieces, each with a pull from every sender. | three pulls in ten brought almost nothing | A piece must be worth eight times that overhead. |
 | Keepalives on 2,000 idle connections. | 5% of each link of the 1,000, which is half of a slow one | Data connections end by themselves, so they are probed only after 15 minutes. |
-| Everyone pulled from the first few senders to finish a scan. | on 1,000, eight sound senders choked in the first 15 s | Tiny claims are bound once nine tenths of the scan is done. No sound link was then choked. |
+| Everyone pulled from the first few senders to finish a scan. | on 1,000, eight sound senders choked in the first 15 s | Tiny claims are bound once nine tenths of the scan is done. No sound link was then choked on a calm night. |
+
+Two of our own cures then failed.
+
+- *Late in a join, a file is cheaper to serve than to lend.* By bytes it is. But 400 receivers that ask one choked link time out, dial again, and keep it full for good. One `late` run
+  was stopped after 11 minutes. What only choked workers hold is now always lent, and that run took 138 s. A choked worker that has fallen silent is also no longer asked, so that its link can drain.
+- *Two excerpts at a time from each lender keep its queue short.* That is for each loan. In a chaos round with four joins at once, lenders were lost again and again, and the joins overran their bound.
+  We infer that dozens of excerpts were queued on each. They now take turns at the gate. The same seeds then passed, though a chaos run does not repeat exactly.
 
 What is left at 1,000 is size. A worker has only three or four claims, of a minute each. A key with 0.05% of the rows makes one claim three times as large, and no
 scan can see that: a split has about one row in each partition. So the links are 85% full for 300 s, and then a few dozen claims take two minutes more. The keys sampled for homes could
