@@ -79,3 +79,8 @@ was noticed after 269 s, and the first after 15 s. Now an accepted segment takes
 It does so only while no spare is open. Otherwise other workers' segments would keep the wait short for a claim that is long everywhere.
 
 With these changes, six projected nights of 400 GB on 40 workers took the same time as before, to within a second.
+
+## When an outgrown claim is cut
+
+A claim that was bound before its key proved hot was cut at the next review. A test that wants such a cut failed once, and then passed 24 times in a row.
+We infer that the claim had been fetched between the last scan and that review. It is now cut before the last split is announced. The test is unchanged.

@@ -54,7 +54,7 @@ The model hid five more faults. These are single runs on 400 workers with 8 MB e
 
 Two delay-based controls on one link compete, and the one that tolerates less delay loses. We should have seen that before trying it.
 
-The last cure has a price: in a crowd on links under 8 Mbit/s, a swamped link that recovers goes unused for those five minutes.
+The last cure has a price: in a crowd on links under 8 Mbit/s, a swamped link that recovers goes unused for those five minutes, which are now ten.
 
 ## A second look
 
