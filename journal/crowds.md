@@ -92,6 +92,7 @@ At full size pulls are megabytes, so it would serve only the testbed. We did not
 - *A link that receives little is slow.* Most of those were workers whose own uplink was full, so that their requests waited.
 - *Warm connections would help.* Warming on links without limits left the leader with a typical rate fifty times too high, and everything looked slow.
   The leader now starts afresh when all links fall together. Even so, a warmed `slow-both` did worse than a cold one. We suspect TCP, which had learnt short round trips, and resent too early.
+  The testbed's setting for warming came in ae627db, and has been removed.
 
 ## What it cost elsewhere
 

@@ -108,6 +108,22 @@ In seed 1000003213 a scan of 99 s ended on a full disk. A moment later another s
 Now totals leave the marks of scans that have failed. A segment, a copy or a new window still wipes them all.
 The price: a scan that fails for a passing reason must get back to its mark within the patience of the last gain, as a lost join must.
 
+Seed 1000007964 found the other order: the totals came first, and the failure in the same tick. So totals now leave the steps of each running scan,
+and a failure makes a mark of them again. Its job fails at 237 s, where the oracle had given up at 282 s.
+
+## Joins that share short scratch
+
+In seed 1000010071 three joins each needed seven windows even alone. Side by side they overflowed each other, their windows fell from five partitions to one or two,
+and every window is a whole scan. They ended at 1,506 s, over the bound.
+
+- *An equal share each* would spare the overflows. It was only worked out: two partitions a window make 50 scans of 28 s, which is still about 1,400 s. With *n* joins, sharing multiplies the scans of each by *n*.
+- *Leave the later ones in the queue.* That decides once. A doomed join would hold the others for its whole patience, and a new leader must decide before it knows anyone's room. It was not built.
+- *Give way between windows.* A join that is short by itself begins no window while an older one that is short too advances. If that one stalls for 5 s, the next may do a window. **The seed ends at 390 s.**
+
+The price is that a ten-minute join that is short waits for a two-hour one. A join that would fit alone never waits.
+The oracle called the waiting a hang. It now lets a narrowed join, with no runs and no scan on any healthy worker, borrow the last progress of an older narrowed one, and nothing more.
+Its bound on the whole run is unchanged.
+
 ## A doomed job that fails late
 
 In seed 52530 two workers are cut from each other for good, and scratch is short. On 280e55c the last entry comes at 3.7 s, and the job fails at 489 s, with 120 s of patience.

@@ -137,11 +137,12 @@ impl Leader {
                 Active::Queued => false,
                 _ => continue,
             };
-            if let Some(mut run) = self.start(job, is_new) {
-                if !self.is_gathering() {
-                    run.review(&mut self.cluster);
-                }
+            if let Some(run) = self.start(job, is_new) {
                 self.active.insert(job, run);
+                self.share_scratch();
+                if !self.is_gathering() {
+                    self.active.entry(job).and_modify(|run| run.review(&mut self.cluster));
+                }
                 has_started = true;
             }
         }
@@ -175,8 +176,21 @@ impl Leader {
         })
     }
 
+    /// Joins that are each short of scratch take it in turn, the oldest first. To share it would
+    /// multiply the scans of every one of them.
+    fn share_scratch(&mut self) {
+        let mut is_filled = false;
+        for job in self.cluster.catalog().jobs().all_running() {
+            if let Some(join) = self.active.get_mut(&job.id).and_then(Active::as_join) {
+                join.schedule.set_scratch_taken(is_filled);
+                is_filled |= join.fills_scratch(&self.cluster);
+            }
+        }
+    }
+
     pub(crate) fn review_active(&mut self) {
         if !self.is_gathering() || self.gathering.has_ended() {
+            self.share_scratch();
             for run in self.active.values_mut() {
                 run.review(&mut self.cluster);
             }

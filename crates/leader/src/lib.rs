@@ -9,7 +9,7 @@
 //! # A join, from submit to commit
 //!
 //! 1. `requests` hands it to `submit`, which has `planning` look at its tables, and logs the plan.
-//! 2. `runs` starts it, once that entry is in the log and fewer than four other joins run.
+//! 2. `active` starts it, once that entry is in the log and fewer than four other joins run.
 //! 3. `sessions` brings the workers' events to `join`. That passes them to placement's schedule,
 //!    and turns the schedule's steps into orders and entries of the ledger.
 //! 4. `join::commit` has the holders confirm their copies, and logs the commit.

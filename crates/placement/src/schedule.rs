@@ -136,8 +136,10 @@ impl Schedule {
         // A slide drops all scans and a loan adds a holder, so both come before scans are ordered.
         // Receivers then learn of the sources before they are given any claim.
         self.slide_window(view, out);
-        self.lend(view, out);
-        self.senders.review(view, &self.shares, out);
+        if !self.is_giving_way() {
+            self.lend(view, out);
+            self.senders.review(view, &self.shares, out);
+        }
         self.announce(view, out);
 
         // Work is taken back by when the job should end, so that is worked out first.

@@ -27,6 +27,10 @@ pub(crate) struct Window {
     how: How,
     /// Absent until it has been judged.
     room: Option<Room>,
+    /// Whether the join needs several windows even with the scratch to itself.
+    is_short: bool,
+    /// Whether an older join, which is short too, is using the scratch.
+    is_taken: bool,
     /// Whether `cover` must give way to a smaller one.
     is_too_large: bool,
     /// The end of the furthest window that has been scanned.
@@ -43,6 +47,8 @@ impl Window {
             cover: extent.whole(),
             how,
             room: None,
+            is_short: false,
+            is_taken: false,
             is_too_large: false,
             scanned_to: 0,
             fruit: (0, 0),
@@ -92,6 +98,19 @@ impl Schedule {
         self.window.room.iter_mut().for_each(Room::note_freed);
     }
 
+    pub fn is_short_of_scratch(&self) -> bool {
+        self.window.is_short
+    }
+
+    pub fn set_scratch_taken(&mut self, is_taken: bool) {
+        self.window.is_taken = is_taken;
+    }
+
+    /// Whether it puts off its next window for another join. One that has been begun is finished.
+    pub fn is_giving_way(&self) -> bool {
+        self.window.is_short && self.window.is_taken && !self.senders.has_begun()
+    }
+
     pub(crate) fn is_window_claimed(&self) -> bool {
         self.claims.unclaimed().within(self.window.cover).next().is_none()
     }
@@ -103,7 +122,8 @@ impl Schedule {
             let guess = |bytes| Room::new(bytes / (lumps / SHARES_ALLOWED_FOR).max(1.0));
             self.window.room = room_bytes(view).map(guess);
             let is_short = |room: Room| room.bytes < self.outlook.input_bytes;
-            self.window.is_too_large = self.window.room.is_some_and(is_short);
+            self.window.is_short = self.window.room.is_some_and(is_short);
+            self.window.is_too_large = self.window.is_short;
         }
         let Some(room) = self.window.room else { return };
         let span = self.window.span();

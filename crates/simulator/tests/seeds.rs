@@ -73,7 +73,11 @@ fn seeds_that_once_found_a_defect_pass() {
     let retires_through_a_busy_holder = 500_017_078;
     let has_its_table_in_one_split = 1_000_006_271;
     let holds_two_claims_on_the_same_cells = 600_002_346;
+    let fails_a_scan_as_another_ends = 1_000_007_964;
+    let shares_short_scratch_three_ways = 1_000_010_071;
     for seed in [
+        fails_a_scan_as_another_ends,
+        shares_short_scratch_three_ways,
         holds_two_claims_on_the_same_cells,
         has_its_table_in_one_split,
         widens_in_vain,

@@ -32,14 +32,25 @@ impl HighWaters {
         self.scans.entry((split, worker)).or_default()
     }
 
+    /// Its high water stands, even if totals wiped that while the news was on its way.
     pub fn note_failed_scan(&mut self, split: SplitId, worker: WorkerId) {
+        let high_water = self.of_scan(split, worker);
+        high_water.steps_max = high_water.steps_max.max(high_water.steps);
         self.failed_scans.insert((split, worker));
     }
 
-    /// Those of the scans that have failed, and no others.
+    pub fn note_finished_scan(&mut self, split: SplitId, worker: WorkerId) {
+        if !self.failed_scans.contains(&(split, worker)) {
+            self.scans.remove(&(split, worker));
+        }
+    }
+
+    /// Wipes all but those of the scans that have failed.
     pub fn into_failures(self) -> HighWaters {
         let HighWaters { mut scans, failed_scans, .. } = self;
-        scans.retain(|scan, _| failed_scans.contains(scan));
+        for (_, high_water) in scans.iter_mut().filter(|(scan, _)| !failed_scans.contains(scan)) {
+            *high_water = HighWater { steps: high_water.steps, ..HighWater::default() };
+        }
         HighWaters { scans, failed_scans, ..HighWaters::default() }
     }
 
@@ -74,7 +85,7 @@ impl HighWater {
 
 #[cfg(test)]
 mod tests {
-    use lazyjoin_model::{JobId, Sides};
+    use lazyjoin_model::{JobId, Side, Sides};
 
     use super::*;
 
@@ -100,6 +111,16 @@ mod tests {
     #[test]
     fn a_scan_that_starts_again_is_not_progress_even_if_each_try_gets_a_little_further() {
         assert_eq!(of_one_scan(|second| second % 100 * 10 + second / 100), Some(99));
+    }
+
+    #[test]
+    fn a_scan_that_fails_just_after_another_has_ended_keeps_its_high_water() {
+        let (split, worker) = (SplitId { side: Side::Left, index: 0 }, WorkerId(0));
+        let mut high_waters = HighWaters::default();
+        high_waters.of_scan(split, worker).note(90, Duration::ZERO);
+        let mut high_waters = high_waters.into_failures();
+        high_waters.note_failed_scan(split, worker);
+        assert_eq!(high_waters.of_scan(split, worker).note(80, Duration::from_secs(80)), None);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What a join may count as lasting progress, besides the gains of its ledger.
 //!
 //! Patience belongs to one job. Another job's progress helps it only while some worker says that it
-//! is waiting for its turn there.
+//! is waiting for its turn there, or while it leaves the scratch to that job.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,6 +73,9 @@ impl Join {
 
     pub fn review_patience(&mut self, cluster: &mut Cluster) {
         let (now, spell) = (cluster.fleet.now(), self.watch.spell());
+        if self.schedule.is_giving_way() {
+            self.watch.advance(cluster);
+        }
         let Some(view) = cluster.view(self.job) else { return };
         let (steps, milestones) = (self.schedule.steps_done(view), self.schedule.milestones());
         if std::mem::replace(&mut self.evidence.milestones, milestones) < milestones {
@@ -93,6 +96,14 @@ impl Join {
             }
             self.watch.give_up(obstacles, cluster);
         }
+    }
+
+    /// Whether it has a good use for all of the scratch. A job that is stuck has none.
+    pub fn fills_scratch(&self, cluster: &Cluster) -> bool {
+        let is_rising = |at| cluster.fleet.now() < at + PROMISING_FOR;
+        self.schedule.is_short_of_scratch()
+            && !self.schedule.is_giving_way()
+            && (!self.watch.is_stalling(cluster) || self.evidence.risen_at.is_some_and(is_rising))
     }
 
     pub fn hear_progress(&mut self, worker: WorkerId, beat: &Heartbeat, cluster: &mut Cluster) {
@@ -123,9 +134,11 @@ impl Join {
     }
 
     pub fn hear_event(&mut self, worker: WorkerId, event: &JobEvent, cluster: &Cluster) {
-        use JobEvent::{ClaimFailed, ScanFailed};
-        if let ScanFailed { split, .. } = event {
-            self.evidence.high_waters.note_failed_scan(*split, worker);
+        use JobEvent::{ClaimFailed, ScanFailed, Scanned};
+        match event {
+            ScanFailed { split, .. } => self.evidence.high_waters.note_failed_scan(*split, worker),
+            Scanned(scanned) => self.evidence.high_waters.note_finished_scan(scanned.split, worker),
+            _ => {}
         }
         // Scratch is shared too, and is given back when the other job ends.
         if let ScanFailed { fault: Fault::ScratchFull, .. } | ClaimFailed(_, Fault::ScratchFull) =

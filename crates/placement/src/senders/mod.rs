@@ -237,6 +237,11 @@ impl Senders {
         self.list_sources(at, view, shares);
     }
 
+    /// Whether any scan for the present window is under way or done.
+    pub fn has_begun(&self) -> bool {
+        self.splits.iter().any(SplitState::is_begun)
+    }
+
     pub fn is_scanning(&self, worker: WorkerId, id: SplitId) -> bool {
         self.splits[self.position(id)].scans.iter().any(|scan| scan.0 == worker)
     }

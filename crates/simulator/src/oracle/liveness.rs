@@ -22,6 +22,7 @@ impl World {
     /// Returns whether all has come to rest as it should.
     pub fn judge_liveness(&mut self) -> bool {
         self.note_waiting();
+        self.note_giving_way();
         let (stage, jobs) = (&self.stage, self.quorum.catalog.jobs().all_running());
         let (facts, now) = (&stage.facts, stage.now);
         if !self.has_healed() {
@@ -72,6 +73,25 @@ impl World {
             };
             if place >= JOINS_AT_ONCE || self.hosts.iter().any(is_kept_waiting) {
                 self.stage.facts.stirred_at.insert(job.id, self.stage.now);
+            }
+        }
+    }
+
+    /// A join that is short of scratch may put off its next window for an older one that is short
+    /// too. It is then as lively as that one, and no more.
+    fn note_giving_way(&mut self) {
+        let stirred_at = &mut self.stage.facts.stirred_at;
+        let processes = || self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let mut older_at = Duration::ZERO;
+        for job in self.quorum.catalog.jobs().all_running().iter().map(|job| job.id) {
+            if processes().any(|process| process.has_narrowed(job)) {
+                let healthy = self.hosts.iter().filter(|host| host.is_healthy());
+                let mut healthy = healthy.filter_map(|host| host.process.as_ref());
+                let own_at = stirred_at.entry(job).or_default();
+                if !healthy.any(|process| process.has_begun_window(job)) {
+                    *own_at = older_at.max(*own_at);
+                }
+                older_at = older_at.max(*own_at);
             }
         }
     }

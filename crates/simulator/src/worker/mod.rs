@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use lazyjoin_model::{Incarnation, JobId, SegmentId, Sides, Span, SplitId, Traffic, WorkerId};
 use lazyjoin_protocol::session::{
-    Brief, Claim, Event, Flow, Heartbeat, Hello, Holdings, JobEvent, JobHoldings, Scanned, Written,
+    Brief, Claim, Computation, Event, Flow, Heartbeat, Hello, Holdings, JobEvent, JobHoldings,
+    Scanned, Written,
 };
 use lazyjoin_worker::pulling::{Limits, Pulling};
 use lazyjoin_worker::turns::queued;
@@ -190,6 +191,17 @@ impl Process {
                 && self.pulling.turns().any(|turn| turn == (job, false)))
             || (self.jobs.get(&job).is_some_and(|open| open.lacks_scratch)
                 && others_hold(|other| !other.runs.is_empty() || !other.claims.is_empty()))
+    }
+
+    /// Whether the job's window here is less than the whole join.
+    pub fn has_narrowed(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|open| open.window.len() < open.brief.extent.partitions)
+    }
+
+    pub fn has_begun_window(&self, job: JobId) -> bool {
+        let mut computations = self.chores.iter().filter_map(Chore::computation);
+        self.jobs.get(&job).is_some_and(|open| !open.runs.is_empty())
+            || computations.any(|it| matches!(it.0, Computation::Scan(of, _) if of == job))
     }
 
     fn seek_leader(&mut self, gear: &mut Gear, quorum: &mut Quorum, stage: &mut Stage) {

@@ -107,9 +107,6 @@ pub struct Size {
     pub files_per_worker: usize,
     pub memory: ByteSize,
     pub threads: usize,
-    /// Whether a join that is not timed comes first, to connect the workers to each other.
-    #[serde(default)]
-    pub warm: bool,
 }
 
 impl Options {
@@ -129,7 +126,6 @@ impl Options {
             files_per_worker: self.files_per_worker.unwrap_or(named.files_per_worker),
             memory: times(self.memory.unwrap_or(named.memory), setup.memory_times).max(MEMORY_MIN),
             threads: self.threads.unwrap_or(named.threads),
-            warm: named.warm,
         })
     }
 }

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lazyjoin_testbed::network::{Direction, Links, Network};
+use lazyjoin_testbed::network::Links;
 use lazyjoin_testbed::{Checker, Cluster, ClusterSpec, Node, SparkSettings, Usage};
 
 use crate::night::Night;
@@ -75,9 +75,6 @@ impl Trial<'_> {
         let plan =
             Plan::draw(self.night, self.size.workers, &holders, self.calm_seconds, self.seed);
         let network = cluster.network().expect("nights run on shaped links");
-        if self.size.warm {
-            self.warm(&cluster, network)?;
-        }
         let coordinators = cluster.coordinators().map(|node| cluster.host(node)).collect();
         let stage = Stage::set(network, coordinators, Some(&cluster), &plan, self.options)?;
         // Otherwise the engine's first syncs would wait for the input to be written back.
@@ -101,18 +98,6 @@ impl Trial<'_> {
             observed.result_bytes = self.check(&result)?;
         }
         Ok(observed)
-    }
-
-    /// Runs the join once on links without limits, so that the workers are connected to each other.
-    fn warm(&self, cluster: &Cluster, network: &Network) -> Result<()> {
-        network.lift()?;
-        cluster
-            .spawn_join(&self.stock.data, "warming", &["--placement", "even"])?
-            .wait()?
-            .succeeded()?;
-        cluster.run(&["drop", "warming"])?.succeeded()?;
-        let workers = Vec::from_iter(0..self.size.workers);
-        Ok(network.shape(&workers, Direction::Both, Some(self.size.rate))?)
     }
 
     fn spec(&self, binary: &Path) -> ClusterSpec {
