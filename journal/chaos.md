@@ -108,7 +108,22 @@ The history has a fourth, "Accept that a load fails when an upload is truly lost
 | 8 | c31dbb0 | `--seed 1 --joins 36 --parallel 3 --rounds 3` | 49 | 43 | 31 | 53 | 0 |
 | 9 | 98a3fed | `--seed 8 --parallel 9` | 1051 | 870 | 759 | 1411 | 0 |
 
-[The audit](../docs/audit.md#runs) has, for each run, the count of every kind of fault that landed and of every mechanism reached.
+Runs 1 and 2 tried out the large clusters before they were committed. Run 3 was stopped early, because the run itself had become slow. The two violations of run 4
+are paused workers found dead, most likely of a SIGHUP from outside. Every export was compared with DuckDB. A result that a racing client replaced or dropped
+before anyone had read it had only its reported row count compared. The machine was busy, with a load of 50 to 95 on 32 cores through runs 3, 4 and 7.
+
+Joins that reached each mechanism, by run. In brackets are those during which a fault was in force.
+
+| Mechanism | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Homes | 9 (8) | 6 (6) | 21 (15) | 68 (56) | 0 (0) | 0 (0) | 69 (57) | 0 (0) | 67 (53) |
+| Broadcast | 0 (0) | 2 (2) | 3 (3) | 29 (26) | 0 (0) | 0 (0) | 29 (27) | 0 (0) | 29 (27) |
+| Filter | 0 (0) | 6 (6) | 5 (4) | 37 (31) | 0 (0) | 0 (0) | 39 (33) | 0 (0) | 36 (30) |
+| Windows | 7 (7) | 8 (8) | 23 (22) | 119 (106) | 0 (0) | 0 (0) | 118 (105) | 0 (0) | 119 (107) |
+| HotKeyCut | 14 (13) | 17 (15) | 72 (62) | 220 (193) | 0 (0) | 0 (0) | 221 (194) | 0 (0) | 226 (200) |
+| Resumed | 3 (3) | 5 (5) | 28 (28) | 165 (163) | 0 (0) | 5 (5) | 167 (163) | 2 (2) | 159 (158) |
+
+In run 9, 356 faults of 57 kinds were in force during a join, and each kind at least twice. `docs/audit.md` at d851dec has each kind's count in each run.
 In run 4 no worker passed its `--memory` by more than 38 MiB, and scratch peaked at 1.5 of 2 MiB.
 
 ## The third audit
@@ -164,7 +179,32 @@ Running 20,000 seeds with departures and 6,000 sluggish ones, more than before, 
 
 ### Its runs
 
-[The audit](../docs/audit.md#the-third-audit) lists them all, with their commits. Two on 0d8061d broke a promise.
+The runs had 12 of 32 cores, shared with other work, at a load of 45 to 700.
+
+| Commit | `chaos` | Joins | Committed | Of those, exported | Exports compared | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| 64cb762 | `run --seed 8 --joins 60 --large-joins 36 --narrow-joins 12 --departure-joins 24 --rounds 3 --parallel 8` | 191 | 156 | 150 | 257 | 0 |
+| 0d8061d | `run --seed 8 --parallel 9`, which includes the narrow joins and the departures | 1478 | 1226 | 1140 | 2158 | **3** |
+| 0d8061d | `delta --seed 8`, 128 rounds | 256 | 206 | | | 0 |
+| 088bdb2 | `run --seed 8 --cluster 1004`, after windows were mended | 33 | 26 | 25 | 42 | 0 |
+
+The three violations are joins that were too slow for promise 10, in one round with short scratch. No result was wrong, partial or lost.
+
+| Commit | Check | Result |
+|---|---|---|
+| 0d8061d | `simulate seeds` | **1 of 100,000 failed**: 52530 |
+| 0d8061d | `simulate seeds 20000 --from 500000000` | **1 failed**: 500017078 |
+| 0d8061d | `simulate seeds 6000 --from 1000000000` | **3 failed**: 1000003213, 1000003362, 1000005907 |
+| 0d8061d | `simulate check` | passed, with 956,361 states |
+| 0d8061d | the quorum model, with its ignored tests | 8 of 8 passed |
+| 088bdb2 | those five seeds, and 1000001149 | passed |
+| 088bdb2 | `simulate seeds` | 100,000 passed |
+
+Seeds were also run while the checks were being changed.
+
+In the full run, these joins reached each mechanism, with those under a fault in brackets: Homes 62 (49), Broadcast 35 (32), Filter 29 (25), Windows 157 (143), HotKeyCut 277 (231), Resumed 110 (107).
+
+505 faults of 63 kinds were in force during a join, and each kind at least twice.
 
 **The full chaos run had three violations of promise 10**, all in one round of cluster 1004. Six joins shared 2 MiB of scratch, and one worker's data port was cut for good.
 Three calls took 102 s, over 150 s and over 150 s, where 90 s are allowed. All kept advancing. One join's window fell to 2 of 226 partitions, and stayed at 2 and then 5 for 28 windows.
@@ -176,7 +216,7 @@ It is one of those that too little survives for. The derived bound caught it onl
 
 ## The second reading
 
-Someone who wrote neither the engine nor its checks [repeated the runs](../docs/audit.md#the-audit-repeated) on b41ddc0. None broke a promise: 1,750 joins, 128,000 seeds and the model check.
+Someone who wrote neither the engine nor its checks repeated the runs on b41ddc0. None broke a promise: 1,750 joins, 128,000 seeds and the model check.
 
 The same reader held the oracle's changes in 94efbf2 against what they replaced. A throwaway build counted the seeds that need each allowance,
 among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish ones. It changed no verdict.
@@ -194,15 +234,40 @@ among the first 10,000 ordinary seeds, 4,000 with departures and 2,000 sluggish 
 - During a retirement the clock allows the retirement's time in place of a shorter patience. That is a loosening, though each join is still held to its own patience.
   It applied in 16 of the 4,000 seeds, and none needed it.
 
+### Its runs
+
+These were on b41ddc0, after the last mends to windows. Each ran once, side by side on 24 shared cores, at a load of 29 to 150.
+
+| `chaos` | Joins | Committed | Of those, exported | Exports compared | Violations |
+|---|--:|--:|--:|--:|--:|
+| `run --seed 8 --parallel 9` | 1480 | 1229 | 1142 | 2137 | 0 |
+| `run --seed 9 --joins 0 --narrow-joins 60 --parallel 2` | 95 | 81 | 77 | 151 | 0 |
+| `run --seed 9 --joins 0 --departure-joins 60 --parallel 2` | 103 | 82 | 79 | 159 | 0 |
+| `delta --seed 9 --clusters 3 --rounds 12` | 72 | 56 | | | 0 |
+
+In the full run, 499 faults of 63 kinds were in force during a join. These joins reached each mechanism, with those under a fault in brackets:
+Homes 68 (59), Broadcast 35 (31), Filter 27 (23), Windows 127 (110), HotKeyCut 261 (223), Resumed 212 (207).
+Cluster 1004 passed, but the load was lower than the 250 at which it had failed.
+
+| `simulate` | Result |
+|---|---|
+| `seeds 100000` | all passed; in 22, work that was never logged put off a failure |
+| `seeds 20000 --from 500000000` | all passed |
+| `seeds 8000 --from 1000000000` | all passed |
+| `check` | passed, with 956,361 states and 164,471,490 transitions |
+
+Claims were then sized by the workers enrolled (82d8a4a). On 03408f6, which has that change, the same 128,000 seeds passed. The full chaos run was not repeated there. A shorter one,
+`run --seed 8 --joins 60 --large-joins 90 --narrow-joins 12 --departure-joins 24 --parallel 9`, had 323 joins, 271 committed, 249 of those exported, 454 exports compared and no violation.
+
 The whole of `chaos run --seed 8 --parallel 14` was then run once more at 82d8a4a, by that change's author and beside the test suite: 1,513 joins, and no violation.
 
-## The audit of release 0.1
+## The fourth audit
 
 A new list of promises was drawn from the README and the pages in `docs/`, and then held against [the old one](../docs/audit.md). The largest gap was of size, and not of kind.
 No fault met a crowd while it lent a file. Replacing a coordinator, streaming, founding and the rule for folders had only scripted tests. Two series were added, and no old series was changed.
 
 A crowd is 40 workers at 4 Mbit/s, of whom a new fifth crawls in each round. The strikes follow the leader's log, as those on hot keys do. In the last run 136 of 161 joins ordered a loan.
-Up to 81d4938 the new series found no defect, in over 1,500 joins and 100 foundings. On eff4aff [one round in a crowd was too slow](../docs/audit.md#after-one-more-change), and that is open.
+Up to 81d4938 the new series found no defect, in over 1,500 joins and 100 foundings. On eff4aff [one round in a crowd was too slow](#after-one-more-change).
 
 ### Each new check can fail
 
@@ -224,7 +289,113 @@ So the series catches a loan that hangs a job, and not one that only delays it.
 - **1000007655.** A scan for a later window enters no totals in the ledger. It counted as progress only through the claims that it fed, or if one split took a fifth of the patience.
   Here no claim was open, and one worker did short scans for two jobs in turn. The job failed 120 s after its last long scan. A crowd with short scratch would be exposed too,
   since it binds nothing until nine tenths are scanned. The scanned part is now among a job's steps, where it counts only while it sets records.
-- **1000007964, open.** Each scan of the only copy takes 89 s and ends in a disk error. Another split's totals came in the same tick as the first error, but before it.
+- **1000007964, left open then.** Each scan of the only copy takes 89 s and ends in a disk error. Another split's totals came in the same tick as the first error, but before it.
   That most likely wiped the scan's mark, so that the second try [counted again](patience.md#a-failed-scan-that-counted-twice), and the failure would come one scan late.
   Keeping the marks of all running scans would cure it, but might fail a sound job whose worker restarts. It was left.
-- **1000010071, open.** Three jobs share 350 KB of scratch a worker, and their [windows](patience.md#windows-that-crawl) fall to one or two partitions. It was not traced further.
+- **1000010071, left open then.** Three jobs share 350 KB of scratch a worker, and their [windows](patience.md#windows-that-crawl) fall to one or two partitions. It was not traced further.
+
+### Its runs
+
+It was made by someone who wrote neither the engine nor its earlier checks, on 49c12f1. One defect was mended, and all was then run again on **81d4938**, with new seeds for chaos.
+That commit passed everything but two sluggish seeds, which it [left open](#what-the-simulator-found). One more change to crowds followed, and [its runs](#after-one-more-change) had one round that was too slow. Each run was made once. Each `chaos run` had a virtual machine of 8 cores to itself.
+
+| `chaos`, on 81d4938 | Joins | Committed | Of those, exported | Exports compared | Violations |
+|---|--:|--:|--:|--:|--:|
+| `run --joins 330 --parallel 6`, seeds 51 and 52 | 787 | 668 | 595 | 1093 | 0 |
+| `run --joins 0 --large-joins 180 --narrow-joins 24 --parallel 4`, seeds 53 and 54 | 578 | 479 | 455 | 871 | 0 |
+| `run --joins 0 --departure-joins 140 --narrow-joins 140 --parallel 6`, seed 55 | 364 | 317 | 293 | 583 | 0 |
+| `run --joins 0 --reseat-joins 168 --parallel 7`, seed 56 | 227 | 183 | 174 | 494 | 0 |
+| `run --joins 0 --crowd-joins 36 --parallel 3`, seeds 57 to 59 | 161 | 131 | 121 | 236 | 0 |
+| all of those | 2117 | 1778 | 1638 | 3277 | 0 |
+| `delta --seed 61`, 128 rounds | 256 | 202 | | | 0 |
+
+836 faults of 88 kinds were in force during a join. Of those, 30 struck a lender, 18 a borrower and 34 a lending leader, and 21 were replacements. 16 foundings were struck.
+Of 445 streams, 371 were whole and 74 ended in an error. These joins reached each mechanism, with those under a fault in brackets:
+Homes 58 (53), Broadcast 15 (13), Filter 28 (26), Windows 152 (131), HotKeyCut 295 (269), Resumed 295 (293), Choke 129 (129), Loan 136 (136).
+
+On 49c12f1 the same series had 2,486 joins, of which 367 were in crowds and 387 with replacements, and `delta --seed 41` had 256. There was no violation.
+
+| Check | 49c12f1 | 81d4938 |
+|---|---|---|
+| `simulate check` | passed, with 956,361 states | the same |
+| `simulate seeds 100000` | passed | passed; in 21, work that was never logged put off a failure |
+| `simulate seeds 20000 --from 500000000`, with departures | passed | passed |
+| `simulate seeds 20000 --from 600000000`, with one copy | passed | passed |
+| `simulate seeds 16000 --from 1000000000`, sluggish | **3 failed** | **2 failed** |
+| `./fuzz`, 100,000 cases for each of seven targets | passed | passed |
+| the quorum model, with its ignored tests | 8 of 8 passed | not repeated; the quorum is unchanged |
+| `planted/run` | 11 of 11 caught | not repeated |
+| [real power loss](power-loss.md) on all of eleven machines | exact, both at 60% and just after the commit | not repeated |
+
+After the first power loss the new leader found 424 segments in the ledger, of 762 in the end. After the second, one worker was left off for the export.
+
+### After one more change
+
+eff4aff changed when a crowd lends a file, and when it stops asking a choked worker. These were run on it, with new seeds.
+
+| `chaos`, on eff4aff | Joins | Committed | Exports compared | Violations |
+|---|--:|--:|--:|--:|
+| `run --joins 168 --parallel 7`, seeds 71 and 72 | 463 | 384 | 700 | 0 |
+| `run --joins 0 --large-joins 96 --parallel 4`, seed 73 | 122 | 100 | 169 | 0 |
+| `run --joins 0 --departure-joins 72 --narrow-joins 72 --parallel 6`, seed 74 | 200 | 177 | 309 | 0 |
+| `run --joins 0 --reseat-joins 144 --parallel 6`, seed 75 | 199 | 173 | 424 | 0 |
+| `run --joins 0 --crowd-joins 36 --parallel 3`, seeds 76 to 78 | 157 | 124 | 232 | **4** |
+| `delta --seed 81`, 128 rounds | 256 | 208 | | 0 |
+
+The four violations are of promise 10, all in one round of seed 77's cluster 20000, and were left open by the audit. Four joins ran at once, eight workers crawled both ways, and three leaders in turn lost power
+as they lent a file. The joins ended 102 to 104 s after the last fault, where 90 s are allowed. Two committed, and two rightly found their names taken. Workers were declared lost and came back again and again.
+The cause was not traced. It is not known whether the change is to blame: 528 joins in crowds had passed on the two commits before it, and the round was not run again.
+
+Commit 58c42e7 then bounded what a lender queues over all of its loans, which is the likely cause. Its author, and not the auditor, repeated the crowd's row on it with the same seeds:
+157 joins, and no violation. Of the rest, only `./test` has been run on that commit.
+
+The model check and the same 156,000 seeds had the same results as on 81d4938. The fuzzers, the planted bugs, the quorum model and the power loss were not repeated.
+
+## The fifth audit
+
+[Its runs](../docs/audit.md#release-01) were of 30cfa5a, which mended the two seeds that the fourth had left open. A new list of promises added 66 to 69.
+It also found three things that the guarantees overstated: the waiting jobs are at most 64, a job is remembered only among the last 10,000, and `./test` plants no bugs and cuts no power.
+
+### The allowance for giving way
+
+Joins that are short of scratch now [take it in turn](patience.md#joins-that-share-short-scratch), and the oracle lets one that waits borrow an older one's progress.
+To see what that excuses, we planted six bugs in the turn-taking. Each met the first 4,000 ordinary and 2,000 sluggish seeds, with and without the allowance.
+
+| Bug | Seeds that fail without it | With it |
+|---|--:|--:|
+| none | 10 | 0 |
+| A join that has given way never goes on | 63 | 63 |
+| Short joins all give way to each other | 48 | 48 |
+| A join that fits gives way too | 11 | 3 |
+| A join gives way to one that has stalled | 10 | 0 |
+| A join gives way to one that fits | 10 | 0 |
+| A join gives way in mid-window | 10 | 0 |
+
+Both hangs fail as many seeds as before. The last three bugs only delay a join, and the old oracle failed no more seeds for them than for sound code.
+So the allowance is sound. It is weaker in one way, which the new rule needs: a narrowed join that has begun nothing may sit still for as long as an older narrowed one advances.
+
+### A slow round with short scratch
+
+In `chaos run --seed 103`, cluster 1004 broke promise 10. One worker was slow inbound and cut from another, for the whole round. The cluster stood idle for most of it.
+
+- In window after window, a claim or a copy between those two waited 9 to 20 s. A worker reports a cut for only 5 s, so the leader kept ordering copies across it.
+- `even` and `weighted` kept giving the slow worker its share.
+- Taking turns put those waits in series. The late join gave way for about 67 of its 109 s. For ten of those, the older join had only copies left, and needed no scratch.
+
+To learn whether the turns are to blame, we ran that cluster eight times on each commit, four at a time, on one machine for each.
+
+| Commit | The longest join of each run, in seconds | Runs that broke promise 10 |
+|---|---|--:|
+| d851dec, which shares scratch | 40, 42, 46, 46, 52, 55, 59, 67 | 0 |
+| 30cfa5a, which takes turns | 35, 51, 57, 59, 80, 83, 94, 103 | 2 |
+
+### A planted bug that was missed
+
+The check of `end-a-short-stream-well` is one round, in which two workers are paused until its joins have failed. That took 14.7 s.
+Its one stream had 5 s of patience, but tries each holder before it looks at the clock. It was still waiting when the workers woke, and ended whole, so the bug never ran.
+The check is a race, and was left as it is. A whole reseating series against the same bug had 26 broken streams, and caught each as 2 and 5.
+
+### Power loss
+
+All eleven machines lost power at 60% of a join. The new leader found 429 segments in the ledger, of 806 in the end. They lost it again within a second of another commit.
+All 633 segments were then on two machines with equal MD5, and one worker was left off for the export. Both results were exact, at 18,612,420 rows.
