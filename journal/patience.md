@@ -120,7 +120,13 @@ and every window is a whole scan. They ended at 1,506 s, over the bound.
 - *Leave the later ones in the queue.* That decides once. A doomed join would hold the others for its whole patience, and a new leader must decide before it knows anyone's room. It was not built.
 - *Give way between windows.* A join that is short by itself begins no window while an older one that is short too advances. If that one stalls for 5 s, the next may do a window. **The seed ends at 390 s.**
 
-The price is that a ten-minute join that is short waits for a two-hour one. A join that would fit alone never waits.
+That was 30cfa5a, and the chaos run refused it. Six short joins met a slow link and a cut pair. Scans took a moment there, and each join sat 10 to 20 s on one copy while it kept the turn.
+Stalls that had overlapped now ran one after another. The longest join of that cluster took 35 to 103 s in eight runs, two of them over the 90 s allowed, against 40 to 67 s before.
+Our wrong guess was that a join which advances is making good use of the scratch.
+
+- *Wait only as long as sharing would cost.* Sharing costs scans. So the older join keeps the turn through its scan and for as long again, and no longer. Where scans are quick, joins hardly wait. The seed still ends at 390 s. This was kept.
+
+The price is that, where scans are most of the work, a ten-minute join that is short waits for a two-hour one. A join that would fit alone never waits.
 The oracle called the waiting a hang. It now lets a narrowed join, with no runs and no scan on any healthy worker, borrow the last progress of an older narrowed one, and nothing more.
 Its bound on the whole run is unchanged.
 

@@ -139,6 +139,7 @@ impl Schedule {
         if !self.is_giving_way() {
             self.lend(view, out);
             self.senders.review(view, &self.shares, out);
+            self.time_scan(view.fleet.now());
         }
         self.announce(view, out);
 

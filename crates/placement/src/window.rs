@@ -4,6 +4,8 @@
 //! on and everything is scanned again. With enough scratch, the window is the whole join. A hot
 //! partition may be too large by itself, and then the window takes only some of its splits.
 
+use std::time::Duration;
+
 use lazyjoin_model::{Cover, Extent, How, Span};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
@@ -31,6 +33,8 @@ pub(crate) struct Window {
     is_short: bool,
     /// Whether an older join, which is short too, is using the scratch.
     is_taken: bool,
+    /// When this window's scan began, and when it was last seen under way.
+    scan: Option<(Duration, Duration)>,
     /// Whether `cover` must give way to a smaller one.
     is_too_large: bool,
     /// The end of the furthest window that has been scanned.
@@ -49,6 +53,7 @@ impl Window {
             room: None,
             is_short: false,
             is_taken: false,
+            scan: None,
             is_too_large: false,
             scanned_to: 0,
             fruit: (0, 0),
@@ -98,8 +103,18 @@ impl Schedule {
         self.window.room.iter_mut().for_each(Room::note_freed);
     }
 
-    pub fn is_short_of_scratch(&self) -> bool {
-        self.window.is_short
+    /// Whether others that are short of scratch should wait. To share would cost them scans, so
+    /// they wait out its scan and as long again. Beyond that it is held up by something else.
+    pub fn is_worth_waiting_for(&self, now: Duration) -> bool {
+        let is_brisk = |(began_at, seen_at)| now - seen_at <= seen_at - began_at;
+        let is_scanning = !self.senders.is_scanned() || self.window.scan.is_some_and(is_brisk);
+        self.window.is_short && !self.is_giving_way() && is_scanning
+    }
+
+    pub(crate) fn time_scan(&mut self, now: Duration) {
+        if !self.senders.is_scanned() {
+            self.window.scan = Some((self.window.scan.map_or(now, |scan| scan.0), now));
+        }
     }
 
     pub fn set_scratch_taken(&mut self, is_taken: bool) {
@@ -173,6 +188,7 @@ impl Schedule {
         self.window.cover = cover;
         if cover.partitions != span {
             self.senders.restart();
+            self.window.scan = None;
             out.push(Step::Broadcast(Order::Job(self.job, JobOrder::Window(cover.partitions))));
         }
         self.senders.confine(Scope::of(cover, extent, self.window.how), out);

@@ -101,8 +101,7 @@ impl Join {
     /// Whether it has a good use for all of the scratch. A job that is stuck has none.
     pub fn fills_scratch(&self, cluster: &Cluster) -> bool {
         let is_rising = |at| cluster.fleet.now() < at + PROMISING_FOR;
-        self.schedule.is_short_of_scratch()
-            && !self.schedule.is_giving_way()
+        self.schedule.is_worth_waiting_for(cluster.fleet.now())
             && (!self.watch.is_stalling(cluster) || self.evidence.risen_at.is_some_and(is_rising))
     }
 
