@@ -130,6 +130,19 @@ The price is that, where scans are most of the work, a ten-minute join that is s
 The oracle called the waiting a hang. It now lets a narrowed join, with no runs and no scan on any healthy worker, borrow the last progress of an older narrowed one, and nothing more.
 Its bound on the whole run is unchanged.
 
+## A cut that was forgotten
+
+The audit of 092ab45 found the same kind of round too slow on a new seed, with hardly any waiting for scratch in it. One worker was cut from two others for good.
+A join stood still three times, for 15 to 20 s each, and took 122 s. So the turns had only brought out an older fault, in two parts.
+
+- **Copies.** A worker reports a peer for 5 s after a transfer fails, and a copy that is raced never fails at all. So copies were still sent over the cut 105 s after it began.
+  The leader now doubts a pair once either reports the other, or they have waited 4 s without a byte, and until a byte passes (`placement/cuts.rs`). A doubted target is the last resort.
+  We first meant to forget after a minute, which would have bought one stall a minute. To remember costs almost nothing, since a copy can go anywhere.
+- **Pulls.** Each window announces its sources as they are scanned. If the cut holder came first, the pull went to it, and stayed for the whole time-out, though the second holder followed within the same second.
+  A pull from a suspect that has brought no byte is now given up when a sound source is listed.
+
+Keeping claims from a worker for a remembered cut was thought through, and not built. With no traffic, nothing would ever show that the cut had healed.
+
 ## A doomed job that fails late
 
 In seed 52530 two workers are cut from each other for good, and scratch is short. On 280e55c the last entry comes at 3.7 s, and the job fails at 489 s, with 120 s of patience.

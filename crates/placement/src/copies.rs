@@ -257,6 +257,7 @@ impl Copies {
             let shares_rack = home.rack.is_some() && home.rack == roster[to].site.rack;
             let is_last_resort = want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
+                || fleet.may_be_cut(from, to)
                 || ((speed < CRAWLING || fleet.is_disk_slow(to)) && !shares.are_fixed());
             load / speed
                 * if shares_rack { SAME_RACK_PENALTY } else { 1.0 }

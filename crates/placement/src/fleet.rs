@@ -10,6 +10,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Capacity, Computation, Event, Heartbeat, JobEvent};
 
 use crate::ByWorker;
+use crate::cuts::Cuts;
 use crate::links::{LagGauge, Links, rank};
 use crate::threads::Threads;
 
@@ -35,6 +36,7 @@ pub struct Fleet {
     ticked_at: Duration,
     workers: ByWorker<Worker>,
     links: Links,
+    cuts: Cuts,
     usual_disk_busy: f64,
 }
 
@@ -126,7 +128,9 @@ impl Fleet {
     pub fn hear(&mut self, id: WorkerId, heartbeat: &Heartbeat) {
         let known = |peer: WorkerId| (peer.0 as usize) < self.workers.values.len() && peer != id;
         let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
-        let unreachable = heartbeat.unreachable.iter().copied().filter(|&p| known(p)).collect();
+        let unreachable =
+            Vec::from_iter(heartbeat.unreachable.iter().copied().filter(|&p| known(p)));
+        self.cuts.hear(id, &flows, &unreachable);
         self.links.observe(id, heartbeat.interval, &flows);
         if let Some(stamps) = heartbeat.stamps {
             let pace = self.pace();
@@ -191,7 +195,7 @@ impl Fleet {
 
     /// Tonight's slow links say nothing about tomorrow's.
     pub fn forget_rates(&mut self) {
-        self.links = Links::default();
+        (self.links, self.cuts) = Default::default();
     }
 
     pub fn is_live(&self, worker: WorkerId) -> bool {
@@ -303,6 +307,10 @@ impl Fleet {
     /// The peers from which `worker` lately failed to get bytes.
     pub(crate) fn unreachable_from(&self, worker: WorkerId) -> &[WorkerId] {
         &self.workers[worker].unreachable
+    }
+
+    pub(crate) fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {
+        self.cuts.doubts(one, other)
     }
 
     pub(crate) fn received_at(&self, worker: WorkerId) -> Duration {

@@ -8,6 +8,7 @@ mod binding;
 mod causes;
 mod claims;
 mod copies;
+mod cuts;
 mod fleet;
 mod homes;
 mod leaving;

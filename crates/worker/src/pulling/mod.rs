@@ -151,7 +151,16 @@ impl Pulling {
                 needs.redirect(sources.split, before, after);
             }
             if first != sources.workers.first().copied() {
-                self.abandon_unlisted(job, sources.split, &sources.workers);
+                self.abandon(job, sources.split, |it| !sources.workers.contains(&it.batch.from));
+            }
+            // A suspect was asked only for want of another source, and may take long to fail.
+            if let Some((before, after)) = before.zip(after)
+                && self.reach.suspects(before.from)
+                && !self.reach.suspects(after.from)
+            {
+                self.abandon(job, sources.split, |it| {
+                    it.batch.from == before.from && it.bytes == 0
+                });
             }
         }
     }
@@ -318,9 +327,9 @@ impl Pulling {
         usual.bytes_per_second += (bytes_per_second - usual.bytes_per_second) / 8.0;
     }
 
-    fn abandon_unlisted(&mut self, job: JobId, split: SplitId, listed: &[WorkerId]) {
-        let is_stale = |_: &PullId, Flight { claim, batch, .. }: &mut Flight| {
-            claim.job == job && !listed.contains(&batch.from) && batch.splits.contains(&split)
+    fn abandon(&mut self, job: JobId, split: SplitId, is_vain: impl Fn(&Flight) -> bool) {
+        let is_stale = |_: &PullId, flight: &mut Flight| {
+            flight.claim.job == job && is_vain(flight) && flight.batch.splits.contains(&split)
         };
         for (id, flight) in self.flights.extract_if(.., is_stale).collect::<Vec<_>>() {
             self.actions.push_back(Action::Abandon(id));

@@ -26,7 +26,7 @@ pub struct Routes {
 /// Where a split would be pulled from now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Route {
-    from: WorkerId,
+    pub from: WorkerId,
     kib: u32,
 }
 

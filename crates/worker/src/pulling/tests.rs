@@ -205,7 +205,20 @@ fn an_only_source_is_tried_ever_less_often_and_reported_if_it_keeps_refusing() {
 }
 
 #[test]
-fn a_pull_is_given_up_only_when_its_sender_is_no_longer_listed() {
+fn a_pull_from_a_source_that_keeps_failing_is_given_up_once_there_is_another() {
+    let mut script = Script::with_peers(1);
+    script.claim(1, MIB);
+    for _ in 0..2 {
+        script.end(1, Outcome::Broken);
+        script.wait(1000 * MILLI);
+    }
+    assert_eq!(script.peers(), [1]);
+    script.source(Side::Left, 0, &[1, 2]);
+    assert_eq!(script.peers(), [2]);
+}
+
+#[test]
+fn a_pull_from_a_sound_sender_is_given_up_only_when_that_is_no_longer_listed() {
     let mut script = Script::new(0, How::Inner, 2, 0);
     (0..2).for_each(|index| script.source(Side::Left, index, &[1]));
     script.claim(1, MIB);
