@@ -141,6 +141,13 @@ A join stood still three times, for 15 to 20 s each, and took 122 s. So the turn
 - **Pulls.** Each window announces its sources as they are scanned. If the cut holder came first, the pull went to it, and stayed for the whole time-out, though the second holder followed within the same second.
   A pull from a suspect that has brought no byte is now given up when a sound source is listed.
 
+That was df8d781. The long stalls went, and **the round was no quicker**: 106 to over 150 s, in eight runs of eight. We nearly blamed `even` and `weighted`, which put about 70 s of work on the slow link.
+Then we listed each join's idle gaps, and they came every 4 s.
+
+- **A peer that was avoided, and not reported.** A trial pull keeps other pulls off its peer for 4 s. If its claim was taken back, the trial was abandoned, and the worker then neither asked the peer nor reported it.
+  So the leader gave the cut worker a claim in every window, which sat until the next trial: 43 claims of one join, and none fetched. A peer is now reported for as long as it is avoided.
+  The round's longest join then took **48 to 74 s** in six runs, on a faster machine.
+
 Keeping claims from a worker for a remembered cut was thought through, and not built. With no traffic, nothing would ever show that the cut had healed.
 
 ## A doomed job that fails late

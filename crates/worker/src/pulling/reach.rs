@@ -95,14 +95,15 @@ impl Reach {
         self.troubles.get(&peer).map_or(0, |trouble| trouble.strikes)
     }
 
-    /// The peers that failed lately, or that failed and are still `awaited` in a new attempt.
+    /// The peers that failed lately, or that failed and are still `awaited` in a new attempt. So are
+    /// those that are avoided: claims wait for them, even if that attempt has been abandoned.
     pub fn unreachable(
         &self,
         now: Instant,
         awaited: impl Fn(WorkerId) -> bool,
     ) -> impl Iterator<Item = WorkerId> {
         self.troubles.iter().filter_map(move |(&peer, trouble)| {
-            let is_fresh = now - trouble.at < REPORTED_FOR || awaited(peer);
+            let is_fresh = now - trouble.at < REPORTED_FOR || self.avoids(peer) || awaited(peer);
             (trouble.is_reported && is_fresh).then_some(peer)
         })
     }

@@ -218,6 +218,18 @@ fn a_pull_from_a_source_that_keeps_failing_is_given_up_once_there_is_another() {
 }
 
 #[test]
+fn a_peer_is_reported_for_as_long_as_a_claim_waits_for_it() {
+    let mut script = Script::with_peers(1);
+    script.claim(1, MIB);
+    script.end(1, Outcome::Broken);
+    script.wait(10_000 * MILLI);
+    script.pulling.release(SegmentId { job: JOB, serial: 1 });
+    script.claim(2, MIB);
+    assert!(script.flying.is_empty());
+    assert_eq!(script.pulling.unreachable(script.now), [WorkerId(1)]);
+}
+
+#[test]
 fn a_pull_from_a_sound_sender_is_given_up_only_when_that_is_no_longer_listed() {
     let mut script = Script::new(0, How::Inner, 2, 0);
     (0..2).for_each(|index| script.source(Side::Left, index, &[1]));
