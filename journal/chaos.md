@@ -353,13 +353,26 @@ The model check and the same 156,000 seeds had the same results as on 81d4938. T
 
 ## The fifth audit
 
-[Its runs](../docs/audit.md#release-01) were of 30cfa5a, which mended the two seeds that the fourth had left open. A new list of promises added 66 to 69.
+It began on 30cfa5a, which mended the two seeds that the fourth had left open. A new list of promises added 66 to 69.
 It also found three things that the guarantees overstated: the waiting jobs are at most 64, a job is remembered only among the last 10,000, and `./test` plants no bugs and cuts no power.
+
+### Its runs
+
+Each failure led to a mend, and each mend to the whole audit again, with new seeds and those that had failed. [The audit](../docs/audit.md#release-01) has the commands, and the last pass in full.
+
+| Commit | Seeds of `chaos run` | Joins | Committed | Exports compared | Violations | `delta` | Planted bugs caught |
+|---|---|--:|--:|--:|---|---|--:|
+| 30cfa5a | 77, 101 to 110 | 2284 | 1916 | 3477 | 1, in seed 103 | seed 111, clean | 10 |
+| 092ab45 | 77, 103, 201 to 210 | 2599 | 2178 | 3938 | 1, in seed 205 | seed 211, clean | 10 |
+| df8d781 | 77, 103, 205, 301 to 310 | 2873 | 2399 | 4372 | 1, in seed 205 | seed 311, clean | 11 |
+| 005f74b | 77, 103, 205, 401 to 410 | 2872 | 2388 | 4294 | 1 in seed 205, and 7 in seed 407 | seed 411, clean | 11 |
+
+On all four, the model check, the 156,000 seeds, the fuzzers, the quorum model and the power loss passed. No result was wrong, partial or lost.
 
 ### The allowance for giving way
 
 Joins that are short of scratch now [take it in turn](patience.md#joins-that-share-short-scratch), and the oracle lets one that waits borrow an older one's progress.
-To see what that excuses, we planted six bugs in the turn-taking. Each met the first 4,000 ordinary and 2,000 sluggish seeds, with and without the allowance.
+To see what that excuses, we planted six bugs in the turn-taking of 30cfa5a. Each met the first 4,000 ordinary and 2,000 sluggish seeds, with and without the allowance.
 
 | Bug | Seeds that fail without it | With it |
 |---|--:|--:|
@@ -373,10 +386,11 @@ To see what that excuses, we planted six bugs in the turn-taking. Each met the f
 
 Both hangs fail as many seeds as before. The last three bugs only delay a join, and the old oracle failed no more seeds for them than for sound code.
 So the allowance is sound. It is weaker in one way, which the new rule needs: a narrowed join that has begun nothing may sit still for as long as an older narrowed one advances.
+Since 092ab45 the engine waits less than that, and the oracle does not hold it to the shorter wait.
 
-### A slow round with short scratch
+### Slow rounds with short scratch
 
-In `chaos run --seed 103`, cluster 1004 broke promise 10. One worker was slow inbound and cut from another, for the whole round. The cluster stood idle for most of it.
+On 30cfa5a, cluster 1004 of seed 103 broke promise 10. One worker was slow inbound and cut from another, for the whole round. The cluster stood idle for most of it.
 
 - In window after window, a claim or a copy between those two waited 9 to 20 s. A worker reports a cut for only 5 s, so the leader kept ordering copies across it.
 - `even` and `weighted` kept giving the slow worker its share.
@@ -388,14 +402,43 @@ To learn whether the turns are to blame, we ran that cluster eight times on each
 |---|---|--:|
 | d851dec, which shares scratch | 40, 42, 46, 46, 52, 55, 59, 67 | 0 |
 | 30cfa5a, which takes turns | 35, 51, 57, 59, 80, 83, 94, 103 | 2 |
+| 092ab45, which waits only for scans | 41, 41, 47, 47, 49, 54, 56, 70 | 0 |
+
+On 092ab45, the same cluster of seed 205 failed. One worker was cut from two others, of which one was slow. A join stood still on that cut three times, for 15 to 20 s each.
+This fault was older than the turns. [Its mends](patience.md#a-cut-that-was-forgotten) took two commits. The run ends a call at 150 s.
+
+| Commit | The longest join of each run, in seconds | Runs that broke promise 10 |
+|---|---|--:|
+| d851dec | 93, 108, 110, 119, 120, 125, 138, 150 | 8 |
+| 092ab45 | 68, 104, 113, 125, 131, 141, 150, 150 | 7 |
+| df8d781, which remembers a cut | 106, 106, 109, 129, 132, 146, 150, 150 | 8 |
+| 005f74b, which reports an avoided peer | 53, 60, 62, 63, 64, 70, 92, 98 | 1 |
+
+The 90 s run from the last fault, so the join of 92 s passed. Seed 205 failed once more in the audit of 005f74b, by 1.4 s. What is left was not traced, and is **open**.
+
+A wrong guess: on df8d781 the auditor counted only the claims that were fetched, and blamed the slow link's share. The claims that the cut worker never fetched were the cause.
+
+### A client that does not wait
+
+In cluster 10002 of seed 407, all nodes lost power. That was to last 5.7 s, and took 25.6. The run itself had grown to 1.8 GB, which probably made it slow to start them again.
+Seven submits reached no coordinator, and gave up with exit code 3 after [the 14 s that a silent cluster gets](client.md). Their patience was 60 s.
+So three broke promise 8, and four promise 9. The rule is old, and the guarantees had left it out. They now state it.
+Neither the client nor the check was changed, so the two still disagree, and that is **open**.
 
 ### A planted bug that was missed
 
-The check of `end-a-short-stream-well` is one round, in which two workers are paused until its joins have failed. That took 14.7 s.
+The check of `end-a-short-stream-well` was one round, in which two workers are paused until its joins have failed. That took 14.7 s, on both 30cfa5a and 092ab45.
 Its one stream had 5 s of patience, but tries each holder before it looks at the clock. It was still waiting when the workers woke, and ended whole, so the bug never ran.
-The check is a race, and was left as it is. A whole reseating series against the same bug had 26 broken streams, and caught each as 2 and 5.
+The checker was not blind: a whole reseating series against the same bug had 26 broken streams, and caught each as 2 and 5.
+The check now has three rounds. It caught the bug in five runs of five, and passed on sound code.
 
 ### Power loss
 
-All eleven machines lost power at 60% of a join. The new leader found 429 segments in the ledger, of 806 in the end. They lost it again within a second of another commit.
-All 633 segments were then on two machines with equal MD5, and one worker was left off for the export. Both results were exact, at 18,612,420 rows.
+On each commit, all eleven machines lost power at 60% of a join, and again within a second of another join's commit. One worker was then left off for the export. All eight results were exact.
+
+| Commit | Segments that the new leader found in the ledger | Segments on two machines after the commit, with equal MD5 |
+|---|---|---|
+| 30cfa5a | 429, of 806 in the end | 633 of 633 |
+| 092ab45 | 417 of 784 | 698 of 698 |
+| df8d781 | 473 of 808 | 684 of 684 |
+| 005f74b | 411 of 751 | 682 of 682 |
