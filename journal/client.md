@@ -12,6 +12,8 @@ A scheduler acts on the exit code. Exit 1 says that nothing was published, so it
   paused one. It asks them all, and takes the first real answer. After that it asks only the leader, until that is two
   seconds late.
 - A cluster that is silent gets 14 s. One that answers but has no leader gets `--patience`.
+  The chaos run then cut all power for 25 s just as joins with `--patience 60s` were starting, and they gave up. So a job whose `--patience`
+  is given now gets all of it. To do that always would make a mistyped address cost two minutes.
 
 One wrong guess: any answer but "not formed" was taken as lasting proof of a quorum. A coordinator that has only just
 started says "I do not lead" before it knows that it is not formed. The test of a cluster without `init` then took 120 s,

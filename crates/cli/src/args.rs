@@ -259,9 +259,10 @@ pub struct JobArgs {
     /// Name the job. Running the same command again then attaches to it, and never repeats it
     #[arg(long, value_name = "ID")]
     pub job_id: Option<String>,
-    /// How long to go without progress, or without a quorum, before giving up
-    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
-    pub patience: Duration,
+    /// How long to go without progress, or without a quorum, before giving up [default: 2m, or 14s
+    /// if no coordinator ever answers]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub patience: Option<Duration>,
 }
 
 #[derive(clap::Args)]

@@ -17,6 +17,7 @@ use crate::{console, forecast, process, summary};
 
 /// How long someone who pressed Ctrl-C is kept waiting while their load is cancelled.
 const CANCEL_TIME: Duration = Duration::from_secs(3);
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn join(args: JoinArgs, cluster: &Cluster) -> Result<Report, Stop> {
     if args.resources != Resources::default() {
@@ -49,7 +50,7 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
 
 /// The job needs no client, so a signal only detaches from it.
 fn run_on_cluster(request: &JobRequest, args: &JobArgs, cluster: &Cluster) -> Result<Report, Stop> {
-    let (client, name) = (cluster.client()?, &request.name);
+    let (client, name) = (client(args, cluster)?, &request.name);
     let ending = process::run(1, async |signal| {
         console::remark(format_args!("job {name}"));
         match signal.run_until_cancelled(submit_and_follow(&client, request)).await {
@@ -70,7 +71,7 @@ pub async fn submit_and_follow(client: &Client, request: &JobRequest) -> Result<
 }
 
 pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
-    let client = cluster.client()?;
+    let client = client(&args.job, cluster)?;
     let request = request(&args.job, &args.table, Work::Load);
     let name = &request.name;
     let ending = process::run(1, async |signal| {
@@ -94,6 +95,12 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
     ending.map_err(|stop| stop.of_job(name))
 }
 
+/// Silence most often means a wrong address. But whoever sets a patience expects outages.
+fn client(args: &JobArgs, cluster: &Cluster) -> Result<Client, Stop> {
+    let client = cluster.client()?;
+    Ok(if args.patience.is_some() { client.waiting_out_silence() } else { client })
+}
+
 pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
     let name = args.job_id.clone().unwrap_or_else(|| {
         let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
@@ -104,7 +111,7 @@ pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
         name,
         into: into.into(),
         replace: args.replace,
-        patience: args.patience,
+        patience: args.patience.unwrap_or(DEFAULT_PATIENCE),
         deadline: None,
         work,
     }

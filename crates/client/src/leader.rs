@@ -36,6 +36,7 @@ const REPLY_BYTES_MAX: usize = 256 << 20;
 pub struct Client {
     coordinators: Vec<Address>,
     pub(crate) security: Security,
+    waits_out_silence: bool,
     /// The connection that gave the last answer.
     leader: Mutex<Option<(Address, Connection)>>,
 }
@@ -60,11 +61,17 @@ impl Limits {
 impl Client {
     /// Connects to nothing yet. Any one live coordinator is enough to find the rest.
     pub fn new(coordinators: Vec<Address>, security: Security) -> Client {
-        Client { coordinators, security, leader: Mutex::new(None) }
+        Client { coordinators, security, waits_out_silence: false, leader: Mutex::new(None) }
+    }
+
+    /// Gives a request all of its patience, even if no coordinator has ever answered.
+    pub fn waiting_out_silence(self) -> Client {
+        Client { waits_out_silence: true, ..self }
     }
 
     pub(crate) async fn ask(&self, request: Request, limits: Limits) -> Result<Response, Error> {
         let call = Call { security: &self.security, request, unanswered: AtomicUsize::new(0) };
+        let limits = if self.waits_out_silence { Limits::of(limits.in_all) } else { limits };
         let mut search = Search::new(limits);
         let mut attempts = FuturesUnordered::new();
         let mut others_start = Instant::now();
