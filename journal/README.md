@@ -36,7 +36,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The quorum](quorum.md)
 - [Coordinators that return](returning-coordinators.md)
 - [A leader that workers cannot reach](handing-over.md)
-- [Patience, and the checks that were restored](patience.md)
+- [Patience, sharing short scratch, and remembering cuts](patience.md)
 - [Connections](connections.md)
 - [A connection for each pair, a pool, or QUIC](transport.md)
 - [What a client may claim](client.md)

@@ -1,4 +1,4 @@
-# Patience, and the checks that were restored
+# Patience, sharing short scratch, and remembering cuts
 
 The [second audit](chaos.md#the-earlier-corrections-reviewed) found four checks that had been weakened where the system should have been mended.
 All runs here were on a busy machine (load 60 to 170 on 32 cores).
@@ -147,6 +147,10 @@ Then we listed each join's idle gaps, and they came every 4 s.
 - **A peer that was avoided, and not reported.** A trial pull keeps other pulls off its peer for 4 s. If its claim was taken back, the trial was abandoned, and the worker then neither asked the peer nor reported it.
   So the leader gave the cut worker a claim in every window, which sat until the next trial: 43 claims of one join, and none fetched. A peer is now reported for as long as it is avoided.
   The round's longest join then took **48 to 74 s** in six runs, on a faster machine.
+
+**That round is still close to its bound.** On eight shared cores, 005f74b passed it in seven runs of nine, and took 53 to 98 s. A later log shows no stall that repeats.
+Four of its seven joins are `even` or `weighted`, which keep using the slow link, so that is the likely rest. Longer turns do not help: waiting for one, four and a thousand times the scan
+gave 62 to 77, 57 to 83 and 62 to 81 s, in four runs each.
 
 Keeping claims from a worker for a remembered cut was thought through, and not built. With no traffic, nothing would ever show that the cut had healed.
 

@@ -1,6 +1,6 @@
 """Draws the README's plot from records that `testbed night --record` wrote.
 
-python3 docs/runs/plot.py docs/runs/spark.jsonl docs/runs/even.jsonl > docs/nights.svg
+python3 docs/runs/plot.py docs/runs/{spark,even,calm-and-pause}.jsonl > docs/nights.svg
 
 A night and a contender are taken from the first file that has them.
 """
@@ -20,7 +20,7 @@ CONTENDERS = {
     "even": ("an even hash split", "#8b929b"),
     "spark-evicting": ("Spark's best setting; pale is a second copy, added", "#e07b26"),
 }
-WIDTH, LEFT, RIGHT, TOP, BAR, GAP = 760, 170, 60, 62, 15, 12
+WIDTH, LEFT, RIGHT, TOP, BAR, GAP = 760, 170, 70, 62, 15, 12
 TICK_SECONDS = 60
 
 
@@ -50,11 +50,13 @@ def rect(x, y, width, height, colour, opacity=1):
 
 def bar(runs, y, colour, scale):
     seconds = [whole_seconds(run) for run in runs]
-    measured, end = median(run["seconds"] for run in runs), LEFT + max(seconds) * scale
-    yield rect(LEFT, y, median(seconds) * scale, BAR - 2, colour, 0.4)
+    measured = median(run["seconds"] for run in runs)
+    end, worst_end = LEFT + median(seconds) * scale, LEFT + max(seconds) * scale
+    yield rect(LEFT, y, end - LEFT, BAR - 2, colour, 0.4)
     yield rect(LEFT, y, measured * scale, BAR - 2, colour)
-    yield rect(end, y + 2, 1.2, BAR - 6, "#222")
-    yield text(end + 6, y + BAR - 4, f"{median(seconds):.0f} s")
+    yield rect(end, y + BAR // 2 - 1, worst_end - end, 1, "#222")
+    yield rect(worst_end, y + 2, 1.2, BAR - 6, "#222")
+    yield text(worst_end + 6, y + BAR - 4, f"{median(seconds):.0f} / {max(seconds):.0f}")
 
 
 def draw(runs):
@@ -65,7 +67,7 @@ def draw(runs):
     style = 'font-family="sans-serif" font-size="12" fill="#222"'
     yield f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{bottom + 26}" {style}>'
     yield rect(0, 0, WIDTH, bottom + 26, "#fff")
-    title = "Seconds to join 5 GB on 20 workers. Bars are medians, and ticks the worst runs."
+    title = "Seconds to join 5 GB on 20 workers. The median and the worst of three runs."
     yield text(12, 20, title, 'font-size="14" font-weight="bold"')
 
     x = LEFT
