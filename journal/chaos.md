@@ -422,8 +422,13 @@ A wrong guess: on df8d781 the auditor counted only the claims that were fetched,
 
 In cluster 10002 of seed 407, all nodes lost power. That was to last 5.7 s, and took 25.6. The run itself had grown to 1.8 GB, which probably made it slow to start them again.
 Seven submits reached no coordinator, and gave up with exit code 3 after [the 14 s that a silent cluster gets](client.md). Their patience was 60 s.
-So three broke promise 8, and four promise 9. The rule is old, and the guarantees had left it out. They now state it.
-Neither the client nor the check was changed, so the two still disagree, and that is **open**.
+So three broke promise 8, and four promise 9. The rule was old, and the guarantees had left it out.
+
+Since 95c156c a job that is given a `--patience` waits all of it. The check was not changed. That commit had [a shorter audit](../docs/audit.md#after-the-last-mend), of 895 joins with no violation.
+The cluster that had failed passed, but its outage took only 6 s, so that shows little. With the coordinators killed by hand for 25 s, joins with 60 s of patience committed after 28 s.
+
+The same trial found what the mend missed. `export`, `cat` and a join of folders in S3 still gave up after 14 s of their 60. Readers keep the old limit on silence.
+A join of folders in S3 first asks whether its job is known, and that question always gets 14 s. Both are **open**, and the guarantees say so.
 
 ### A planted bug that was missed
 
