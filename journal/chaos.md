@@ -428,7 +428,7 @@ Since 95c156c a job that is given a `--patience` waits all of it. The check was 
 The cluster that had failed passed, but its outage took only 6 s, so that shows little. With the coordinators killed by hand for 25 s, joins with 60 s of patience committed after 28 s.
 
 The same trial found what the mend missed. `export`, `cat` and a join of folders in S3 still gave up after 14 s of their 60. Readers keep the old limit on silence.
-A join of folders in S3 first asks whether its job is known, and that question always gets 14 s. Both are **open**, and the guarantees say so.
+A join of folders in S3 first asks whether its job is known, and that question always got 14 s. It now gets the job's patience. The readers' limit stands, and the guarantees say so.
 
 ### A planted bug that was missed
 

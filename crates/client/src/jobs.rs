@@ -27,7 +27,7 @@ impl Client {
     }
 
     pub(crate) async fn submit_as_is(&self, request: &JobRequest) -> Result<JobStatus, Error> {
-        let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
+        let limits = first_limits_of(request);
         match self.ask_about_job(Request::Submit(Box::new(request.clone())), limits).await {
             Err(error) if error.is_in_doubt() => Err(error.leaving_unknown(&request.name)),
             outcome => outcome,
@@ -36,7 +36,7 @@ impl Client {
 
     /// Checks and plans a join, and starts nothing.
     pub async fn forecast(&self, request: &JobRequest) -> Result<Forecast, Error> {
-        let limits = Limits { in_silence: SEARCH_TIME, ..limits_of(request) };
+        let limits = first_limits_of(request);
         let forecast = self.ask(Request::Forecast(Box::new(request.clone())), limits);
         match self.with_inputs_listed(request, forecast).await? {
             Response::Forecast(forecast) => Ok(*forecast),
@@ -92,6 +92,11 @@ impl Client {
             _ => Err(Error::Misanswered),
         }
     }
+}
+
+/// For a request that may be the first, and so the first to find a wrong address.
+pub(crate) fn first_limits_of(request: &JobRequest) -> Limits {
+    Limits { in_silence: SEARCH_TIME, ..limits_of(request) }
 }
 
 pub(crate) fn limits_of(request: &JobRequest) -> Limits {

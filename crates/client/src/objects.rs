@@ -1,8 +1,12 @@
 //! Joins that name folders in S3 as their inputs. Each folder is attached under a name of the job's
 //! own, which is dropped again once the join has taken hold of it.
 
-use lazyjoin_model::{Failure, JobRequest, Url, Work};
+use std::time::Duration;
 
+use lazyjoin_model::{Failure, JobRequest, Url, Work};
+use lazyjoin_protocol::client::Request;
+
+use crate::jobs::first_limits_of;
 use crate::{Client, Error};
 
 impl Client {
@@ -11,7 +15,8 @@ impl Client {
         if inputs_in_s3(request)?.is_empty() {
             return Ok(false);
         }
-        match self.job(&request.name).await {
+        let question = Request::Job { name: request.name.clone(), wait: Duration::ZERO };
+        match self.ask_about_job(question, first_limits_of(request)).await {
             Err(Error::Failed(Failure::NoSuchJob(_))) => Ok(false),
             known => known.map(|_| true),
         }
