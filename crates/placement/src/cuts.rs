@@ -18,7 +18,14 @@ pub(crate) struct Cuts {
 }
 
 impl Cuts {
-    pub fn hear(&mut self, worker: WorkerId, flows: &[Flow], unreachable: &[WorkerId]) {
+    /// `flows` are those of the last `interval`.
+    pub fn hear(
+        &mut self,
+        worker: WorkerId,
+        interval: Duration,
+        flows: &[Flow],
+        unreachable: &[WorkerId],
+    ) {
         for &peer in unreachable {
             self.waits.insert(pair(worker, peer), DOUBTED_AFTER);
         }
@@ -26,8 +33,8 @@ impl Cuts {
             if flow.bytes > 0 {
                 self.waits.remove(&pair(worker, flow.from));
             } else {
-                let waited = Duration::from_micros(flow.waited_micros.into());
-                *self.waits.entry(pair(worker, flow.from)).or_default() += waited;
+                // A flow's own wait is weighted by size, and summed over its transfers.
+                *self.waits.entry(pair(worker, flow.from)).or_default() += interval;
             }
         }
     }
@@ -47,6 +54,7 @@ mod tests {
 
     const A: WorkerId = WorkerId(0);
     const B: WorkerId = WorkerId(1);
+    const SECOND: Duration = Duration::from_secs(1);
 
     fn second_of(from: WorkerId, bytes: u64) -> [Flow; 1] {
         [Flow { from, bytes, waited_micros: 1_000_000 }]
@@ -55,10 +63,10 @@ mod tests {
     #[test]
     fn a_reported_cut_is_remembered_both_ways_until_bytes_pass() {
         let mut cuts = Cuts::default();
-        cuts.hear(A, &[], &[B]);
-        cuts.hear(A, &[], &[]);
+        cuts.hear(A, SECOND, &[], &[B]);
+        cuts.hear(A, SECOND, &[], &[]);
         assert!(cuts.doubts(A, B) && cuts.doubts(B, A));
-        cuts.hear(B, &second_of(A, 1), &[]);
+        cuts.hear(B, SECOND, &second_of(A, 1), &[]);
         assert!(!cuts.doubts(A, B));
     }
 
@@ -67,8 +75,8 @@ mod tests {
         let mut cuts = Cuts::default();
         for _ in 0..4 {
             assert!(!cuts.doubts(A, B));
-            cuts.hear(A, &second_of(B, 0), &[]);
-            cuts.hear(A, &[], &[]);
+            cuts.hear(A, SECOND, &second_of(B, 0), &[]);
+            cuts.hear(A, SECOND, &[], &[]);
         }
         assert!(cuts.doubts(A, B));
     }

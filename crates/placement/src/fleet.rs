@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Direction, WorkerId, WorkerState};
+use lazyjoin_model::{CROWD_WORKERS_MIN, Direction, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Capacity, Computation, Event, Heartbeat, JobEvent};
 
@@ -57,6 +57,7 @@ struct Worker {
     is_wedged: bool,
     received_at: Duration,
     unreachable: Vec<WorkerId>,
+    waits_across_cut: bool,
     vain_wait: Option<VainWait>,
     /// Since it last stored anything. Its scans may still succeed, in memory.
     is_disk_full: bool,
@@ -130,7 +131,9 @@ impl Fleet {
         let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
         let unreachable =
             Vec::from_iter(heartbeat.unreachable.iter().copied().filter(|&p| known(p)));
-        self.cuts.hear(id, &flows, &unreachable);
+        self.cuts.hear(id, heartbeat.interval, &flows, &unreachable);
+        let waits_across_cut =
+            flows.iter().any(|flow| self.is_live(flow.from) && self.may_be_cut(id, flow.from));
         self.links.observe(id, heartbeat.interval, &flows);
         if let Some(stamps) = heartbeat.stamps {
             let pace = self.pace();
@@ -157,7 +160,7 @@ impl Fleet {
         worker.threads.hear(&heartbeat.computing, heartbeat.interval);
         let hung = worker.threads.hung().count() as u32;
         worker.is_wedged = worker.capacity.is_some_and(|capacity| hung >= capacity.scans.max(1));
-        worker.unreachable = unreachable;
+        (worker.unreachable, worker.waits_across_cut) = (unreachable, waits_across_cut);
         if flows.iter().any(|flow| flow.bytes > 0) {
             worker.received_at = self.now;
         }
@@ -307,6 +310,12 @@ impl Fleet {
     /// The peers from which `worker` lately failed to get bytes.
     pub(crate) fn unreachable_from(&self, worker: WorkerId) -> &[WorkerId] {
         &self.workers[worker].unreachable
+    }
+
+    /// Whether it is waiting for a peer from which nothing has come for a while. In a crowd that
+    /// says nothing, since the line at a slow sender is longer.
+    pub(crate) fn waits_across_cut(&self, worker: WorkerId) -> bool {
+        self.workers[worker].waits_across_cut && self.workers.values.len() < CROWD_WORKERS_MIN
     }
 
     pub(crate) fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {

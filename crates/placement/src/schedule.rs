@@ -63,7 +63,7 @@ pub struct Schedule {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Receiver {
     pub hungry: bool,
-    /// Whether it cannot reach any holder of some split.
+    /// Whether it cannot reach any holder of some split, or holds up the rest by trying one in vain.
     pub cut_off: bool,
     /// The claims that it has, and that it has finished, which is what a fixed share counts.
     pub bound_bytes: f64,

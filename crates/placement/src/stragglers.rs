@@ -62,9 +62,13 @@ impl Schedule {
             !self.receivers[worker].cut_off
                 && self.shares.speed_both_ways(view.fleet, worker) >= SLOW
         });
+        let is_window_claimed = self.is_window_claimed();
         for (worker, _) in view.roster.iter() {
             let is_live = view.fleet.is_live(worker);
-            self.receivers[worker].cut_off = cut_off.contains(&worker);
+            // A pull over a cut takes up to 20 s to fail. Others with nothing to do need not wait for that.
+            let is_holding_up = view.fleet.waits_across_cut(worker)
+                && (is_window_claimed || self.receivers[worker].cut_off);
+            self.receivers[worker].cut_off = cut_off.contains(&worker) || is_holding_up;
             self.review_standing(worker, are_sources_ready, view, out);
             let is_slow = self.shares.speed_both_ways(view.fleet, worker) < SLOW;
             let since = self.receivers[worker].slow_since.or(Some(view.fleet.now()));

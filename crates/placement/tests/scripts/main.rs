@@ -18,17 +18,18 @@ fn scanned(partitions: u32, home_partitions: u32) -> Script {
     script
 }
 
+/// A claim that a worker has from an earlier leader.
+fn held_claim(script: &Script, serial: u32, partition: u32) -> Claim {
+    let cover = Cover { partitions: Span::single(partition), ..script.ledger.extent().whole() };
+    let id = SegmentId { job: JOB, serial: serial.into() };
+    Claim { id, cover, bytes: 10 * MIB, result_rows_max: u64::MAX }
+}
+
 #[test]
 fn of_two_held_claims_over_the_same_cells_only_one_is_accepted() {
     for is_second_written in [true, false] {
         let mut script = Script::new(Partitioning::plain(0, 8));
-        let cover = Cover { partitions: Span::single(0), ..script.ledger.extent().whole() };
-        let [first, second] = [0, 1].map(|serial| Claim {
-            id: SegmentId { job: JOB, serial },
-            cover,
-            bytes: MIB,
-            result_rows_max: u64::MAX,
-        });
+        let [first, second] = [0, 1].map(|serial| held_claim(&script, serial, 0));
         let claims = vec![(first, Some(written())), (second, is_second_written.then(written))];
         let holdings = JobHoldings { job: JOB, window: script.window, scanned: vec![], claims };
         script.drive(|schedule, view, out| schedule.adopt(SLOW, Some(holdings), view, out));
@@ -65,6 +66,23 @@ fn raced_cells_of_a_home_go_to_another_worker() {
     let mut script = scanned(8, 1);
     let late = script.take_claim(SLOW).expect("a home needs no hunger");
     assert_eq!(racers(script, late), [QUICK]);
+}
+
+#[test]
+fn an_idle_worker_races_claims_that_wait_across_a_cut_before_they_are_found_stuck() {
+    let mut script = Script::new(Partitioning::plain(0, 2));
+    // Two, since a last one would be raced for being overdue.
+    let claims =
+        Vec::from([0, 1].map(|partition| (held_claim(&script, partition, partition), None)));
+    let holdings = JobHoldings { job: JOB, window: script.window, scanned: vec![], claims };
+    script.drive(|schedule, view, out| schedule.adopt(SLOW, Some(holdings), view, out));
+    script.scan_all();
+    script.tell(QUICK, JobEvent::Hungry);
+    assert_eq!(script.claims, []);
+
+    script.starved = Some(SLOW);
+    script.tick_until(|script| script.claims.iter().any(|&(worker, _)| worker == QUICK));
+    assert_eq!(script.struck, []);
 }
 
 #[test]

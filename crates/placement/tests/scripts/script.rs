@@ -7,7 +7,7 @@ use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;
 use lazyjoin_placement::{Fleet, Schedule, Step, View};
 use lazyjoin_protocol::session::{
-    Capacity, Claim, Heartbeat, JobEvent, JobOrder, Order, Scanned, Written,
+    Capacity, Claim, Flow, Heartbeat, JobEvent, JobOrder, Order, Scanned, Written,
 };
 
 pub const JOB: JobId = JobId(2);
@@ -26,6 +26,8 @@ pub struct Script {
     pub scans: VecDeque<(WorkerId, SplitId)>,
     pub claims: Vec<(WorkerId, Claim)>,
     pub struck: Vec<WorkerId>,
+    /// The worker that waits for the other, and gets no byte.
+    pub starved: Option<WorkerId>,
 }
 
 impl Script {
@@ -56,8 +58,8 @@ impl Script {
             View { fleet: &fleet, roster: &roster, ledger: &ledger, tables: tables.map(|it| it) };
         let schedule = Schedule::new(JOB, &plan, How::Inner, Policy::Lazy, 100, view);
         let window = plan.extent().whole().partitions;
-        let (scans, claims, struck) = Default::default();
-        Script { schedule, fleet, roster, tables, ledger, window, scans, claims, struck }
+        let (scans, claims, struck, starved) = Default::default();
+        Script { schedule, fleet, roster, tables, ledger, window, scans, claims, struck, starved }
     }
 
     /// As in the leader, no step is done before the call has returned.
@@ -98,8 +100,16 @@ impl Script {
     }
 
     pub fn tick(&mut self) {
-        self.fleet.set_now(self.fleet.now() + Duration::from_millis(100));
-        WORKERS.into_iter().for_each(|worker| self.fleet.hear(worker, &Heartbeat::default()));
+        let interval = Duration::from_millis(100);
+        self.fleet.set_now(self.fleet.now() + interval);
+        for (worker, from) in WORKERS.into_iter().zip(WORKERS.into_iter().rev()) {
+            let flows = vec![Flow { from, bytes: 0, waited_micros: interval.as_micros() as u32 }];
+            let heartbeat = match self.starved == Some(worker) {
+                true => Heartbeat { interval, flows, ..Heartbeat::default() },
+                false => Heartbeat::default(),
+            };
+            self.fleet.hear(worker, &heartbeat);
+        }
         self.fleet.tick();
         self.drive(Schedule::review);
     }
