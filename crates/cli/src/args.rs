@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, parse_address};
 use crate::deadline::parse_deadline;
 use crate::membership::{ReplaceArgs, RetireArgs};
 use crate::process::LogFormat;
-use crate::reading::{CatArgs, HeadArgs};
+use crate::reading::{CatArgs, HeadArgs, ReadPatience};
 use crate::units::{parse_duration, parse_memory, parse_rate, parse_size};
 
 const EXAMPLES: &str = "\
@@ -354,9 +354,8 @@ pub struct ExportArgs {
     pub table: String,
     /// A folder that does not exist yet
     pub dir: PathBuf,
-    /// How long to keep trying when no copy of some file can be read
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
-    pub patience: Duration,
+    #[command(flatten)]
+    pub patience: ReadPatience,
 }
 
 fn parse_suffixes(text: &str) -> Result<Sides<String>, &'static str> {

@@ -71,7 +71,8 @@ pub async fn drop(client: &Client, name: &str) -> Result<Report, Stop> {
 
 pub async fn export(client: &Client, args: &ExportArgs) -> Result<Report, Stop> {
     let mut meter = Meter::new();
-    let exported = client.export(&args.table, &args.dir, args.patience, |now| meter.show(now));
+    let exported =
+        client.export(&args.table, &args.dir, args.patience.time(), |now| meter.show(now));
     let exported = exported.await?;
     let text = format!(
         "wrote `{}`: {}, {} in {}",

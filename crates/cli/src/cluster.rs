@@ -1,6 +1,7 @@
 //! Where the cluster is, and how to prove ourselves to it.
 
 use std::ffi::OsString;
+use std::time::Duration;
 
 use lazyjoin_client::Client;
 use lazyjoin_model::Address;
@@ -66,8 +67,10 @@ impl Cluster {
         })
     }
 
-    pub fn client(&self) -> Result<Client, Stop> {
-        Ok(Client::new(self.coordinators()?, self.security(Role::Client)?))
+    /// Silence most often means a wrong address. But whoever gives a patience expects outages.
+    pub fn client(&self, given_patience: Option<Duration>) -> Result<Client, Stop> {
+        let client = Client::new(self.coordinators()?, self.security(Role::Client)?);
+        Ok(if given_patience.is_some() { client.waiting_out_silence() } else { client })
     }
 
     /// Runs a command that publishes nothing if a signal stops it.
@@ -75,7 +78,16 @@ impl Cluster {
         &self,
         command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
     ) -> Result<Report, Stop> {
-        run(self.client()?, command, Stop::interrupted())
+        self.read(None, command)
+    }
+
+    /// As [`Cluster::ask`], for a command that takes `--patience`.
+    pub fn read(
+        &self,
+        given_patience: Option<Duration>,
+        command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
+    ) -> Result<Report, Stop> {
+        run(self.client(given_patience)?, command, Stop::interrupted())
     }
 
     /// Runs a command whose request may land though a signal stops it.
@@ -83,7 +95,7 @@ impl Cluster {
         &self,
         command: impl AsyncFnOnce(&Client) -> Result<Report, Stop>,
     ) -> Result<Report, Stop> {
-        run(self.client()?, command, in_doubt())
+        run(self.client(None)?, command, in_doubt())
     }
 
     /// As [`Cluster::change`], with the nodes' own keys.

@@ -50,7 +50,7 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> Result<Report, Stop> {
 
 /// The job needs no client, so a signal only detaches from it.
 fn run_on_cluster(request: &JobRequest, args: &JobArgs, cluster: &Cluster) -> Result<Report, Stop> {
-    let (client, name) = (client(args, cluster)?, &request.name);
+    let (client, name) = (cluster.client(args.patience)?, &request.name);
     let ending = process::run(1, async |signal| {
         console::remark(format_args!("job {name}"));
         match signal.run_until_cancelled(submit_and_follow(&client, request)).await {
@@ -71,7 +71,7 @@ pub async fn submit_and_follow(client: &Client, request: &JobRequest) -> Result<
 }
 
 pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
-    let client = client(&args.job, cluster)?;
+    let client = cluster.client(args.job.patience)?;
     let request = request(&args.job, &args.table, Work::Load);
     let name = &request.name;
     let ending = process::run(1, async |signal| {
@@ -93,12 +93,6 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> Result<Report, Stop> {
         Ok(summary::report(&request, &summary))
     });
     ending.map_err(|stop| stop.of_job(name))
-}
-
-/// Silence most often means a wrong address. But whoever sets a patience expects outages.
-fn client(args: &JobArgs, cluster: &Cluster) -> Result<Client, Stop> {
-    let client = cluster.client()?;
-    Ok(if args.patience.is_some() { client.waiting_out_silence() } else { client })
 }
 
 pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {

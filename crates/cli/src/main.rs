@@ -91,9 +91,14 @@ fn run(command: Command, cluster: &Cluster) -> Result<Report, Stop> {
                 standalone::join(&args)
             }
         }
-        Command::Export(args) => cluster.ask(async |client| catalog::export(client, &args).await),
-        Command::Head(args) => cluster.ask(async |client| reading::head(client, &args).await),
-        Command::Cat(args) => cluster.ask(async |client| reading::cat(client, &args).await),
+        Command::Export(args) => {
+            cluster.read(args.patience.given, async |client| catalog::export(client, &args).await)
+        }
+        Command::Head(args) => cluster
+            .read(args.read.patience.given, async |client| reading::head(client, &args).await),
+        Command::Cat(args) => {
+            cluster.read(args.read.patience.given, async |client| reading::cat(client, &args).await)
+        }
         Command::Status => cluster.ask(catalog::status),
         Command::Tables => cluster.ask(catalog::tables),
         Command::Job { id, report } => {

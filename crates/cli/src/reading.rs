@@ -18,6 +18,7 @@ use crate::console;
 use crate::ending::{Report, Stop};
 use crate::units::{count, parse_duration};
 
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 const HEAD_ROWS_MAX: u64 = 100_000;
 const CELL_CHARACTERS_MAX: usize = 40;
 /// Begins a message of 1 MiB, which never comes. Arrow's readers take a stream that merely stops
@@ -30,7 +31,7 @@ pub struct HeadArgs {
     #[arg(short = 'n', long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u64).range(..=HEAD_ROWS_MAX))]
     rows: u64,
     #[command(flatten)]
-    read: ReadArgs,
+    pub read: ReadArgs,
 }
 
 #[derive(clap::Args)]
@@ -39,11 +40,11 @@ pub struct CatArgs {
     #[arg(short = 'n', long, value_name = "N")]
     rows: Option<u64>,
     #[command(flatten)]
-    read: ReadArgs,
+    pub read: ReadArgs,
 }
 
 #[derive(clap::Args)]
-struct ReadArgs {
+pub struct ReadArgs {
     /// The table to read
     table: String,
     /// A column to read; repeat it for more [default: all]
@@ -52,9 +53,22 @@ struct ReadArgs {
     /// Fail unless the table still has this version, from `lazyjoin tables --json`
     #[arg(long, value_name = "VERSION")]
     if_version: Option<String>,
-    /// How long to keep trying when no copy of some file can be read
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
-    patience: Duration,
+    #[command(flatten)]
+    pub patience: ReadPatience,
+}
+
+#[derive(clap::Args)]
+pub struct ReadPatience {
+    /// How long to keep trying when no copy of some file can be read [default: 30s, or 14s if no
+    /// coordinator ever answers]
+    #[arg(long = "patience", value_name = "TIME", value_parser = parse_duration)]
+    pub given: Option<Duration>,
+}
+
+impl ReadPatience {
+    pub fn time(&self) -> Duration {
+        self.given.unwrap_or(DEFAULT_PATIENCE)
+    }
 }
 
 impl ReadArgs {
@@ -65,7 +79,7 @@ impl ReadArgs {
     ) -> Result<TableReader<'a>, Stop> {
         let excerpt =
             Excerpt { columns: self.columns.clone(), rows_max, version: self.if_version.clone() };
-        Ok(client.open(&self.table, &excerpt, self.patience).await?)
+        Ok(client.open(&self.table, &excerpt, self.patience.time()).await?)
     }
 }
 

@@ -181,7 +181,7 @@ struct Round<'a> {
 
 struct Holder<'a> {
     worker: &'a WorkerStatus,
-    /// Transfers pile up on a slow worker, so choosing the fewest avoids it.
+    /// Transfers pile up on a slow worker, so choosing the fewest spares one that is not rated yet.
     transfers: usize,
     written_off: Option<String>,
 }
@@ -198,8 +198,8 @@ impl<'a> Round<'a> {
     fn take_best(&self, untried: &mut Vec<WorkerId>) -> Option<(&'a WorkerStatus, Option<String>)> {
         let mut holders = self.holders.lock().expect("not poisoned");
         let known = untried.iter().filter_map(|id| holders.get(id));
-        let best = known.min_by_key(|holder| {
-            (holder.written_off.is_some(), holder.worker.state != WorkerState::Up, holder.transfers)
+        let best = known.min_by_key(|Holder { worker, transfers, written_off }| {
+            (written_off.is_some(), worker.state != WorkerState::Up, worker.sends_slowly, transfers)
         });
         let best = best?.worker.id;
         untried.retain(|id| *id != best);
@@ -215,5 +215,33 @@ impl<'a> Round<'a> {
         if let Err(Setback::Worker(error)) = outcome {
             holder.written_off = Some(blame(&worker.address, error));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::{Address, Site};
+
+    use super::*;
+
+    #[test]
+    fn a_holder_on_a_slow_link_is_asked_last_however_busy_the_other_is() {
+        let roster = [(0, true), (1, false)].map(|(id, sends_slowly)| WorkerStatus {
+            id: WorkerId(id),
+            address: Address(format!("host:{id}")),
+            site: Site { machine: format!("m{id}"), rack: None },
+            state: WorkerState::Up,
+            is_retiring: false,
+            sends_slowly,
+            inbound_bytes_per_second: None,
+            outbound_bytes_per_second: None,
+        });
+        let round = Round::new(&roster, stall_time(0));
+        let mut untried = Vec::new();
+        for _ in 0..10 {
+            untried = vec![WorkerId(0), WorkerId(1)];
+            assert_eq!(round.take_best(&mut untried), Some((&roster[1], None)));
+        }
+        assert_eq!(round.take_best(&mut untried), Some((&roster[0], None)));
     }
 }

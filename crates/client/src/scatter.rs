@@ -80,6 +80,7 @@ mod tests {
             site: Site { machine: format!("m{}", id / 2), rack: Some(format!("r{}", id / 4)) },
             state: WorkerState::Up,
             is_retiring: false,
+            sends_slowly: false,
             inbound_bytes_per_second: None,
             outbound_bytes_per_second: None,
         };

@@ -30,6 +30,7 @@ impl Leader {
             site: member.site.clone(),
             state: fleet.state(id),
             is_retiring: !roster.stays(id),
+            sends_slowly: fleet.is_slow(id, Direction::Outbound),
             inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),
             outbound_bytes_per_second: fleet.measured_rate(id, Direction::Outbound),
         });

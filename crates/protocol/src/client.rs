@@ -141,6 +141,8 @@ pub struct WorkerStatus {
     pub site: Site,
     pub state: WorkerState,
     pub is_retiring: bool,
+    /// Its outbound link is rated slow. What that can carry is best left to files with no other holder.
+    pub sends_slowly: bool,
     pub inbound_bytes_per_second: Option<u64>,
     pub outbound_bytes_per_second: Option<u64>,
 }

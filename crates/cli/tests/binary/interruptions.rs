@@ -72,15 +72,16 @@ fn a_named_job_is_not_called_failed_for_want_of_a_quorum_to_ask() {
 }
 
 #[test]
-fn a_join_that_is_given_a_patience_waits_for_coordinators_that_are_all_down() {
+fn a_command_that_is_given_a_patience_waits_for_coordinators_that_are_all_down() {
     let (cluster, shell) = cluster(2);
     shell.load_samples();
     cluster.coordinators().for_each(|node| cluster.kill(node));
-    let patient = shell.spawn(&format!("{JOIN} --patience 10m"));
+    let patient = [JOIN, "export scans exported", "head scans"]
+        .map(|command| shell.spawn(&format!("{command} --patience 10m")));
     // Two in turn outlast any search that began before them.
     (0..2).for_each(|_| drop(shell.spawn(JOIN).exits(1)));
     cluster.coordinators().for_each(|node| cluster.restart(node).unwrap());
-    patient.exits(0);
+    patient.into_iter().for_each(|command| drop(command.exits(0)));
     shell.check_table("out", "inner");
 }
 

@@ -92,6 +92,7 @@ pub fn overview(age: Duration) -> Overview {
         site: Site { machine: address(worker).0, rack: Some(format!("rack-{}", worker / 20)) },
         state: if sighting.is_some() { WorkerState::Up } else { WorkerState::Down },
         is_retiring: false,
+        sends_slowly: false,
         inbound_bytes_per_second: None,
         outbound_bytes_per_second: None,
     });

@@ -33,8 +33,7 @@ struct Known {
     records: BTreeMap<WorkerId, Record>,
 }
 
-/// The least is the best worker to ask.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default)]
 struct Record {
     setbacks: u32,
     files: u64,
@@ -73,7 +72,8 @@ impl<'a> Holders<'a> {
         let Known { roster, holders, records } = &mut *self.known.lock().expect("not poisoned");
         let untried = holders.get(location)?.iter().filter(|id| !tried.contains(id));
         let best = untried.filter_map(|id| roster.get(id)).min_by_key(|worker| {
-            (worker.state != WorkerState::Up, records.get(&worker.id).copied().unwrap_or_default())
+            let Record { setbacks, files } = records.get(&worker.id).copied().unwrap_or_default();
+            (worker.state != WorkerState::Up, setbacks, worker.sends_slowly, files)
         })?;
         records.entry(best.id).or_default().files += 1;
         Some(best.clone())
