@@ -75,7 +75,9 @@ fn seeds_that_once_found_a_defect_pass() {
     let holds_two_claims_on_the_same_cells = 600_002_346;
     let fails_a_scan_as_another_ends = 1_000_007_964;
     let shares_short_scratch_three_ways = 1_000_010_071;
+    let retries_a_scan_long_after_it_failed = 74_082;
     for seed in [
+        retries_a_scan_long_after_it_failed,
         fails_a_scan_as_another_ends,
         shares_short_scratch_three_ways,
         holds_two_claims_on_the_same_cells,

@@ -36,6 +36,8 @@ impl HighWaters {
     pub fn note_failed_scan(&mut self, split: SplitId, worker: WorkerId) {
         let high_water = self.of_scan(split, worker);
         high_water.steps_max = high_water.steps_max.max(high_water.steps);
+        // The next attempt may never be heard with fewer steps, and must not inherit this one's time.
+        high_water.passed_at = None;
         self.failed_scans.insert((split, worker));
     }
 
@@ -121,6 +123,16 @@ mod tests {
         let mut high_waters = high_waters.into_failures();
         high_waters.note_failed_scan(split, worker);
         assert_eq!(high_waters.of_scan(split, worker).note(80, Duration::from_secs(80)), None);
+    }
+
+    #[test]
+    fn a_scan_that_has_failed_leaves_none_of_its_time_to_the_next_attempt() {
+        let (split, worker) = (SplitId { side: Side::Left, index: 0 }, WorkerId(0));
+        let mut high_waters = HighWaters::default();
+        high_waters.of_scan(split, worker).note(1, Duration::ZERO);
+        high_waters.note_failed_scan(split, worker);
+        let lasted = high_waters.of_scan(split, worker).note(2, Duration::from_secs(70));
+        assert_eq!(lasted, Some(Duration::ZERO));
     }
 
     #[test]
