@@ -1,7 +1,7 @@
 //! `lazyjoin local`: a whole cluster as child processes on loopback, which never outlive it.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -42,6 +42,7 @@ pub fn run(args: &LocalArgs, cluster: &Cluster) -> Result<Report, Stop> {
             .map(|folder| temporary.insert(folder).path().to_owned()),
     };
     let home = home.map_err(|error| Stop::bad_input(format!("no folder for --data: {error}")))?;
+    let _lock = lock(&home)?;
     let layout = Layout::prepare(home, args.workers.into(), cluster.insecure)?;
 
     process::run(1, async |signal| {
@@ -50,6 +51,24 @@ pub fn run(args: &LocalArgs, cluster: &Cluster) -> Result<Report, Stop> {
         join_all(nodes.iter_mut().map(Node::stop)).await;
         ending.map_or(Ok(Report::stopped()), Err)
     })
+}
+
+/// A second cluster on the same folder has the same addresses, and would take the first one's nodes for its own.
+fn lock(home: &Path) -> Result<File, Stop> {
+    let file = fs::create_dir_all(home).and_then(|()| File::create(home.join("lock")));
+    let file = file.map_err(|error| unusable(home, &error))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::Error(error)) => Err(unusable(home, &error)),
+        Err(TryLockError::WouldBlock) => Err(Stop::failed(format!(
+            "the cluster did not start: another one is running in {}",
+            home.display()
+        ))),
+    }
+}
+
+fn unusable(home: &Path, error: &io::Error) -> Stop {
+    Stop::failed(format!("cannot use {}: {error}", home.display()))
 }
 
 /// Returns only if the cluster cannot start, or once all of its nodes have ended.
@@ -101,7 +120,7 @@ struct Layout {
 impl Layout {
     fn prepare(home: PathBuf, workers: usize, insecure: bool) -> Result<Layout, Stop> {
         let mut coordinators = addresses(&home, 2 * COORDINATORS + workers)
-            .map_err(|error| Stop::failed(format!("cannot use {}: {error}", home.display())))?;
+            .map_err(|error| unusable(&home, &error))?;
         let workers = coordinators.split_off(2 * COORDINATORS);
         let pages = coordinators.split_off(COORDINATORS);
         let keys = (!insecure).then(|| home.join("keys"));
@@ -202,7 +221,6 @@ pub async fn wait_for_workers(client: &Client, count: usize) -> Result<(), Stop>
 
 /// A node is known by its address, so a cluster that starts again must have the same ones.
 fn addresses(home: &Path, count: usize) -> io::Result<Vec<Address>> {
-    fs::create_dir_all(home)?;
     let path = home.join("addresses");
     let recorded = if path.exists() { fs::read_to_string(&path)? } else { String::new() };
     let mut addresses: Vec<String> = recorded.lines().map(String::from).collect();

@@ -76,7 +76,7 @@ fn a_command_that_is_given_a_patience_waits_for_coordinators_that_are_all_down()
     let (cluster, shell) = cluster(2);
     shell.load_samples();
     cluster.coordinators().for_each(|node| cluster.kill(node));
-    let patient = [JOIN, "export scans exported", "head scans"]
+    let patient = [JOIN, "export scans copied", "head scans"]
         .map(|command| shell.spawn(&format!("{command} --patience 10m")));
     // Two in turn outlast any search that began before them.
     (0..2).for_each(|_| drop(shell.spawn(JOIN).exits(1)));

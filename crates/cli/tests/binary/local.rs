@@ -1,6 +1,7 @@
 //! `lazyjoin local`, followed as a new user would.
 
-use std::net::TcpStream;
+use std::fs;
+use std::net::{TcpListener, TcpStream};
 
 use crate::harness::{JOIN, Running, Shell, wait_until};
 
@@ -50,6 +51,16 @@ fn its_nodes_end_when_it_is_killed() {
 
 #[test]
 fn a_node_that_cannot_start_is_quoted() {
+    let shell = Shell::empty();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap().to_string();
+    fs::create_dir(shell.path("cluster")).unwrap();
+    fs::write(shell.path("cluster/addresses"), &address).unwrap();
+    shell.fails("local --workers 2 --data cluster", 1, &["coordinator-0 did not start", &address]);
+}
+
+#[test]
+fn a_second_one_in_the_same_folder_does_not_start() {
     let mut shell = Shell::empty();
     let _first = start(&mut shell, "--data cluster");
     shell.fails("local --workers 2 --data cluster", 1, &["did not start"]);
