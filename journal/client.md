@@ -12,12 +12,20 @@ A scheduler acts on the exit code. Exit 1 says that nothing was published, so it
   paused one. It asks them all, and takes the first real answer. After that it asks only the leader, until that is two
   seconds late.
 - A cluster that is silent gets 14 s. One that answers but has no leader gets `--patience`.
-  The chaos run then cut all power for 25 s just as joins with `--patience 60s` were starting, and they gave up. So a job whose `--patience`
+  The chaos run then cut all power for 25 s just as joins with `--patience 60s` were starting, and they gave up. So a job or a reader whose `--patience`
   is given now gets all of it. To do that always would make a mistyped address cost two minutes.
 
 One wrong guess: any answer but "not formed" was taken as lasting proof of a quorum. A coordinator that has only just
 started says "I do not lead" before it knows that it is not formed. The test of a cluster without `init` then took 120 s,
 not 14, in one run of three. Now only each coordinator's latest answer counts.
+
+## Readers and slow links
+
+An export asked whichever holder had the fewest transfers open, and we took that to avoid a slow one. It only limits the harm: the slow holder still had as many transfers as any other, and the export ended with its last file.
+Those transfers also took an uplink that running joins needed. The leader already rates each link, so the roster now says which workers send slowly, and readers ask those last.
+
+In a chaos round with one slow worker of five, the exports of one run took 2.9 to 6.9 s before, and those of four runs 1.6 to 5.3 s after. They overlapped each other and several joins, so that is only a sign.
+The leader forgets its ratings between nights, and then the old rule is all there is.
 
 ## Panics
 

@@ -148,11 +148,30 @@ Then we listed each join's idle gaps, and they came every 4 s.
   So the leader gave the cut worker a claim in every window, which sat until the next trial: 43 claims of one join, and none fetched. A peer is now reported for as long as it is avoided.
   The round's longest join then took **48 to 74 s** in six runs, on a faster machine.
 
-**That round is still close to its bound.** On eight shared cores, 005f74b passed it in seven runs of nine, and took 53 to 98 s. A later log shows no stall that repeats.
-Four of its seven joins are `even` or `weighted`, which keep using the slow link, so that is the likely rest. Longer turns do not help: waiting for one, four and a thousand times the scan
-gave 62 to 77, 57 to 83 and 62 to 81 s, in four runs each.
+That round stayed close to its bound. On eight shared cores, 005f74b passed it in seven runs of nine, and took 53 to 98 s.
+Longer turns did not help: waiting for one, four and a thousand times the scan gave 62 to 77, 57 to 83 and 62 to 81 s, in four runs each.
 
-Keeping claims from a worker for a remembered cut was thought through, and not built. With no traffic, nothing would ever show that the cut had healed.
+### The stalls that one log did not show
+
+We had read one log, found no stall that repeats, and blamed `even` and `weighted` again. They do set the floor: in the failed run, the slow link took in 32 MB, which is 56 s, and 28 MB of that was theirs.
+But the spread came from elsewhere. We traced eight runs, and listed every gap between two accepted segments of *any* join. In three, the whole cluster stood idle for 8 to 15 s, on claims of the cut worker.
+
+Each line is the longest join of each run, on two cores a run. The first line's runs were on busier and on quieter cores, four each.
+
+| Change | Seconds | Over 90 s | Runs with a gap over 6 s |
+|---|---|--:|--:|
+| none | 55, 56, 60, 61, 65, 75, 79, 84 | 0 of 8 | not traced |
+| readers spare a slow link | 43, 47, 53, 56, 60, 60, 64, 64, 67, 69, 71, 74, 75, 76, 86, 96 | 1 of 16 | 3 of 8 |
+| and workers name all of a split's failed sources | 38, 39, 42, 48, 55, 60, 64, 70, 71, 75, 81, 82, 86, 104 | 1 of 14 | 4 of 14 |
+| and, in place of that, the leader races what waits across a cut | 32, 36, 46, 47, 48, 53, 53, 57, 61, 63, 63, 67, 76, 77 | 0 of 14 | 0 of 14 |
+
+- *Readers spare a slow link.* Exports held three flows open on the slow uplink, which the joins needed for files with no other holder. This [helped the exports](client.md#readers-and-slow-links), and not the joins.
+- *Workers name all failed sources.* A split is asked of one holder at a time, so the other's report had lapsed, and the leader took the worker to have a way round. That was true, and only one cause of three.
+  A first pull waited 20 s, since its time-out grows with the silence of the other pulls, which all crossed the same cut. And a pull from a peer that had failed before waited 16 s, with another source listed. It was not kept.
+- *The leader races them.* It already hears each worker's waits. Once a window is all claimed, a worker that is waiting for a peer from which nothing has come for 4 s counts as cut off. Its claims run on as spares, and idle workers take their cells.
+  This needs no time-out and no report, so it covers all three. The spares keep trying the cut, so they also show when it heals. **This was kept**, in 406aba5.
+
+The rule is off from 32 workers up. There the line at a slow sender can be silent for longer than 4 s, and racing would only lengthen it. So in a large cluster a cut can still hold a claim for 20 s.
 
 ## A doomed job that fails late
 
