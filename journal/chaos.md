@@ -358,7 +358,7 @@ It also found three things that the guarantees overstated: the waiting jobs are 
 
 ### Its runs
 
-Each failure led to a mend, and each mend to the whole audit again, with new seeds and those that had failed. [The audit](../docs/audit.md#release-01) has the commands, and the last pass in full.
+Each failure led to a mend, and each mend to the whole audit again, with new seeds and those that had failed. [The audit](../docs/audit.md#release-01) has the commands.
 
 | Commit | Seeds of `chaos run` | Joins | Committed | Exports compared | Violations | `delta` | Planted bugs caught |
 |---|---|--:|--:|--:|---|---|--:|
@@ -414,7 +414,8 @@ This fault was older than the turns. [Its mends](patience.md#a-cut-that-was-forg
 | df8d781, which remembers a cut | 106, 106, 109, 129, 132, 146, 150, 150 | 8 |
 | 005f74b, which reports an avoided peer | 53, 60, 62, 63, 64, 70, 92, 98 | 1 |
 
-The 90 s run from the last fault, so the join of 92 s passed. Seed 205 failed once more in the audit of 005f74b, by 1.4 s. What is left was not traced, and is **open**.
+The 90 s run from the last fault, so the join of 92 s passed. Seed 205 failed once more in the audit of 005f74b, by 1.4 s, in a join under `weighted`.
+What was left was [traced later](patience.md#the-stalls-that-one-log-did-not-show), and [the sixth audit](#the-sixth-audit) ran the cluster again.
 
 A wrong guess: on df8d781 the auditor counted only the claims that were fetched, and blamed the slow link's share. The claims that the cut worker never fetched were the cause.
 
@@ -424,11 +425,12 @@ In cluster 10002 of seed 407, all nodes lost power. That was to last 5.7 s, and 
 Seven submits reached no coordinator, and gave up with exit code 3 after [the 14 s that a silent cluster gets](client.md). Their patience was 60 s.
 So three broke promise 8, and four promise 9. The rule was old, and the guarantees had left it out.
 
-Since 95c156c a job that is given a `--patience` waits all of it. The check was not changed. That commit had [a shorter audit](../docs/audit.md#after-the-last-mend), of 895 joins with no violation.
+Since 95c156c a job that is given a `--patience` waits all of it. The check was not changed. That commit had a shorter audit, with seeds 501 to 504 and that cluster: 895 joins, of which 741 committed, and no violation.
+The model check and 26,000 seeds passed too. It had no crowds, no `delta`, no fuzzing, no planted bugs and no power loss.
 The cluster that had failed passed, but its outage took only 6 s, so that shows little. With the coordinators killed by hand for 25 s, joins with 60 s of patience committed after 28 s.
 
 The same trial found what the mend missed. `export`, `cat` and a join of folders in S3 still gave up after 14 s of their 60. Readers keep the old limit on silence.
-A join of folders in S3 first asks whether its job is known, and that question always got 14 s. It now gets the job's patience. The readers' limit stands, and the guarantees say so.
+A join of folders in S3 first asks whether its job is known, and that question always got 14 s. It has had the job's patience since 59287f6, and readers have had theirs since 7fdbed3.
 
 ### A planted bug that was missed
 
@@ -447,3 +449,30 @@ On each commit, all eleven machines lost power at 60% of a join, and again withi
 | 092ab45 | 417 of 784 | 698 of 698 |
 | df8d781 | 473 of 808 | 684 of 684 |
 | 005f74b | 411 of 751 | 682 of 682 |
+
+## The sixth audit
+
+It was of 7fdbed3, and [the audit](../docs/audit.md#release-01) has its figures. A new list of promises added 70 and 71.
+The chaos run had 3,124 joins and no violation. One seed of the simulator failed.
+
+In the first power loss, the new leader found 406 segments in the ledger, of 751 in the end. After the second, the disks held 691 segments twice, with equal MD5, and the result had 691 files.
+
+### A failed scan that counted as progress
+
+In seed 74082 a join could not finish, and one worker's scans failed on a full disk every 8 s. The leader heard one of them at step 1, at 15.9 s. At 86.3 s it heard a retry at step 2.
+A scan is progress once it has been the furthest for a fifth of the patience. That clock was cleared only by a heartbeat with fewer steps, and none had come.
+So a scan of a quarter of a second seemed to have led for 70 s, and the patience began again.
+
+| Code | The join fails at |
+|---|--:|
+| 7fdbed3 | 206.4 s |
+| without the race of claims that wait across a cut | 190.2 s |
+| with a failure clearing that clock, as in f88e054 | 151.5 s |
+
+The oracle allows 200.5 s. The seed passed without the race, so the race was the first suspect. That was wrong: it only moved the timing. The flaw dates from c04b6bd.
+
+### A doubt that was not borne out
+
+The leader notes that a worker waits across a cut once for all jobs. So a doomed join that keeps pulling from a silent peer might keep new claims from a sound join beside it.
+We silenced the data port of one worker of five, which had the only copy of some input, and left a join waiting for that. Beside it, 23 joins with short scratch ran in turn.
+They took 2.2 to 5.6 s, and 2.5 to 5.6 s on a debug build without the race. That is one trial on loopback, and we did not log whether the rule fired.
