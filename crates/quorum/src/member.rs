@@ -16,9 +16,10 @@ use crate::message::{Inside, Place, Status};
 use crate::network::Network;
 use crate::node::{Node, TICK};
 use crate::outside::Entrance;
+use crate::peer::Peer;
 use crate::raft::{Charter, Metrics, Raft, Vote, position, settings};
-use crate::rules::{Colleague, Guidance, Position, era_is_over, majority};
-use crate::seats::{Identity, Seat};
+use crate::rules::{Colleague, Guidance, Position, can_elect, era_is_over, majority};
+use crate::seats::{Identity, Seat, Seats};
 use crate::store::{Log, State, Stored, Writer};
 use crate::{Machine, Standing};
 
@@ -32,6 +33,7 @@ pub(crate) struct Member<M: Machine> {
     pub charter: Arc<Charter>,
     pub raft: Raft<M>,
     pub state: State<M>,
+    /// The identities that may enter the era.
     pub welcomes: Mutex<BTreeMap<Seat, Identity>>,
     pub barrier: Barrier,
     /// The last term in which it stopped being [`Standing::Leading`]. It never is again in that
@@ -202,12 +204,14 @@ impl<M: Machine> Member<M> {
         })
     }
 
-    pub fn status(&self, seekers: usize) -> Status {
+    pub fn status(&self, seats: &Seats, seekers: usize) -> Status {
+        let (metrics, others) = (self.metrics(), seats.peers().filter_map(Peer::status));
+        let present = others.map(|other| other.identity).chain([self.identity]).collect();
         let inside = Inside {
             seekers,
+            is_electable: can_elect(metrics.membership_config.get_joint_config(), &present),
             charter: self.charter.clone(),
-            guidance: self.guidance(&self.metrics()),
-            welcomes: self.welcomes.lock().values().copied().collect(),
+            guidance: self.guidance(&metrics),
             holds: self.holds(),
         };
         Status { identity: self.identity, place: Place::Inside(inside) }

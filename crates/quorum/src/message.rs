@@ -20,6 +20,9 @@ pub(crate) const FRAME_BYTES_MAX: usize = 256 << 20;
 pub(crate) enum Request {
     /// Only for a peer that has this seating, or adopts it.
     Status(Seating),
+    /// That identity may enter the era, under that version of the seating. It is sent, and not
+    /// fetched, so that it also gets out of a leader that nobody can call.
+    Welcome { to: Identity, seating: u64, charter: Arc<Charter> },
     /// Only for that very identity, in the era of that founder, under that version of the seating.
     Raft { to: Identity, founder: Identity, seating: u64, call: Call },
 }
@@ -44,6 +47,7 @@ pub(crate) enum Reply {
     OtherSeats(Seating),
     /// The identity is gone, or the node has none at the moment.
     Absent,
+    Welcomed,
     Appended(Appended),
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
@@ -72,12 +76,12 @@ pub(crate) enum Place {
 pub(crate) struct Inside {
     pub charter: Arc<Charter>,
     pub guidance: Guidance,
-    /// Identities that may enter the era.
-    pub welcomes: Vec<Identity>,
     /// The end of the log on its disk, once it has caught up.
     pub holds: Option<Position>,
     /// How many workers are asking it where the leader is.
     pub seekers: usize,
+    /// Whether it can call enough voters to win an election.
+    pub is_electable: bool,
 }
 
 impl Status {

@@ -22,9 +22,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::member::Member;
-use crate::message::{Place, Status};
+use crate::message::{Place, Request, Status};
 use crate::outside::{Baggage, Outsider};
 use crate::peer::{CallError, Peer};
+use crate::raft::Charter;
 use crate::seats::{Identity, Seat, Seats};
 use crate::store::{Disk, WriterThread, off_runtime};
 use crate::{Machine, Standing};
@@ -114,11 +115,29 @@ impl<M: Machine> Node<M> {
         }
     }
 
+    /// Whether `to` is this coordinator's identity, and still outside.
+    pub fn take_welcome(&self, to: Identity, charter: Arc<Charter>) -> bool {
+        match &mut *self.phase.lock() {
+            Phase::Outside(outsider) if outsider.identity == to => {
+                outsider.welcome = Some(charter);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn welcome(&self) -> Option<Arc<Charter>> {
+        match &*self.phase.lock() {
+            Phase::Outside(outsider) => outsider.welcome.clone(),
+            _ => None,
+        }
+    }
+
     /// An identity says nothing once its seat is no longer this coordinator's.
     pub fn status(&self, seats: &Seats) -> Option<Status> {
         let status = match &*self.phase.lock() {
             Phase::Loading => None,
-            Phase::Inside(member) => Some(member.status(self.seekers())),
+            Phase::Inside(member) => Some(member.status(seats, self.seekers())),
             Phase::Outside(outsider) => {
                 let memory = self.memory.lock();
                 let offer =
@@ -204,8 +223,18 @@ impl<M: Machine> Node<M> {
             }
             warned = fault.is_some();
             peer.note(status.ok());
+            if let Some(welcome) = self.welcome_for(peer, seating) {
+                // One that is lost is sent again, since the peer is then still outside.
+                peer.call(&welcome, &[]).await.ok();
+            }
             sleep(TICK).await;
         }
+    }
+
+    fn welcome_for(&self, peer: &Peer, seating: &Seating) -> Option<Request> {
+        let to = peer.status().filter(|status| status.offer().is_some())?.identity;
+        let member = self.member().filter(|it| it.welcomes.lock().get(&to.seat()) == Some(&to))?;
+        Some(Request::Welcome { to, seating: seating.version, charter: member.charter.clone() })
     }
 
     async fn live(&self, mut baggage: io::Result<Baggage<M>>) {

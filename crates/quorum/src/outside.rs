@@ -28,6 +28,8 @@ pub(crate) struct Baggage<M> {
 pub(crate) struct Outsider {
     pub identity: Identity,
     pub era: Option<Era>,
+    /// An era that has said that this identity may enter.
+    pub welcome: Option<Arc<Charter>>,
     history: Option<History>,
     roster: BTreeSet<Address>,
 }
@@ -69,6 +71,7 @@ impl<M: Machine> Baggage<M> {
         Outsider {
             identity,
             era: self.stored.as_ref().map(|stored| stored.charter.era),
+            welcome: None,
             history: self.stored.as_ref().map(Stored::history),
             roster: self.machine.witnesses().into_iter().collect(),
         }
@@ -107,12 +110,11 @@ impl<M: Machine> Node<M> {
     pub(crate) async fn find_way_in(&self, identity: Identity) -> WayIn {
         let (mut told, began) = (None, Instant::now());
         loop {
+            if let Some(charter) = self.welcome() {
+                return WayIn::Join(charter);
+            }
             let seats = self.seats();
             let statuses = self.statuses_in(&seats);
-            let mut insides = statuses.iter().filter_map(Status::inside);
-            if let Some(host) = insides.find(|inside| inside.welcomes.contains(&identity)) {
-                return WayIn::Join(host.charter.clone());
-            }
             let is_formed = statuses.iter().any(|status| status.era().is_some());
             self.stand(if is_formed { Standing::CatchingUp } else { Standing::Unformed });
 

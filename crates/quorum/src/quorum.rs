@@ -228,7 +228,8 @@ impl<M: Machine> Quorum<M> {
         self.node.witness(worker, mark);
     }
 
-    /// The most workers that are asking any one follower where the leader is.
+    /// The most workers that are asking any one follower where the leader is. A follower that could
+    /// not be elected does not count, since a job survives only a few handovers.
     pub fn seekers_elsewhere(&self) -> usize {
         self.most_sought().map_or(0, |(seekers, _)| seekers)
     }
@@ -275,7 +276,8 @@ impl<M: Machine> Quorum<M> {
         let voters: Vec<_> = member.metrics().membership_config.voter_ids().collect();
         let heirs = statuses.iter().filter(|it| it.identity != member.identity);
         let heirs = heirs.filter(|it| voters.contains(&it.identity));
-        heirs.filter_map(|it| Some((it.inside_of(&member.charter)?.seekers, it.identity))).max()
+        let heirs = heirs.filter_map(|it| Some((it.inside_of(&member.charter)?, it.identity)));
+        heirs.filter(|(it, _)| it.is_electable).map(|(it, identity)| (it.seekers, identity)).max()
     }
 
     /// Stops, and returns once the data folder is free for another start.

@@ -25,6 +25,10 @@ pub(crate) async fn serve<M: Machine>(
                     seats => Some(Reply::OtherSeats(seats.seating.clone())),
                 }
             }
+            Request::Welcome { to, seating, charter } => {
+                let is_current = node.seats().seating.version == seating;
+                (is_current && node.take_welcome(to, charter)).then_some(Reply::Welcomed)
+            }
             Request::Raft { to, founder, seating, call } => {
                 let attachment = attachment(&mut connection, &call).await?;
                 let member = node.member().filter(|_| node.seats().seating.version == seating);

@@ -8,7 +8,7 @@ pub use founding::{
     LISTEN_MIN, Obstacle, Offer, Prospect, WITNESS_PATIENCE, founder, vouchers_needed,
 };
 pub use history::{Era, History, Position};
-pub(crate) use retiring::{Colleague, Guidance, era_is_over};
+pub(crate) use retiring::{Colleague, Guidance, can_elect, era_is_over};
 
 pub fn majority(of: usize) -> usize {
     of / 2 + 1

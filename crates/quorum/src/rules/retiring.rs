@@ -44,9 +44,12 @@ pub(crate) fn era_is_over(
     }
     let present: BTreeSet<_> =
         colleagues.iter().filter_map(|colleague| colleague.identity).collect();
-    let can_elect = !voters.is_empty()
-        && voters.iter().all(|set| set.intersection(&present).count() >= majority(set.len()));
-    !can_elect || (leaderless >= LEADERLESS_MAX && !any(Guidance::Led))
+    !can_elect(voters, &present) || (leaderless >= LEADERLESS_MAX && !any(Guidance::Led))
+}
+
+pub(crate) fn can_elect(voters: &[BTreeSet<Identity>], present: &BTreeSet<Identity>) -> bool {
+    !voters.is_empty()
+        && voters.iter().all(|set| set.intersection(present).count() >= majority(set.len()))
 }
 
 #[cfg(test)]

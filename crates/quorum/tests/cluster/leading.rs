@@ -78,6 +78,24 @@ fn a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader() {
 }
 
 #[test]
+fn a_follower_is_an_heir_only_while_it_could_be_elected() {
+    let mut bench = Bench::formed(3, 3);
+    let ([deaf, _, third], (_, term)) = (bench.roles(), bench.leader());
+    let has_heir = |bench: &Bench| bench.quorum(deaf).seekers_elsewhere() > 0;
+    bench.until("there is an heir", || has_heir(&bench).then_some(()));
+    bench.kill(third);
+    bench.set_deaf(deaf, true);
+    bench.until("there is no heir", || (!has_heir(&bench)).then_some(()));
+    bench.throughout(Duration::from_secs(2), "there is no heir", || !has_heir(&bench));
+
+    bench.start(third);
+    bench.until("another leads", || {
+        bench.call(deaf, async move |quorum| quorum.hand_over(term).await);
+        bench.find_leader().filter(|&(seat, _)| seat != deaf)
+    });
+}
+
+#[test]
 fn the_disk_stays_bounded_and_a_follower_catches_up_from_a_snapshot() {
     const PAGE_BYTES: usize = 3 << 20;
     const WRITES: u64 = 150;

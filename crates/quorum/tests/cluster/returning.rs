@@ -87,6 +87,40 @@ fn a_survivor_takes_in_an_emptied_peer_while_the_third_is_gone_for_good() {
 }
 
 #[test]
+fn a_leader_that_nobody_can_call_takes_in_a_peer_and_can_then_be_relieved() {
+    let mut bench = Bench::formed(3, 3);
+    let [deaf, returning] = bench.roles();
+    bench.kill(returning);
+    bench.set_deaf(deaf, true);
+    bench.start(returning);
+    bench.until("another leads", || {
+        bench.call(deaf, async |quorum| quorum.step_down().await);
+        bench.find_leader().filter(|&(seat, _)| seat != deaf)
+    });
+    bench.commit();
+}
+
+#[test]
+fn any_of_three_may_be_deaf_while_the_others_or_all_restart() {
+    for (deaf, restarted) in [(1, &[2][..]), (0, &[1, 2]), (0, &[0, 1, 2]), (1, &[0, 1, 2])] {
+        let mut bench = Bench::formed(3, 3);
+        let roles: [usize; 3] = bench.roles();
+        restarted.iter().for_each(|&role| bench.kill(roles[role]));
+        for role in [deaf, (deaf + 1) % 3, (deaf + 2) % 3] {
+            if restarted.contains(&role) {
+                bench.start(roles[role]);
+            }
+            bench.set_deaf(roles[role], role == deaf);
+        }
+        bench.until("one that can be called leads", || {
+            bench.call(roles[deaf], async |quorum| quorum.step_down().await);
+            bench.find_leader().filter(|&(seat, _)| seat != roles[deaf])
+        });
+        bench.commit();
+    }
+}
+
+#[test]
 fn two_are_emptied_while_the_third_is_current() {
     let (mut bench, [a, b, c], _) = one_commit_on_two_disks();
     bench.empty(a);
