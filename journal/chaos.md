@@ -476,3 +476,15 @@ The oracle allows 200.5 s. The seed passed without the race, so the race was the
 The leader notes that a worker waits across a cut once for all jobs. So a doomed join that keeps pulling from a silent peer might keep new claims from a sound join beside it.
 We silenced the data port of one worker of five, which had the only copy of some input, and left a join waiting for that. Beside it, 23 joins with short scratch ran in turn.
 They took 2.2 to 5.6 s, and 2.5 to 5.6 s on a debug build without the race. That is one trial on loopback, and we did not log whether the rule fired.
+
+## An upload that outlived its table
+
+At 0be58e9 the short chaos run of `./test` broke promise 14, once. A worker kept one file of 200 kB, of a table that had been loaded and dropped while that worker heard nothing.
+The load had gone on without it. When the cut healed, the worker listed its store, and the leader would have had the file deleted if it had been on that list.
+So it landed later. The client had exited by then, but its kernel still had the end of the upload to send.
+
+The leader swept a job's files when the job ended, and a worker's when it connected. Nothing covered an upload after both, and the file stayed until the next session.
+
+1. **List every store now and then.** That covers causes unknown too, but each listing costs the leader a pass over all files. Not built.
+2. **Refuse uploads for jobs that are not running.** Workers are not told of loads, and one that is cut off could not be told of their end. Not built.
+3. **Report each upload.** The leader sweeps that job on that worker, unless the job is still running. Kept.

@@ -120,6 +120,8 @@ impl Leader {
                 _ => self.custody.copied(worker, segment, result, cluster),
             },
             Event::Lost(segment) => self.lost(worker, segment),
+            Event::Uploaded(job) if self.active.contains_key(&job) => {}
+            Event::Uploaded(job) => self.custody.sweep_soon(job, worker, cluster),
             Event::Answer(number, answer) => {
                 if let Some(topic) = cluster.outbox.answered(worker, number) {
                     self.answer(worker, topic, answer);

@@ -178,6 +178,8 @@ pub enum Event {
     Copied(SegmentId, Result<(), Fault>),
     /// A stored segment was found missing or damaged, and is no longer served.
     Lost(SegmentId),
+    /// A client has stored a file of this job. The network can hold one up until the job has ended.
+    Uploaded(JobId),
     Answer(u64, Answer),
 }
 

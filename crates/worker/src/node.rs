@@ -48,15 +48,17 @@ pub struct Node {
     pub coordinators: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
     pub drain: CancellationToken,
-    pub damage: mpsc::UnboundedSender<Damage>,
+    pub notices: mpsc::UnboundedSender<Notice>,
 }
 
-/// Found by a reader, for the dispatcher to report. There is at most one for each failed read.
+/// What happened without an order, for the dispatcher to report. There is at most one for each
+/// upload and each failed read.
 #[derive(Debug)]
-pub enum Damage {
-    Segment(SegmentId),
+pub enum Notice {
+    Uploaded(JobId),
+    Lost(SegmentId),
     /// `scan` tells these runs from those of a later scan of the split.
-    Runs {
+    DamagedRuns {
         job: JobId,
         split: SplitId,
         scan: u64,
@@ -71,7 +73,7 @@ impl Node {
         disk: Arc<Disk>,
         input: Option<PathBuf>,
         connections: Connections,
-        damage: mpsc::UnboundedSender<Damage>,
+        notices: mpsc::UnboundedSender<Notice>,
         runtime: Handle,
     ) -> Node {
         Node {
@@ -80,7 +82,7 @@ impl Node {
             merges: Pool::new("merge", budget.merges, 0),
             buffers: Quota::new(budget.buffer_bytes),
             input: Input(input),
-            store: Arc::new(Store::new(disk.clone(), damage.clone())),
+            store: Arc::new(Store::new(disk.clone(), notices.clone())),
             witness: Witness::load(disk.clone()),
             sums: SumsCache::new(budget.sums_bytes),
             runs: Runs::new(&budget, disk.clone()),
@@ -92,7 +94,7 @@ impl Node {
             drain: CancellationToken::new(),
             objects: Objects::new(&budget, runtime),
             disk,
-            damage,
+            notices,
         }
     }
 }

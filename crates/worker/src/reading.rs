@@ -129,7 +129,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_read_that_fails_loses_no_copy_but_has_it_checked_again() {
-        let (data, (reporter, damage)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
+        let (data, (reporter, notices)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
         let (budget, disk) = (Budget::new(MEMORY_BYTES_MIN, 0, 1), Disk::new(data.path().into()));
         let (connections, runtime) =
             (Connections::new(Security::insecure(), None), tokio::runtime::Handle::current());
@@ -152,7 +152,7 @@ mod tests {
         };
         fail_a_read();
         assert_eq!(confirm(&node, vec![(segment, facts)]).await, []);
-        assert!(damage.is_empty());
+        assert!(notices.is_empty());
 
         fail_a_read();
         std::fs::write(&path, b"ROWS").unwrap();

@@ -13,7 +13,7 @@ use lazyjoin_wire::{Connection, Listener, Meter, Purpose, Role, WireError};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::node::{Node, Notice};
 use crate::pool::Lane;
 use crate::reading::{READ_BYTES, Reading};
 use crate::runs::Encoder;
@@ -272,7 +272,12 @@ impl Conversation {
                     Err(fault) => self.end(Err(fault)).await?,
                 },
                 (Piece::Bytes(_), None) => {}
-                (Piece::End(Ok(())), Some(file)) => return self.end(file.commit().await).await,
+                (Piece::End(Ok(())), Some(file)) => {
+                    let committed = file.commit().await;
+                    // Even on failure: the file may be there, and only its sync have failed.
+                    self.node.notices.send(Notice::Uploaded(segment.job)).ok();
+                    return self.end(committed).await;
+                }
                 (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
                 (Piece::End(_), None) => return Ok(()),
                 (Piece::Block { .. } | Piece::Dropped(_) | Piece::KeyRows(_), _) => {

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::budget::Budget;
 use crate::disk::Disk;
 use crate::dispatch::Dispatcher;
-use crate::node::{Damage, Node};
+use crate::node::{Node, Notice};
 use crate::session::Sessions;
 use crate::transfer::Connections;
 use crate::{Config, MEMORY_BYTES_MIN, WorkerError, serve, store};
@@ -30,7 +30,7 @@ pub struct Worker {
     coordinators: Vec<Address>,
     security: Security,
     listener: Listener,
-    damage: mpsc::UnboundedReceiver<Damage>,
+    notices: mpsc::UnboundedReceiver<Notice>,
     _data_lock: File,
 }
 
@@ -44,7 +44,7 @@ impl Worker {
             return Err(WorkerError::NoCoordinators);
         }
         let disk = Arc::new(Disk::new(config.data.clone()));
-        let (reporter, damage) = mpsc::unbounded_channel();
+        let (reporter, notices) = mpsc::unbounded_channel();
         let (settings, keys) = (config.clone(), security.clone());
         let runtime = tokio::runtime::Handle::current();
         let opening = disk.chores.clone().run(move || {
@@ -74,7 +74,7 @@ impl Worker {
         };
         tracing::debug!(budget = ?node.budget, "starting");
         let (node, coordinators) = (Arc::new(node), config.coordinators);
-        Ok(Worker { node, hello, coordinators, security, listener, damage, _data_lock })
+        Ok(Worker { node, hello, coordinators, security, listener, notices, _data_lock })
     }
 
     /// Where others reach this worker.
@@ -94,13 +94,14 @@ impl Worker {
     /// Works until it has drained, or has been retired. If `shutdown` is cancelled first, it returns
     /// promptly, whatever the disk is doing.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), WorkerError> {
-        let Worker { node, hello, coordinators, security, mut listener, damage, _data_lock } = self;
+        let Worker { node, hello, coordinators, security, mut listener, notices, _data_lock } =
+            self;
         let (signal, signals) = mpsc::channel(SIGNALS_QUEUED_MAX);
         let sessions = Sessions::new(node.clone(), security, coordinators, hello, signal);
         let outcome = tokio::select! {
             () = shutdown.cancelled() => Ok(()),
             ending = sessions.run() => ending,
-            () = Dispatcher::new(node.clone()).run(signals, damage) => Ok(()),
+            () = Dispatcher::new(node.clone()).run(signals, notices) => Ok(()),
             never = serve::serve(&node, &mut listener) => never,
             never = crate::litter::sweep(&node.disk) => never,
             never = store::scrub(node.clone()) => never,

@@ -3,6 +3,8 @@
 mod s3;
 mod script;
 
+use std::time::Duration;
+
 use lazyjoin_catalog::{Batch, Command};
 use lazyjoin_leader::Input;
 use lazyjoin_model::*;
@@ -61,6 +63,25 @@ fn a_manifest_that_one_leader_did_not_store_is_stored_by_the_next() {
     };
     assert!(is_asked_again(false));
     assert!(!is_asked_again(true));
+}
+
+#[test]
+fn an_upload_that_lands_after_its_load_has_ended_is_swept() {
+    let sweeps = |question: &Question| matches!(question, Question::Inventory(Some(_)));
+    let wait = |script: &mut Script| {
+        script.now += Duration::from_secs(3);
+        script.feed([Input::Tick]);
+    };
+    let (mut script, segment) = uploaded();
+    script.answer_all(confirms, Answer::Lacking(vec![]));
+    wait(&mut script);
+    script.answer_all(sweeps, Answer::Inventory(vec![]));
+    wait(&mut script);
+    assert_eq!(script.asked_of(sweeps), None);
+
+    script.feed([Input::Event(WorkerId(1), Event::Uploaded(segment.job))]);
+    wait(&mut script);
+    assert_eq!(script.asked_of(sweeps), Some(1));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::Id;
 use tokio::time::sleep_until;
 
-use crate::node::{Damage, Node};
+use crate::node::{Node, Notice};
 use crate::pulling::{Limits, PullId, Pulling};
 use crate::questions;
 use crate::session::Signal;
@@ -104,7 +104,7 @@ impl Dispatcher {
     pub async fn run(
         mut self,
         mut signals: mpsc::Receiver<Signal>,
-        mut damage: mpsc::UnboundedReceiver<Damage>,
+        mut notices: mpsc::UnboundedReceiver<Notice>,
     ) {
         let mut observed_at = Instant::now();
         let drain = self.node.drain.clone();
@@ -117,11 +117,11 @@ impl Dispatcher {
                     self.beat();
                 }
                 Some(signal) = signals.recv() => self.heed(signal),
-                Some(damage) = damage.recv() => self.report_damage(damage),
+                Some(notice) = notices.recv() => self.report(notice),
                 (task, done) = self.tasks.next() => {
                     // A task may have found a segment damaged before it fetched a new copy.
-                    while let Ok(damage) = damage.try_recv() {
-                        self.report_damage(damage);
+                    while let Ok(notice) = notices.try_recv() {
+                        self.report(notice);
                     }
                     self.finish(task, done);
                 }
@@ -231,14 +231,17 @@ impl Dispatcher {
         }
     }
 
-    fn report_damage(&mut self, damage: Damage) {
-        match damage {
-            Damage::Segment(segment) => {
+    fn report(&mut self, notice: Notice) {
+        match notice {
+            Notice::Uploaded(job) => self.emit(Event::Uploaded(job)),
+            Notice::Lost(segment) => {
                 tracing::debug!(%segment, "a segment is missing or damaged");
                 self.forget_written(segment);
                 self.emit(Event::Lost(segment));
             }
-            Damage::Runs { job, split, scan, fault } => self.drop_runs(job, split, scan, fault),
+            Notice::DamagedRuns { job, split, scan, fault } => {
+                self.drop_runs(job, split, scan, fault)
+            }
         }
     }
 

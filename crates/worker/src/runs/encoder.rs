@@ -11,7 +11,7 @@ use lazyjoin_rows::{Content, KeyFilter, Merge, MergeError, StoredBlock};
 
 use super::SplitRuns;
 use super::outgoing::Outgoing;
-use crate::node::{Damage, Node};
+use crate::node::{Node, Notice};
 use crate::pool::{Pending, lock};
 use crate::quota::Reservation;
 
@@ -128,8 +128,9 @@ impl Encoder {
         let mut owners = section.splits.iter().flat_map(|it| it.1.runs.iter().map(move |_| it));
         let (index, runs) = owners.nth(run).expect("a merge names one of its own runs");
         let split = SplitId { side: section.side, index: *index };
-        let damage = Damage::Runs { job: self.job, split, scan: runs.scan, fault: fault.clone() };
-        self.node.damage.send(damage).ok();
+        let notice =
+            Notice::DamagedRuns { job: self.job, split, scan: runs.scan, fault: fault.clone() };
+        self.node.notices.send(notice).ok();
         fault
     }
 }

@@ -23,7 +23,7 @@ pub use names::segment_path;
 pub use proof::{confirm, has, scrub};
 
 use crate::disk::{Disk, write_fault};
-use crate::node::Damage;
+use crate::node::Notice;
 use crate::pool::lock;
 
 /// A write that is still under way after so many later deletions leaves an orphan to be collected.
@@ -31,7 +31,7 @@ const DELETED_JOBS_MAX: usize = 4096;
 
 pub struct Store {
     disk: Arc<Disk>,
-    damage: mpsc::UnboundedSender<Damage>,
+    notices: mpsc::UnboundedSender<Notice>,
     state: Mutex<State>,
     /// Held while doomed segments are being deleted.
     deleting: Mutex<()>,
@@ -47,8 +47,8 @@ struct State {
 }
 
 impl Store {
-    pub fn new(disk: Arc<Disk>, damage: mpsc::UnboundedSender<Damage>) -> Store {
-        Store { disk, damage, state: Mutex::default(), deleting: Mutex::default() }
+    pub fn new(disk: Arc<Disk>, notices: mpsc::UnboundedSender<Notice>) -> Store {
+        Store { disk, notices, state: Mutex::default(), deleting: Mutex::default() }
     }
 
     pub fn path(&self, segment: SegmentId, facts: &FileFacts) -> PathBuf {
@@ -130,7 +130,7 @@ impl Store {
     fn report_lost(&self, segment: SegmentId) {
         self.doubt(segment);
         if !self.is_deleted(segment.job) {
-            self.damage.send(Damage::Segment(segment)).ok();
+            self.notices.send(Notice::Lost(segment)).ok();
         }
     }
 

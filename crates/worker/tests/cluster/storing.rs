@@ -103,6 +103,14 @@ async fn a_damaged_segment_is_never_copied_and_can_be_made_again() {
 }
 
 #[tokio::test]
+async fn the_leader_hears_of_an_upload() {
+    let mut stage = Stage::new().await;
+    let ([worker], [mut session]) = stage.workers().await;
+    Sample::new(1).write(&mut dial(&stage.security, &worker).await).await.unwrap();
+    session.expect_event(Event::Uploaded(JOB)).await;
+}
+
+#[tokio::test]
 async fn a_restarted_worker_confirms_only_what_it_has_read_again() {
     let mut stage = Stage::new().await;
     let ([source, holder], [_source, mut session]) = stage.workers().await;
