@@ -452,8 +452,12 @@ On each commit, all eleven machines lost power at 60% of a join, and again withi
 
 ## The sixth audit
 
-It was of 7fdbed3, and [the audit](../docs/audit.md#release-01) has its figures. A new list of promises added 70 and 71.
+It was of 7fdbed3, and `docs/audit.md` at 74a4ccd has its figures. A new list of promises added 70 and 71.
 The chaos run had 3,124 joins and no violation. One seed of the simulator failed.
+
+Cluster 1004 of seed 205 was run eight more times. Its longest joins took 44 to 67 s, where 90 s are allowed.
+All three coordinators were also killed by hand for 25 s. With 60 s of patience, `export`, `cat`, `head`, `load` and both kinds of `join` succeeded after 27 to 28 s.
+Those that were tried with 20 s gave up after 20 s, and those with no `--patience` after 14 s.
 
 In the first power loss, the new leader found 406 segments in the ledger, of 751 in the end. After the second, the disks held 691 segments twice, with equal MD5, and the result had 691 files.
 
@@ -488,3 +492,36 @@ The leader swept a job's files when the job ended, and a worker's when it connec
 1. **List every store now and then.** That covers causes unknown too, but each listing costs the leader a pass over all files. Not built.
 2. **Refuse uploads for jobs that are not running.** Workers are not told of loads, and one that is cut off could not be told of their end. Not built.
 3. **Report each upload.** The leader sweeps that job on that worker, unless the job is still running. Kept.
+
+## The seventh audit
+
+It was of 06c1707, and [the audit](../docs/audit.md#release-01) has its figures. Audits of 69dd343 and 0be58e9 had been cut short, the first by [a leader that could not be relieved](handing-over.md#a-leader-that-could-not-be-relieved).
+A new list of promises added 72 to 76. The chaos run had 3,777 joins and no violation, and every other check passed.
+
+In the power loss at 58%, the new leader found 339 segments in the ledger, of 791 in the end. In the other, power went within a second of the commit.
+The disks then held all 707 segments twice, with equal MD5, and one worker was left off for the export. A third loss came 9 s after a commit, because a join that was meant to be running had a mistyped flag. All three results were exact.
+
+### A deaf leader, by hand
+
+Three coordinators and four workers ran on loopback. During a join, all packets to the leader's port were dropped for good, and a follower went down. A second join was then submitted. Both had 60 s of patience.
+
+| Commit | The follower is | For | `status` answers, after its return | The two joins |
+|---|---|--:|--:|---|
+| 69dd343 | killed | 20 s | not in 98 s | exit code 3 |
+| 06c1707 | killed, emptied or paused, or killed 3 s after the cut | 15, 20 and 25 s each | 4.3 to 4.6 s | exact, in all twelve trials |
+| 06c1707 | killed | 100 s | 4.5 s | exit code 3, after their patience |
+
+In the last row two coordinators of three were running, and no join could go on. The one that can be called cannot ask the other for its vote. So a majority must be one that can be called.
+
+### The late upload, reproduced
+
+Its cause had only been inferred. So one worker of three advertised a relay, which let each handshake through and held back the rest. The load went on without that worker.
+The worker was paused until the table had been dropped, and then woken. Four seconds after its return, the relay let go.
+
+On 0be58e9 the file landed, and was still there two minutes later. On 06c1707 two files landed, and were gone 8 s later. When the relay let go before the worker woke, neither commit left a file.
+
+### A version that was not raised
+
+06c1707 added the report of an upload before the last kind of event, and so renumbered that one. Protocol version 8 dates from 0be58e9, and was kept.
+With workers of 0be58e9 and coordinators of 06c1707, no worker was shown as up. Each logged some 2,400 lines in half a minute, as its sessions began and ended. No error named a version.
+Only 0be58e9 is affected, since older commits have a lower number. A test that pins the bytes of each message to the version would have caught it.
