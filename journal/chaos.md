@@ -525,3 +525,7 @@ On 0be58e9 the file landed, and was still there two minutes later. On 06c1707 tw
 06c1707 added the report of an upload before the last kind of event, and so renumbered that one. Protocol version 8 dates from 0be58e9, and was kept.
 With workers of 0be58e9 and coordinators of 06c1707, no worker was shown as up. Each logged some 2,400 lines in half a minute, as its sessions began and ended. No error named a version.
 Only 0be58e9 is affected, since older commits have a lower number. A test that pins the bytes of each message to the version would have caught it.
+
+`protocol/tests/version.rs` now does, and it fails with the messages of 0be58e9. It pins how far each decoder reads into 20,000 fixed inputs. A sample of every message
+would be exact, but whoever forgets the version would forget the new sample too. It misses two like fields that swap places, and the messages of the quorum's own votes.
+We did not raise the number. Version 8 is what 06c1707 speaks, no release had another, and so the engine that was audited and measured stays as it is.

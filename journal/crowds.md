@@ -94,6 +94,12 @@ At full size pulls are megabytes, so it would serve only the testbed. We did not
   The leader now starts afresh when all links fall together. Even so, a warmed `slow-both` did worse than a cold one. We suspect TCP, which had learnt short round trips, and resent too early.
   The testbed's setting for warming came in ae627db, and has been removed.
 
+## Where `late` stands
+
+At 06c1707, three runs on 400 took 1.21, 1.55 and 1.29 times calm. The links slowed at 46, 30 and 78 s. In the worst, the cluster's links stood under a tenth full for half a minute,
+while the slow workers' uplinks emptied. That is the wait for files whose two holders are both slow. Each cure above shortened it, and none removes it:
+every claim needs rows of every file. Letting a claim finish without those files, and joining them in a last small round, would. That was not built.
+
 ## What it cost elsewhere
 
 Nothing that we could see. Twenty workers at 16 Mbit/s with 40 MB each, the engine before (`b11809c`) and after, in turn on one machine:

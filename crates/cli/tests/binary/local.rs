@@ -63,7 +63,7 @@ fn a_node_that_cannot_start_is_quoted() {
 fn a_second_one_in_the_same_folder_does_not_start() {
     let mut shell = Shell::empty();
     let _first = start(&mut shell, "--data cluster");
-    shell.fails("local --workers 2 --data cluster", 1, &["did not start"]);
+    shell.fails("local --workers 2 --data cluster", 1, &["another one is running"]);
 }
 
 #[test]
