@@ -32,11 +32,32 @@ not list gives only a warning.
 
 ## A log above `--input`
 
-A worker now asks whether the formats' fixed names, such as `_delta_log`, exist in each folder above its `--input`. That costs nine calls for each level. It opens and lists nothing there,
-since it promises to read nothing outside that folder. An Iceberg table in a catalog has no fixed name but `metadata`, which anyone may have, so it stays a known issue. So does a table of which
-only a part is mounted, which no program on that machine can see.
+A worker now asks whether the formats' fixed names, such as `_delta_log`, exist in each folder above its `--input`. That costs nine calls for each level. It opens no file there,
+since it promises to read nothing outside that folder. At first that left out an Iceberg table in a catalog, and a table of which only a part is mounted.
 
 An independent review put `--input`, through a link, below files and folders called `metadata` and `schema`, and beside another folder's Delta table. It was read. With `_delta_log`, `.hoodie` or `_spark_metadata`
 two levels above, it was refused.
 
-The tests are `an_input_that_is_a_part_of_a_table_is_refused`, in `worker/src/input.rs`, and `a_log_above_the_input_refuses_its_files`, whose last step is expected to fail.
+The tests are `an_input_that_is_a_part_of_a_table_is_refused`, in `worker/src/input.rs`, and `a_log_above_the_input_refuses_its_files`.
+
+## Iceberg in a catalog, and partial mounts
+
+An Iceberg table in a catalog has no fixed name but `metadata`, which anyone may have. So a worker now lists a folder of that name above its `--input`, and judges the names in it as it does anywhere
+else. It opens none of them, and passes none on. A `metadata` folder that cannot be listed is an error, as it is below `--input`.
+
+For each mount point above or in an input, `/proc/self/mountinfo` gives its path on its own volume or file server. The folders above that path are checked wherever another mount shows them
+(`rows/folders/mounts.rs`). This holds for `load` and for a join with no cluster too. Only bind mounts were tried. The lines for NFS are covered by a test of the parser alone.
+
+A container shows no such folder. Then two signs together refuse a file: the mount lies in a hidden folder's `data`, and the file has Iceberg's marks. Those are an id on each column, and either
+`iceberg.schema` in the footer or a UUID in the name. Neither sign is enough alone, since many volumes are called `data`, and a file that was rightly copied out of a table keeps its marks.
+
+The tests are `a_log_above_the_input_refuses_its_files` and `a_mounted_part_of_a_table_is_refused_in_namespaces`, which uses tables from `deltalake` and pyiceberg.
+
+It costs one read of the list of mounts for each search, and one more read of each footer under such a `data`. Files copied out of an Iceberg table are refused there, until the folder above is mounted too.
+No independent attempt to break this part has been made yet.
+
+## What cannot be known
+
+Take a plain folder `t/day=a`, and mount only that in a container. Now convert `t` to Delta in place, as `CONVERT TO DELTA` does, and delete a row. That only adds files. Outside the mount they are the log, and inside it
+one more ordinary Parquet file, which an append to the plain folder could have written byte for byte. The process sees the same names, bytes and mounts in both cases. So any rule that refuses the
+table refuses every plain folder that a container is given. The same holds for files that were imported into Iceberg in place. The last step of the second test shows it, and is expected to fail.

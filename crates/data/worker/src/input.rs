@@ -231,6 +231,7 @@ mod tests {
             ("_delta_log/0.json", Delta),
             (".hoodie/hoodie.properties", Hudi),
             ("metadata/version-hint.text", Iceberg),
+            ("metadata/00001-6f1c.metadata.json", Iceberg),
             ("schema/schema-0", Paimon),
         ] {
             let (_folder, input) = input_with(&["in/t/a.parquet", log]);

@@ -4,27 +4,35 @@
 //!
 //! [`TableFormat`] knows the names of those formats' metadata, and this module looks for them in
 //! every folder above a file. A folder that cannot be read is an error, because a log might be in
-//! it.
+//! it. The folders above a mount point include those on its own volume.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use lazyjoin_model::TableFormat;
 
-use super::{PathError, PathFault, Roots, at, none_if_missing, without_parent_steps};
+use super::mounts::Mounts;
+use super::roots::real_names;
+use super::{
+    PathError, PathFault, Roots, at, none_if_missing, open_real_file, without_parent_steps,
+};
 
 /// Checks paths. It remembers the folders that it has found to be plain, so use one for all the
 /// files of an input.
 pub struct FormatCheck<'a> {
-    /// Nothing outside these folders is read.
+    /// No file outside these folders is opened.
     roots: &'a Roots,
     /// The folders already found to hold no table's metadata, without symbolic links.
     checked: HashSet<PathBuf>,
+    mounts: Mounts,
+    /// The mount points that lie in a folder called `data`, whose parent this machine does not show.
+    cut_off: HashSet<PathBuf>,
 }
 
 impl FormatCheck<'_> {
     pub fn within(roots: &Roots) -> FormatCheck<'_> {
-        FormatCheck { roots, checked: HashSet::new() }
+        let (checked, cut_off) = Default::default();
+        FormatCheck { roots, checked, mounts: Mounts::of_this_process(), cut_off }
     }
 
     /// Checks `path` and every folder above it, both as written and with symbolic links resolved.
@@ -38,6 +46,11 @@ impl FormatCheck<'_> {
             }
             if let Some(real) = none_if_missing(step.canonicalize()).map_err(at(step))? {
                 real.ancestors().try_for_each(|folder| self.check_folder(folder))?;
+                if self.roots.contains(&real)
+                    && real.ancestors().any(|it| self.cut_off.contains(it))
+                {
+                    check_writer(&real)?;
+                }
             }
         }
         check_names(&absolute)
@@ -49,8 +62,14 @@ impl FormatCheck<'_> {
             return Ok(());
         }
         if !self.roots.contains(real) {
-            return self.check_above_root(real);
+            if self.roots.lie_under(real) {
+                check_outside(real)?;
+                self.check_volume(real)?;
+                self.checked.insert(real.to_owned());
+            }
+            return Ok(());
         }
+        self.check_volume(real)?;
         check_names(real)?;
         if !none_if_missing(real.metadata()).map_err(at(real))?.is_some_and(|it| it.is_dir()) {
             return Ok(());
@@ -66,15 +85,14 @@ impl FormatCheck<'_> {
         Ok(())
     }
 
-    /// A root may itself be a part of a table. Nothing above it may be opened, so this only asks
-    /// whether some fixed names exist there.
-    fn check_above_root(&mut self, real: &Path) -> Result<(), PathError> {
-        if self.roots.lie_under(real) {
-            let inner = ["metadata/version-hint.text", "schema/schema-0"];
-            let entries = TableFormat::METADATA_NAMES.iter().chain(&inner).map(|it| real.join(it));
-            let mut present = entries.filter(|entry| entry.symlink_metadata().is_ok());
-            present.try_for_each(|entry| check_names(&entry))?;
-            self.checked.insert(real.to_owned());
+    /// If `real` is a mount point, checks the folders above it on its volume.
+    fn check_volume(&mut self, real: &Path) -> Result<(), PathError> {
+        for (origin, views) in self.mounts.above(real) {
+            check_names(origin)?;
+            views.iter().try_for_each(|folder| check_outside(folder))?;
+            if views.is_empty() && origin.ends_with("data") {
+                self.cut_off.insert(real.to_owned());
+            }
         }
         Ok(())
     }
@@ -88,6 +106,49 @@ impl FormatCheck<'_> {
         let names = names.map_err(at(entry))?;
         names.into_iter().flatten().try_for_each(|name| check_names(&entry.join(name)))
     }
+}
+
+/// Checks a folder in which no file may be opened. It asks whether some fixed names exist there. Iceberg
+/// has none, so a folder called `metadata` is listed, and only the verdict is passed on.
+fn check_outside(folder: &Path) -> Result<(), PathError> {
+    let fixed = TableFormat::METADATA_NAMES.iter().chain(&["schema/schema-0"]);
+    for entry in fixed.map(|it| folder.join(it)).filter(|it| it.symlink_metadata().is_ok()) {
+        check_names(&entry)?;
+        if entry.ends_with("metadata") {
+            let names = entry.canonicalize().and_then(|real| real_names(&real));
+            for name in none_if_missing(names).map_err(at(&entry))?.into_iter().flatten() {
+                check_names(&entry.join(name.map_err(at(&entry))?))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a file that was written for an Iceberg table. Its writers give each column an id, and either
+/// leave their schema in the footer or put a UUID in the file's name. A file that cannot be parsed is left
+/// for its reader to refuse.
+fn check_writer(real: &Path) -> Result<(), PathError> {
+    let name = real.file_name().unwrap_or_default().to_string_lossy();
+    if !lazyjoin_model::is_named_parquet(&name) {
+        return Ok(());
+    }
+    let Some(file) = none_if_missing(open_real_file(real)).map_err(at(real))? else {
+        return Ok(());
+    };
+    let Ok(footer) = crate::parse_footer(&file) else { return Ok(()) };
+    let about = footer.file_metadata();
+    let has_ids = about.schema().get_fields().iter().all(|it| it.get_basic_info().has_id());
+    let has_schema =
+        about.key_value_metadata().into_iter().flatten().any(|it| it.key == "iceberg.schema");
+    let lengths = Vec::from_iter(name.split(['-', '.']).map(str::len));
+    if has_ids && (has_schema || lengths.windows(4).any(|it| it == [4, 4, 4, 12])) {
+        return Err(at(real)(PathFault::Unclear(
+            "it was written for an Iceberg table, and only a part of its volume is mounted here, so it \
+             may hold deleted rows; mount the folder above `data` too"
+                .into(),
+        )));
+    }
+    Ok(())
 }
 
 fn check_names(path: &Path) -> Result<(), PathError> {

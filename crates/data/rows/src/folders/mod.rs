@@ -5,6 +5,7 @@
 
 mod formats;
 mod glob;
+mod mounts;
 mod roots;
 mod search;
 

@@ -146,8 +146,53 @@ fn a_log_above_the_input_refuses_its_files() {
 
     fs::remove_dir_all(shell.path("table/_delta_log")).unwrap();
     write_note(&shell.path("table/metadata/00000-1a2b.metadata.json"));
-    let is_refused = !shell.command("attach t t").output().unwrap().status.success();
-    lazyjoin_testbed::known_issue("Defect 1", "it was read", || assert!(is_refused, "it was read"));
+    shell.fails("attach t t", 2, &["table` is an Iceberg table"]);
+
+    fs::remove_file(shell.path("table/metadata/00000-1a2b.metadata.json")).unwrap();
+    write_note(&shell.path("table/metadata/metadata.json"));
+    shell.ok("attach t t");
+}
+
+/// Joins a folder to itself where it is mounted at `part`, as in a container. Returns the error.
+#[cfg(target_os = "linux")]
+fn join_mounted(shell: &Shell, folder: &str, hides_rest: bool) -> String {
+    fs::create_dir_all(shell.path("part")).unwrap();
+    let hide = if hides_rest { "mount -t tmpfs none tables" } else { "true" };
+    let join = shell.command("join part part --on id --how semi --into out --replace");
+    let script = format!("mount --bind {folder} part && {hide} && exec \"$@\"");
+    let mut unshare = std::process::Command::new("unshare");
+    unshare.args(["-rm", "sh", "-c", &script, "sh"]).arg(join.get_program()).args(join.get_args());
+    let output = unshare.env_remove("LAZYJOIN_COORDINATORS").current_dir(shell.path("")).output();
+    let output = output.unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 2)), "{error}");
+    if output.status.success() { String::new() } else { error }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_mounted_part_of_a_table_is_refused_in_namespaces() {
+    let (lake, _cluster) = Lake::on_cluster();
+    write_tables(&lake);
+    let Lake { shell, .. } = lake;
+    for (folder, format, data) in FORMATS {
+        let error = join_mounted(&shell, &format!("tables/{folder}/t/{data}"), false);
+        assert!(error.contains(format), "{folder}: {error}");
+    }
+    let error = join_mounted(&shell, "tables/iceberg/t/data", true);
+    assert!(error.contains("written for an Iceberg table"), "{error}");
+
+    write_rows(
+        &shell.path("tables/plain/data/part-0-01970000-aaaa-7bbb-8ccc-0123456789ab.parquet"),
+    );
+    assert_eq!(join_mounted(&shell, "tables/plain/data", true), "");
+    copy_folder(&shell.path("tables/iceberg/t/data"), &shell.path("tables/copied/data"));
+    assert_eq!(join_mounted(&shell, "tables/copied/data", false), "");
+
+    let error = join_mounted(&shell, "tables/delta/t/day=a", true);
+    lazyjoin_testbed::known_issue("Defect 1", "it was read", || {
+        assert!(!error.is_empty(), "it was read")
+    });
 }
 
 #[test]
