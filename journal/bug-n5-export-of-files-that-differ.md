@@ -1,24 +1,28 @@
 # N5. `export` refuses a table whose files differ
 
-This bug is open.
-
 ## How it showed
 
 The audit loaded a table in which one file had a column of only nulls, with no type. The load committed, and `export` then exited with 2. `head` gave the right rows.
 
 ## The cause
 
-An export copies the files' own bytes, and most readers of a folder go by its first file's columns. So it refuses any table whose files differ.
+An export copies the files' own bytes, and most readers of a folder go by its first file's columns. So it refused any table whose files differ.
 Such a table used to be refused when it was loaded, until [untyped columns were allowed](bug-new-ordinary-files-refused.md).
 
-## What could be done
+## The fix
 
-The export could write the differing files again in the table's types, as its merge of small files does. That has not been tried.
+The export still fetches the files as they are. It checks each against the catalog's checksum, reads it with the scan's own reader, and writes it again in the table's columns and types (`rows/scan/rewrite.rs`).
+So it has the values that a join sees. The rows that were written must add up to the catalog's count, and the new files are read back before the folder is published.
+A value that the table's type cannot hold, such as the year 9999 in nanoseconds, fails the export with exit code 2, as it fails a join.
 
-## The test
+## The tests
 
-`a_table_with_an_untyped_column_in_one_file_is_exported`, in `cli/tests/binary/evolved_folders.rs`, is expected to fail.
+`a_table_with_an_untyped_column_in_one_file_is_exported`, and the exports in the three tests before it in `cli/tests/binary/evolved_folders.rs`, which DuckDB checks.
+
+## What it cost
+
+Every file of such a table is decoded and encoded once on the client, three at a time. Other tables are copied as before. No format or message changed.
 
 ## The attempt to break it
 
-There is no fix to break.
+Not yet made.

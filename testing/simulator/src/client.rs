@@ -131,6 +131,7 @@ pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
             upload(world, &job, &files);
             None
         }
+        (_, Err(Refusal::Rereading)) => world.clients[at].request.clone(),
         (Operation::Drop(table), Ok(Response::Table(found, _))) => {
             Some(Request::Drop { table, version: found.job })
         }

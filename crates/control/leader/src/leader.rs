@@ -295,6 +295,7 @@ impl Leader {
                 maintenance.hear(worker, &heartbeat, cluster);
                 self.departures.hear(worker, &heartbeat, cluster);
                 jobs.hear(worker, &heartbeat, cluster);
+                self.submissions.hear(worker, &heartbeat, cluster);
             }
             Event::Job(job, event) => {
                 if let Some(Runner::Join(join)) = jobs.get_mut(job) {

@@ -76,8 +76,13 @@ pub enum Error {
     #[error("table `{table}` has no segment {index}; it has {count}, numbered from 0")]
     NoSuchSegment { table: String, index: usize, count: usize },
     /// The file passed its checksum, so every other copy would fail in the same way.
-    #[error("cannot read {what} as Arrow: {reason}; `lazyjoin export` gives the files as they are")]
+    #[error("cannot read {what} as Arrow: {reason}; `lazyjoin export` gives Parquet files instead")]
     Undecodable { what: String, reason: String },
+    #[error("the table's files differ, and `{file}` cannot be written in its types: {reason}")]
+    Unexportable { file: String, reason: String },
+    /// A repeated attach could not compare its files.
+    #[error("{0}")]
+    Unproven(String),
     #[error("the write to the table is unconfirmed ({0}), and the cluster keeps trying")]
     Unconfirmed(String),
     #[error("{0}; the cluster has stopped trying, and only the table's own history can tell")]
@@ -87,11 +92,6 @@ pub enum Error {
          bucket, such as DuckDB or `deltalake`, or join it --into a table of the cluster"
     )]
     InObjects(String),
-    #[error(
-        "some files of `{table}` lack column `{column}` or have a narrower type, so other programs \
-         would misread a copy of them; read it with `lazyjoin cat`, or export a join of it"
-    )]
-    Evolved { table: String, column: String },
     #[error(
         "`{}` is not a local path; only `attach` and `join` take URLs, and only s3://, gs://, az://, \
          abfss://, hdfs:// and file://",
@@ -137,8 +137,8 @@ impl Error {
             | Error::NoSuchColumn { .. }
             | Error::NoSuchSegment { .. }
             | Error::Undecodable { .. }
+            | Error::Unexportable { .. }
             | Error::InObjects(_)
-            | Error::Evolved { .. }
             | Error::NotLocal(_)
             | Error::NotAResult { .. }
             | Error::OutputExists(_) => true,
@@ -148,6 +148,7 @@ impl Error {
             | Error::PublishedInDoubt { .. }
             | Error::Misanswered
             | Error::Unconfirmed(_)
+            | Error::Unproven(_)
             | Error::Abandoned(_)
             | Error::Write { .. }
             | Error::Withdrawn(_) => false,

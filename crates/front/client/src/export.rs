@@ -50,10 +50,6 @@ impl Client {
         for _ in 0..VERSIONS_MAX {
             let staging = Staging::beside(folder, false)?;
             let (table, roster) = self.table_to_read(name, stall_timeout).await?;
-            // An export copies files, and most readers of a folder go by its first file's columns.
-            if let Ok(Some(column)) = lazyjoin_rows::evolved_column(&table.schema) {
-                return Err(Error::Evolved { table: name.to_owned(), column });
-            }
             let progress = ByteProgress::new(table.bytes());
             let export = Export {
                 client: self,

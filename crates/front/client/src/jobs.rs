@@ -3,6 +3,7 @@
 //! Once a submission may have reached the leader, only the job's own outcome counts as a failure.
 //! Every other error becomes [`Error::OutcomeUnknown`], because the job may still commit.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use lazyjoin_model::{Failure, JobRequest, Outcome, Summary};
@@ -22,11 +23,17 @@ const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(5);
 impl Client {
     /// Starts a job, or finds the one that was submitted under the same name.
     pub async fn submit(&self, request: &JobRequest) -> Result<JobStatus, Error> {
-        let submit = self.submit_as_is(request);
+        let token = rand::random();
+        let submit = self.submit_with_token(request, token);
         let (mut job, mut warnings) = match self.is_repeated_join_of_objects(request).await? {
             true => (submit.await?, Vec::new()),
             false => self.with_object_inputs_attached(request, submit).await?,
         };
+        if job.request.token != Some(token)
+            && matches!(job.state, JobState::Ended(Outcome::Committed(_)))
+        {
+            self.check_repeated_attach_of_objects(request, job.id).await?;
+        }
         warnings.extend(job.repeat_warning.take());
         match &mut job.state {
             JobState::Running(progress) => progress.warnings.extend(warnings),
@@ -38,11 +45,22 @@ impl Client {
 
     /// Submits a job without attaching any inputs in object storage first.
     pub(crate) async fn submit_as_is(&self, request: &JobRequest) -> Result<JobStatus, Error> {
-        let request = &JobRequest { token: Some(rand::random()), ..request.clone() };
+        self.submit_with_token(request, rand::random()).await
+    }
+
+    async fn submit_with_token(
+        &self,
+        request: &JobRequest,
+        token: NonZeroU64,
+    ) -> Result<JobStatus, Error> {
+        let request = &JobRequest { token: Some(token), ..request.clone() };
         let timeouts = first_request_timeouts(request);
         match self.ask_about_job(Request::Submit(Box::new(request.clone())), timeouts).await {
             Err(Error::RefusedInDoubt(_)) => self.submit_for_good(request).await,
-            Err(error) if error.is_in_doubt() || matches!(error, Error::Misanswered) => {
+            Err(error)
+                if error.is_in_doubt()
+                    || matches!(error, Error::Misanswered | Error::Unproven(_)) =>
+            {
                 Err(error.leaving_unknown(&request.name))
             }
             outcome => outcome,

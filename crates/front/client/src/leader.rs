@@ -154,7 +154,7 @@ impl Client {
                     continue;
                 }
                 () = sleep_until(search.deadline(call.in_doubt())) => {
-                    search.moved_at = call.last_move.or_later(search.started);
+                    search.moved_at = call.last_move.or_later(search.moved_at);
                     // An attempt that was sent during the sleep may have extended the deadline.
                     if Instant::now() < search.deadline(call.in_doubt()) {
                         continue;
@@ -192,6 +192,7 @@ impl Client {
                         false => failure.into(),
                     });
                 }
+                Ok((_, Err(Refusal::Unproven(reason)))) => return Err(Error::Unproven(reason)),
                 Ok((_, Err(Refusal::Forbidden))) => return Err(Error::Forbidden),
                 Ok((_, Err(Refusal::KeyRevoked))) => {
                     call.is_refused.store(true, Relaxed);
@@ -359,6 +360,9 @@ impl Search {
         self.keys_accepted = true;
         if matches!(refusal, Refusal::Unconfirmed(_)) {
             self.unconfirmed_since.get_or_insert_with(Instant::now);
+        }
+        if matches!(refusal, Refusal::Rereading) {
+            self.moved_at = Instant::now();
         }
         match refusal {
             Refusal::NotInitialized => self.members.remove(address),

@@ -2,19 +2,22 @@
 //!
 //! A join writes one file for each task, and tasks are small so that they can be bound late. Their row
 //! groups are mostly copied without being decoded, so this costs little more than one more write.
+//!
+//! The files of a table whose files differ are first written again in the table's columns and types,
+//! since most readers of a folder go by its first file.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Encodings, Layout, MIB, Table};
+use lazyjoin_model::{Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
     ExecContext, JoinError, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
-    encodings_of, is_mergeable, merge_files,
+    encodings_of, evolved_column, is_mergeable, merge_files, rewrite_file,
 };
 
 use crate::{Error, Exported, Part, Staging};
@@ -23,6 +26,7 @@ const FILE_BYTES: u64 = 128 * MIB;
 /// Together these fit in the memory that any process may use beyond `--memory`.
 const MERGES_AT_ONCE: usize = 3;
 const MERGE_MEMORY_BYTES: usize = 10 << 20;
+const REWRITE_MEMORY_BYTES: usize = 32 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Stops blocking work when its future is dropped.
@@ -43,8 +47,41 @@ impl Staging {
         let parts = table.files.iter().enumerate().map(|(index, file)| {
             Ok(Part::new(self.partitioned_part(&file.partition_values, index)?, file.stats))
         });
-        let parts = parts.collect::<Result<_, Error>>()?;
+        let mut parts = parts.collect::<Result<_, Error>>()?;
+        if let Ok(Some(_)) = evolved_column(&table.schema) {
+            parts = self.rewrite_parts(table, parts).await?;
+        }
         self.check(self.merge_small_parts(table, parts, asked_bytes).await?, table.rows()).await
+    }
+
+    /// Each part is checked against its checksum before it is read. [`Staging::check`] then counts the
+    /// rows that were written.
+    async fn rewrite_parts(&self, table: &Table, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
+        let cancellation = Cancellation::default();
+        let rewrites = stream::iter(parts.into_iter().zip(&table.files)).map(|(part, file)| {
+            let (schema, values) = (table.schema.clone(), file.partition_values.clone());
+            let cancelled = cancellation.0.clone();
+            let rewrite = move || {
+                let sums = part.verify(&cancelled).map_err(JoinError::Read)?;
+                let new = part.path.with_extension("rewritten");
+                let written =
+                    write_synced(&new, REWRITE_MEMORY_BYTES, &cancelled, |context, out| {
+                        rewrite_file(&schema, &values, (&part.path, &sums), context, out)
+                    })?;
+                fs::rename(new, &part.path).map_err(JoinError::Write)?;
+                Ok(Part { path: part.path, ..written })
+            };
+            async move {
+                let outcome = tokio::task::spawn_blocking(rewrite).await;
+                outcome.map_err(|it| self.writing()(it.into()))?.map_err(|error| match error {
+                    JoinError::Unfit(reason) => {
+                        Error::Unexportable { file: file.location.to_string(), reason }
+                    }
+                    error => self.writing()(io_error(error)),
+                })
+            }
+        });
+        rewrites.buffered(MERGES_AT_ONCE).try_collect().await
     }
 
     /// Returns the parts that there are afterwards. Files that lazyjoin did not write stay as they
@@ -140,12 +177,28 @@ fn write(
     path: &Path,
     cancelled: &AtomicBool,
 ) -> io::Result<Part> {
-    let mut out = BufWriter::with_capacity(BUFFER_BYTES, File::create(path)?);
-    let context = ExecContext { memory_bytes: MERGE_MEMORY_BYTES, cancelled, steps: &0.into() };
-    let merged =
-        merge_files(layout, sources, false, context, &mut out).map_err(|error| match error {
-            JoinError::Read(error) | JoinError::Write(error) => error,
-            error => io::Error::other(error),
-        })?;
-    out.into_inner()?.sync_all().map(|()| Part::new(path.to_owned(), merged.stats))
+    let merge = |context: ExecContext<'_>, out: &mut dyn Write| {
+        Ok(merge_files(layout, sources, false, context, out)?.stats)
+    };
+    write_synced(path, MERGE_MEMORY_BYTES, cancelled, merge).map_err(io_error)
+}
+
+fn write_synced(
+    path: &Path,
+    memory_bytes: usize,
+    cancelled: &AtomicBool,
+    write: impl FnOnce(ExecContext<'_>, &mut dyn Write) -> Result<FileStats, JoinError>,
+) -> Result<Part, JoinError> {
+    let file = File::create(path).map_err(JoinError::Write)?;
+    let mut out = BufWriter::with_capacity(BUFFER_BYTES, &file);
+    let stats = write(ExecContext { memory_bytes, cancelled, steps: &0.into() }, &mut out)?;
+    out.flush().and_then(|()| file.sync_all()).map_err(JoinError::Write)?;
+    Ok(Part::new(path.to_owned(), stats))
+}
+
+fn io_error(error: JoinError) -> io::Error {
+    match error {
+        JoinError::Read(error) | JoinError::Write(error) => error,
+        error => io::Error::other(error),
+    }
 }

@@ -2,11 +2,11 @@
 //!
 //! The leader joins only tables. So the client attaches each folder as a temporary table, named
 //! after the job, and drops that table once the submitted join holds its own reference to the
-//! files.
+//! files. A repeated attach of such a folder makes a temporary table too, to compare with its own.
 
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobRequest, Summary, Url, Work};
+use lazyjoin_model::{Failure, JobId, JobRequest, Summary, Url, Work};
 use lazyjoin_protocol::client::Request;
 
 use crate::jobs::first_request_timeouts;
@@ -51,6 +51,51 @@ impl Client {
             self.drop_table(&folder.table_for(&request.name)).await.ok();
         }
         outcome
+    }
+
+    /// Fails if the request repeats the committed attach `job`, and the folder now gives other files.
+    pub(crate) async fn check_repeated_attach_of_objects(
+        &self,
+        request: &JobRequest,
+        job: JobId,
+    ) -> Result<(), Error> {
+        let Work::Attach { folder, options } = &request.work else { return Ok(()) };
+        if !Url::is_meant_by(folder) || options.is_listed_by_client {
+            return Ok(());
+        }
+        let name = format!("listing-{:016x}", rand::random::<u64>());
+        let into = Url::parse(folder)?.table_for(&name);
+        let again = JobRequest { name, into, is_name_generated: true, ..request.clone() };
+        let change = async {
+            self.follow(self.submit_as_is(&again).await?, |_| {}).await?;
+            let (now, _) = self.table(&again.into).await?;
+            let (made, _) = self.table(&request.into).await?;
+            Ok::<_, Error>(match made.job == job {
+                true if made.digest() == now.digest() => None,
+                true => Some(format!("the files of `{folder}` have changed")),
+                false => Some(format!("its table `{}` was replaced", request.into)),
+            })
+        };
+        let change = change.await;
+        self.drop_table(&again.into).await.ok();
+        let job = request.name.clone();
+        let change = match change {
+            Ok(None) => return Ok(()),
+            Ok(Some(change)) => change,
+            Err(error) if error.is_bad_input() => format!("it can no longer be done ({error})"),
+            Err(error) => {
+                let cause = match error {
+                    Error::OutcomeUnknown { cause, .. } => cause.to_string(),
+                    error => error.to_string(),
+                };
+                let reason = format!(
+                    "job `{job}` committed earlier, but whether its files are still the same is not \
+                     known: {cause}"
+                );
+                return Err(Error::Unproven(reason).leaving_unknown(&job));
+            }
+        };
+        Err(Failure::JobOutdated { job, change }.into())
     }
 
     async fn attach_folder(

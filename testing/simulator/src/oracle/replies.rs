@@ -47,6 +47,11 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (Request::Submit(request), Err(Refusal::Failed(Failure::JobOutdated { .. }))) => {
             is_outdated(world, request)
         }
+        (Request::Submit(request), Err(refusal @ (Refusal::Rereading | Refusal::Unproven(_)))) => {
+            matches!(request.work, Work::Attach { .. })
+                && is_repeat(world, request)
+                && (*refusal == Refusal::Rereading || world.env.history.has_seen_faults)
+        }
         // A cancel can overtake its submit, but no other request can.
         (Request::Cancel(_), Err(Refusal::Failed(Failure::NoSuchJob(_)))) => true,
         _ => false,
@@ -65,10 +70,14 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
 /// committed, and since then its table has changed, or for an attach some machine's input.
 fn is_outdated(world: &World, request: &JobRequest) -> bool {
     let history = &world.env.history;
-    let named = world.quorum.catalog.jobs().named(&request.name);
-    matches!(named, Some((job, Some(Outcome::Committed(_)))) if job.request.token != request.token)
+    is_repeat(world, request)
         && (history.versions.get(&request.into).is_some_and(|it| it.len() > 1)
             || matches!(request.work, Work::Attach { .. }) && history.has_lost_input)
+}
+
+fn is_repeat(world: &World, request: &JobRequest) -> bool {
+    let named = world.quorum.catalog.jobs().named(&request.name);
+    matches!(named, Some((job, Some(Outcome::Committed(_)))) if job.request.token != request.token)
 }
 
 fn is_true_of_job(world: &World, status: &JobStatus, sent_at: Duration) -> bool {

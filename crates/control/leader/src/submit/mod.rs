@@ -5,6 +5,7 @@
 mod analysis;
 mod forecast;
 mod planning;
+mod relisting;
 mod resubmission;
 
 use std::time::Duration;
@@ -14,13 +15,13 @@ use lazyjoin_model::{
     Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
-use lazyjoin_protocol::session::Answer;
+use lazyjoin_protocol::session::{Answer, Heartbeat};
 use rand::Rng;
 
 pub use self::analysis::{Analysis, Analyzed};
 use self::forecast::forecast;
 use self::planning::{PlanQuestion, Planned, Planning};
-use self::resubmission::Relisting;
+use self::relisting::Relistings;
 use crate::clients::status::job_reply;
 use crate::cluster::ARRIVAL_TIME;
 use crate::cluster::outbox::Topic;
@@ -29,14 +30,15 @@ use crate::objects::Preview;
 use crate::{Cluster, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;
-/// A repeated attach is answered after this long, without the workers that have not listed or read
-/// its folder again. A client waits only ten seconds for any reply.
-const RELISTING_TIME: Duration = Duration::from_secs(5);
+/// The client of a repeated attach is told to ask again after this long, since it waits only seconds
+/// for any reply.
+const HOLD_TIME: Duration = Duration::from_secs(1);
 
 /// The requests that wait for workers' answers before they can be accepted or refused.
 #[derive(Default)]
 pub(crate) struct Submissions {
     pending: Vec<Submission>,
+    relistings: Relistings,
 }
 
 /// A request that is not yet a job.
@@ -48,7 +50,8 @@ struct Submission {
     await_workers_until: Option<Duration>,
     planning: Planning,
     preview: Option<Preview>,
-    relisting: Relisting,
+    /// What became of the comparison of a repeated attach's files.
+    relisting: Result<(), Refusal>,
     submitted_at: Duration,
 }
 
@@ -67,10 +70,8 @@ pub enum Mode {
 pub(crate) enum Inquiry {
     /// A size estimate or a sample, for a join's plan.
     Plan(PlanQuestion),
-    /// The files that now lie in the folder of a repeated attach.
+    /// The files that now lie in the folder of a repeated attach, or their checksums.
     Relisting,
-    /// Their checksums.
-    Rereading,
     /// The table in object storage that a dry run's join would write.
     Preview,
 }
@@ -93,7 +94,7 @@ impl Submissions {
             await_workers_until,
             planning,
             preview: None,
-            relisting: Relisting::default(),
+            relisting: Ok(()),
             submitted_at: cluster.fleet.now(),
         });
         self.review(jobs, cluster);
@@ -109,17 +110,23 @@ impl Submissions {
         jobs: &mut Jobs,
         cluster: &mut Cluster,
     ) {
+        if inquiry == Inquiry::Relisting {
+            self.relistings.answer(ticket, worker, answer, cluster);
+            return self.review(jobs, cluster);
+        }
         let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == ticket) else {
             return;
         };
         match (inquiry, &mut submission.preview) {
             (Inquiry::Plan(asked), _) => submission.planning.hear(asked, answer),
-            (Inquiry::Relisting, _) => submission.relisting.hear(worker, answer),
-            (Inquiry::Rereading, _) => submission.relisting.hear_checksums(worker, answer),
             (Inquiry::Preview, Some(preview)) => preview.answer(worker, answer, cluster),
-            (Inquiry::Preview, None) => return,
+            (Inquiry::Preview, None) | (Inquiry::Relisting, _) => return,
         }
         self.review(jobs, cluster);
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+        self.relistings.hear(worker, heartbeat, cluster);
     }
 
     /// Starts the analysis of the oldest request that waits for one: a dry run's if `mode` is that, and
@@ -144,8 +151,9 @@ impl Submissions {
 
     /// Answers each request that has nothing more to wait for.
     pub fn review(&mut self, jobs: &mut Jobs, cluster: &mut Cluster) {
+        self.relistings.stop_unwanted(cluster);
         self.pending.retain_mut(|submission| {
-            let is_ready = submission.advance(cluster);
+            let is_ready = submission.advance(&mut self.relistings, cluster);
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
                 cluster.reply(submission.ticket, reply);
@@ -166,7 +174,7 @@ impl Submissions {
 
 impl Submission {
     /// Asks the workers whatever is due. Returns whether the request can now be answered.
-    fn advance(&mut self, cluster: &mut Cluster) -> bool {
+    fn advance(&mut self, relistings: &mut Relistings, cluster: &mut Cluster) -> bool {
         let (now, request) = (cluster.fleet.now(), &self.request);
         self.await_workers_until.take_if(|until| !cluster.is_awaiting_workers() || *until <= now);
         let is_ready = self.await_workers_until.is_none()
@@ -174,8 +182,11 @@ impl Submission {
                 Work::Join(join) if is_new(request, cluster) || self.mode == Mode::Forecast => {
                     self.planning.advance(&with_listings(join, request), cluster)
                 }
-                Work::Attach { .. } if now < self.submitted_at + RELISTING_TIME => {
-                    self.relisting.advance(request, self.ticket, cluster)
+                Work::Attach { .. } => {
+                    let verdict = relistings.advance(request, self.ticket, cluster);
+                    let is_due = verdict.is_some() || now >= self.submitted_at + HOLD_TIME;
+                    self.relisting = verdict.unwrap_or(Err(Refusal::Rereading));
+                    is_due
                 }
                 _ => true,
             };
@@ -199,7 +210,7 @@ impl Submission {
         }
         let request = &self.request;
         resubmission::check(request, cluster.catalog())?;
-        self.relisting.check(request, cluster.catalog())?;
+        self.relisting.clone()?;
         if self.mode != Mode::Forecast {
             if is_new(request, cluster)
                 && let Err(failure) = self.start_job(jobs, cluster)
@@ -281,7 +292,7 @@ fn is_new(request: &JobRequest, cluster: &Cluster) -> bool {
 
 fn cancel_questions(ticket: Ticket, cluster: &mut Cluster) {
     cluster.outbox.cancel_questions(|topic| {
-        matches!(topic, Topic::Submission(of, Inquiry::Plan(_) | Inquiry::Preview | Inquiry::Rereading) if *of == ticket)
+        matches!(topic, Topic::Submission(of, Inquiry::Plan(_) | Inquiry::Preview) if *of == ticket)
     });
 }
 

@@ -54,9 +54,12 @@ fn missing_columns_are_null_and_narrow_types_are_widened_however_the_folder_is_n
         shell.ok("join t nothing --on id --how anti --into out --replace");
         shell.ok(&format!("export out out{number}"));
         shell.check_sql(&format!("out{number}"), &all);
+        if !line.contains("s3:") {
+            shell.ok(&format!("export t copy{number}"));
+            shell.check_sql(&format!("copy{number}"), &all);
+        }
     }
 
-    shell.fails("export t copy", 2, &["narrower type", "lazyjoin cat"]);
     shell.fails("cat t", 2, &["`list`", "differ between files"]);
     stream(&shell, "cat t -c id -c kg -c price -c dropped -c added");
     shell.check_sql("streamed", &format!("SELECT id, kg, price, dropped, added FROM {TABLE}"));
@@ -120,6 +123,8 @@ fn nulls_of_no_type_take_the_type_of_the_other_files_or_of_the_other_key() {
         "{typed} UNION ALL SELECT *, NULL, NULL, [NULL], {{'element': NULL}} FROM unnest([0, 1, 4, 5])"
     );
     shell.ok("load t t");
+    shell.ok("export t copy");
+    shell.check_sql("copy", &all);
     stream(&shell, "cat t -c id -c note -c size");
     shell.check_sql("streamed", &format!("SELECT id, note, size FROM ({all})"));
 
@@ -149,6 +154,13 @@ fn timestamps_in_different_units_take_the_finest_or_fail_if_it_cannot_hold_them(
     shell.ok("load t t");
     stream(&shell, "cat t");
     shell.check_sql("streamed", all);
+    shell.ok("export t copy");
+    shell.check_sql("copy", all);
+    write(&shell, "t/2", "TIMESTAMP_NS '2027-01-01'");
+    shell.ok("load t t --replace");
+    shell.fails("export t unfit", 2, &["beyond the range"]);
+    assert!(!shell.path("unfit").exists());
+    std::fs::remove_file(shell.path("t/2.parquet")).unwrap();
 
     shell.env.clear();
     let join = "join t t/0.parquet --on seen --how left --into out --replace";
@@ -163,11 +175,28 @@ fn timestamps_in_different_units_take_the_finest_or_fail_if_it_cannot_hold_them(
 #[test]
 fn a_table_with_an_untyped_column_in_one_file_is_exported() {
     let (_cluster, shell) = crate::harness::cluster(2);
-    let notes =
-        [("t/0.parquet", Arc::new(NullArray::new(2)) as ArrayRef), ("t/1.parquet", numbers(0..2))];
-    for (name, note) in notes {
-        samples::write(&shell.path(name), [("id", numbers(0..2)), ("note", note)]);
+    let nulls = Arc::new(NullArray::new(2)) as ArrayRef;
+    for (day, note) in [nulls, numbers(0..2)].into_iter().enumerate() {
+        let file = shell.path(&format!("t/day={day}/0.parquet"));
+        samples::write(&file, [("id", numbers(0..2)), ("note", note)]);
     }
     shell.ok("load t t");
-    lazyjoin_testbed::known_issue("N5", "lazyjoin cat", || _ = shell.ok("export t copy"));
+    shell.ok("export t copy");
+    let rows =
+        "SELECT concat_ws(' ', day, id, note, typeof(note)) FROM 'copy/*/*.parquet' ORDER BY 1";
+    let expected = ["0 0 BIGINT", "0 1 BIGINT", "1 0 0 BIGINT", "1 1 1 BIGINT"];
+    assert_eq!(shell.sql(rows).concat(), expected);
+    let stored = "SELECT DISTINCT name FROM parquet_schema('copy/*/*.parquet') WHERE name = 'day'";
+    assert!(shell.sql(stored).is_empty());
+}
+
+#[test]
+fn signed_and_unsigned_integers_take_a_type_that_holds_both() {
+    let shell = Shell::empty();
+    std::fs::create_dir(shell.path("t")).unwrap();
+    shell.sql("COPY (SELECT -1::INT AS id) TO 't/0.parquet'; COPY (SELECT 4000000000::UINTEGER AS id) TO 't/1.parquet'");
+    lazyjoin_testbed::known_issue("Mixed types", "cast it to one type", || {
+        shell.ok("join t t --on id --into out");
+        shell.check_sql("out", &format!("FROM {TABLE}"));
+    });
 }

@@ -177,19 +177,19 @@ fn a_repeated_attach_notices_a_rewrite_of_the_same_size() {
     shell.ok(attach);
     shell.ok(attach);
     assert_eq!(write(20..30), bytes);
-    let is_refused = || {
-        let output = shell.command(attach).output().unwrap();
-        String::from_utf8_lossy(&output.stderr).contains("was rewritten")
-    };
-    wait_until(is_refused);
+    shell.fails(attach, 2, &["was rewritten"]);
     fs::write(&file, vec![0; bytes as usize]).unwrap();
-    wait_until(is_refused);
+    shell.fails(attach, 2, &["was rewritten"]);
     write(20..30);
 
-    // This stands for a folder that is too large to be read in time.
+    // This stands for a folder that takes long to read. One repeat outwaits the other.
     hang(&shell, &cluster.input_dir(0));
-    let is_noticed = is_refused();
-    lazyjoin_testbed::known_issue("Defect 5", "it was missed", || {
-        assert!(is_noticed, "it was missed")
-    });
+    let patient = shell.spawn(&format!("{attach} --stall-timeout 1h"));
+    wait_until(|| shell.path("struck").exists());
+    let hung = cluster.address(Node::Worker(0)).to_string();
+    shell.fails(&format!("{attach} --stall-timeout 5s"), 3, &["committed earlier", &hung]);
+    fs::remove_file(shell.path("hung")).unwrap();
+    assert!(patient.exits(2).stderr.contains("was rewritten"));
+    write(10..20);
+    shell.ok(attach);
 }

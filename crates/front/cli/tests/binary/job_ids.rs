@@ -4,6 +4,8 @@ use std::fs;
 
 use crate::attach_inputs::place_scans;
 use crate::harness::{JOIN, cluster, cluster_with_tables, contents, entries};
+use crate::s3::Lake;
+use crate::samples;
 
 #[test]
 fn a_load_is_bound_to_its_files() {
@@ -66,4 +68,36 @@ fn a_job_whose_table_is_gone_does_not_succeed_again() {
     shell.ok("load out parcels");
     shell.fails(&join, 2, &["`out` was replaced"]);
     assert_eq!(shell.json("job J")["state"], "committed");
+}
+
+#[test]
+fn a_repeated_attach_needs_as_many_workers_as_the_first_did() {
+    let (cluster, shell) = cluster(3);
+    place_scans(&cluster, &shell, "scans", [&[0, 1], &[1, 2], &[0, 2]]);
+    let [plain, covered] =
+        ["attach a scans --job-id A", "attach b scans --job-id B --min-copies 2"];
+    shell.ok(plain);
+    shell.ok(covered);
+    cluster.kill(lazyjoin_testbed::Node::Worker(2));
+    shell.ok(covered);
+    shell.fails(&format!("{plain} --stall-timeout 5s"), 3, &["committed earlier"]);
+}
+
+#[test]
+fn an_attach_from_object_storage_is_bound_to_its_files() {
+    let (Lake { s3, shell }, _cluster) = Lake::on_cluster();
+    let write = |name: &str, ids| {
+        samples::write(&shell.path(&format!("t/{name}.parquet")), [("id", samples::numbers(ids))]);
+        s3.put(&shell.path("t"), "t").unwrap();
+    };
+    write("a", 10..20);
+    let attach = "attach t s3://lake/t --job-id A";
+    assert_eq!(shell.json(attach), shell.json(attach));
+    write("a", 20..30);
+    shell.fails(attach, 2, &["committed earlier", "have changed"]);
+    write("a", 10..20);
+    shell.ok(attach);
+    write("b", 10..20);
+    shell.fails(attach, 2, &["committed earlier", "have changed"]);
+    assert_eq!(shell.tables(), ["t"]);
 }

@@ -1,0 +1,231 @@
+//! Compares the table of a committed attach with the files that now lie under its folder, when a user
+//! repeats its `--job-id`.
+//!
+//! The repeat succeeds only once the workers have listed no other file, and some copy of each file
+//! has been read and has the table's checksum. That can take hours, so a comparison outlives the
+//! request that began it. The client sends the same request again until there is a verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use lazyjoin_model::{
+    AttachOptions, FileStats, JobRequest, Location, Table, TableFile, Url, Work, WorkerId,
+};
+use lazyjoin_protocol::client::Refusal;
+use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
+
+use super::Inquiry;
+use super::resubmission::{check, outdated, repeated_commit};
+use crate::cluster::outbox::Topic;
+use crate::{Cluster, Ticket};
+
+const RELISTINGS_MAX: usize = 64;
+const FILES_AT_ONCE: usize = 256;
+/// A comparison stops when its client has not asked about it for this long.
+const UNWANTED_AFTER: Duration = Duration::from_secs(15);
+/// An idle worker's heartbeats are too rare to show progress in less.
+const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(5);
+
+/// The comparisons under way, by the ticket of the request that began each.
+#[derive(Default)]
+pub(super) struct Relistings(BTreeMap<Ticket, Relisting>);
+
+struct Relisting {
+    /// The job's name and the submission's token.
+    of: (String, Option<NonZeroU64>),
+    files: BTreeMap<String, FileStats>,
+    /// The files of which no sound copy has been read yet, and whether any copy has been listed.
+    unproven: BTreeMap<String, bool>,
+    /// For each worker that has listed the folder, the files that it has yet to read.
+    unread: BTreeMap<WorkerId, Vec<String>>,
+    /// Why the others that have answered could not list it.
+    faults: BTreeMap<WorkerId, String>,
+    change: Option<String>,
+    advanced_at: Duration,
+    wanted_at: Duration,
+}
+
+impl Relistings {
+    /// Asks the workers whatever is due, and returns the verdict once there is one. Any request but a
+    /// repeated attach from the workers' disks passes at once.
+    pub fn advance(
+        &mut self,
+        request: &JobRequest,
+        ticket: Ticket,
+        cluster: &mut Cluster,
+    ) -> Option<Result<(), Refusal>> {
+        let (catalog, now) = (cluster.catalog(), cluster.fleet.now());
+        let Work::Attach { folder, options } = &request.work else { return Some(Ok(())) };
+        let is_repeat = repeated_commit(request, catalog).is_some()
+            && !Url::is_meant_by(folder)
+            && check(request, catalog).is_ok();
+        let Some(version) = catalog.tables().named(&request.into).filter(|_| is_repeat) else {
+            return Some(Ok(()));
+        };
+        let of = (request.name.clone(), request.token);
+        let known = self.0.iter().find(|(_, it)| it.of == of).map(|(&ticket, _)| ticket);
+        if known.is_none() && self.0.len() >= RELISTINGS_MAX {
+            return None;
+        }
+        let id = known.unwrap_or(ticket);
+        let relisting = self.0.entry(id).or_insert_with(|| Relisting::new(of, &version.table, now));
+        relisting.wanted_at = now;
+        let verdict = relisting.verdict(request, options, &version.table, cluster);
+        match verdict {
+            Some(_) => self.stop(id, cluster),
+            None => relisting.ask(folder, id, cluster),
+        }
+        verdict
+    }
+
+    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &Cluster) {
+        if let Some(relisting) = self.0.get_mut(&id) {
+            relisting.advanced_at = cluster.fleet.now();
+            relisting.answer(worker, answer);
+        }
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+        for &number in &heartbeat.advancing_questions {
+            if let Some(Topic::Submission(id, Inquiry::Relisting)) =
+                cluster.outbox.topic(worker, number)
+                && let Some(relisting) = self.0.get_mut(id)
+            {
+                relisting.advanced_at = cluster.fleet.now();
+            }
+        }
+    }
+
+    pub fn stop_unwanted(&mut self, cluster: &mut Cluster) {
+        let now = cluster.fleet.now();
+        let unwanted = self.0.iter().filter(|(_, it)| now > it.wanted_at + UNWANTED_AFTER);
+        for id in Vec::from_iter(unwanted.map(|(&id, _)| id)) {
+            self.stop(id, cluster);
+        }
+    }
+
+    fn stop(&mut self, id: Ticket, cluster: &mut Cluster) {
+        self.0.remove(&id);
+        cluster.outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Relisting));
+    }
+}
+
+impl Relisting {
+    fn new(of: (String, Option<NonZeroU64>), table: &Table, now: Duration) -> Relisting {
+        let files = table.files.iter().filter_map(|it| Some((path(it)?.clone(), it.stats)));
+        let files = BTreeMap::from_iter(files);
+        let unproven = files.keys().map(|path| (path.clone(), false)).collect();
+        let (unread, faults, change) = Default::default();
+        Relisting { of, files, unproven, unread, faults, change, advanced_at: now, wanted_at: now }
+    }
+
+    fn is_awaited(&self, worker: WorkerId) -> bool {
+        !self.faults.contains_key(&worker)
+            && self.unread.get(&worker).is_none_or(|it| !it.is_empty() && !self.unproven.is_empty())
+    }
+
+    fn ask(&mut self, folder: &str, id: Ticket, cluster: &mut Cluster) {
+        let topic = Topic::Submission(id, Inquiry::Relisting);
+        for worker in Vec::from_iter(cluster.fleet.live()) {
+            if !self.is_awaited(worker) || cluster.outbox.is_asking(worker, |it| *it == topic) {
+                continue;
+            }
+            let question = match self.unread.get_mut(&worker) {
+                None => Question::List { folder: folder.to_owned() },
+                Some(unread) => {
+                    unread.retain(|path| self.unproven.contains_key(path));
+                    let next = unread.iter().take(FILES_AT_ONCE);
+                    Question::VerifyInputs(next.map(|it| (it.clone(), self.files[it])).collect())
+                }
+            };
+            cluster.outbox.ask(worker, question, topic.clone());
+        }
+    }
+
+    fn answer(&mut self, worker: WorkerId, answer: Answer) {
+        match (answer, self.unread.get_mut(&worker)) {
+            (Answer::Listed(listed), None) => {
+                let mut unread = Vec::new();
+                for (path, bytes) in listed {
+                    match self.files.get(&path) {
+                        None => self.change = Some(format!("`{path}` has appeared")),
+                        Some(it) if it.bytes != bytes => {
+                            self.change = Some(format!("`{path}` was rewritten"));
+                        }
+                        Some(_) => {
+                            self.unproven.entry(path.clone()).and_modify(|it| *it = true);
+                            unread.push(path);
+                        }
+                    }
+                }
+                self.unread.insert(worker, unread);
+            }
+            (Answer::InputsVerified(are_sound), Some(unread)) => {
+                let read = unread.drain(..unread.len().min(FILES_AT_ONCE));
+                for (path, _) in read.zip(are_sound).filter(|&(_, is_sound)| is_sound) {
+                    self.unproven.remove(&path);
+                }
+            }
+            (Answer::Failed { fault, .. }, _) => _ = self.faults.insert(worker, fault.to_string()),
+            _ => _ = self.faults.insert(worker, "it gave another answer".into()),
+        }
+    }
+
+    fn verdict(
+        &self,
+        request: &JobRequest,
+        options: &AttachOptions,
+        table: &Table,
+        cluster: &Cluster,
+    ) -> Option<Result<(), Refusal>> {
+        let changed = |change| Some(Err(outdated(request, change).into()));
+        if let Some(change) = &self.change {
+            return changed(change.clone());
+        }
+        let is_stalled =
+            cluster.fleet.now() - self.advanced_at > request.stall_timeout.max(STALL_TIMEOUT_MIN);
+        if !is_stalled && cluster.fleet.live().any(|worker| self.is_awaited(worker)) {
+            return None;
+        }
+        let roster = cluster.catalog().roster().iter().map(|(worker, _)| worker);
+        let gaps = roster.filter(|it| self.is_awaited(*it) || self.faults.contains_key(it));
+        let mut gaps = BTreeSet::from_iter(gaps);
+        // One copy that differs may only be damaged, so all of them must have been looked at.
+        for file in table.files.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {
+            match path(file).and_then(|it| self.unproven.get_key_value(it)) {
+                Some((path, true)) => {
+                    return changed(format!("`{path}` was rewritten, or can no longer be read"));
+                }
+                Some((path, false)) => return changed(format!("`{path}` can no longer be found")),
+                None => {}
+            }
+        }
+        // A worker that has not looked may have a new file. The attach's own options say how many
+        // such workers there may be.
+        if self.unproven.is_empty() {
+            gaps.retain(|&it| !options.accepted_inputs.contains(&cluster.address(it)));
+            if options.allows_absent || gaps.len() < options.min_copies.unwrap_or(1).max(1) as usize
+            {
+                return Some(Ok(()));
+            }
+        }
+        if !is_stalled && gaps.iter().any(|&worker| self.is_awaited(worker)) {
+            return None;
+        }
+        let &worker = gaps.first().expect("a file that is neither proven nor changed has a gap");
+        let reason = self.faults.get(&worker).map_or("it or its --input does not answer", |it| it);
+        let mut reason = format!(
+            "job `{}` committed earlier, but whether its files are still the same is not known, since \
+             {} has not read them: {reason}",
+            request.name,
+            cluster.address(worker)
+        );
+        lazyjoin_model::abridge(&mut reason);
+        Some(Err(Refusal::Unproven(reason)))
+    }
+}
+
+fn path(file: &TableFile) -> Option<&String> {
+    if let Location::Input(path) = &file.location { Some(path) } else { None }
+}
