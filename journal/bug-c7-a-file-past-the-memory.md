@@ -40,7 +40,7 @@ oversized rows. A footer that named one range of the file many times was expande
   correctly.
 
 Rows of 8 MiB peaked at 62 to 71 MiB in a build for tests, whose code alone takes 29 MiB. The margin is thinner if such a row is spread over hundreds of columns. The footer of a segment still grows
-with its row groups, by about 45 bytes for each column of each before it is compressed.
+with its row groups, by about 45 bytes for each column of each before it is compressed. A bound needs a file on scratch for it, which the writer does not have. It is a known issue, and `the_memory_of_a_footer_has_a_bound` is expected to fail.
 
 ## The attempt to break it
 

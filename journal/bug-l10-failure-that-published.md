@@ -37,4 +37,4 @@ An independent review found that `SubmitForGood` never worked for a join whose t
 and the client exited with 3. That is fixed, and `a_refusal_that_needs_an_analysis_is_settled_too` shows it.
 
 It also ran a join whose standard output and error could not be written, which rightly exits with 0, and read the exits of `load`, `export` and joins with no cluster. It found no exit with 1 or 2 after a publication.
-The stop of a local join's worker still has no test, since the review found no way to cause it from outside the process. No existing test was changed.
+The review found no way to stop a local join's worker from outside the process, so only a unit test covers that: `a_stop_leaves_the_outcome_unknown_only_if_it_breaks_the_work_off`. No existing test was changed.

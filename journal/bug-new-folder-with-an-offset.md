@@ -29,4 +29,4 @@ Such a column has another type or name than before, in tables that are attached 
 An independent review loaded a folder that mixes offsets, plain times, and escaped and plain names. Its filter kept the right row, but the fix had made `cat` fail on such a table, because the
 value and the column spelled UTC differently. A partition value is now cast to its column's type, and `a_folder_whose_name_has_a_time_with_an_offset_is_streamed` shows it.
 
-`export` writes `seen%20at=x` as `seen at=x`, which reads back the same. That was left.
+`export` writes `seen%20at=x` as `seen at=x`, which reads back the same. DuckDB does not decode names, so only that spelling gives it the table's column, and `an_escaped_name_of_a_partition_column_is_exported_as_the_same_column` shows it for DuckDB and lazyjoin.

@@ -19,7 +19,8 @@ Nulls of no type are read like a column or member that the file lacks. Timestamp
 Each conversion is exact, and a value that does not fit fails the join.
 
 Still refused are files of one folder that differ between signed and unsigned integers, between integers and floats, in the unit of a time of day or a duration, or between timestamps in seconds and others.
-So is a Delta table that declares a `byte` or `short` over unsigned integers of that width.
+So is a Delta table that declares a `byte` or `short` over unsigned integers of that width. The refusal is explicit, and is a known issue:
+`signed_and_unsigned_integers_take_a_type_that_holds_both` is expected to fail.
 
 ## The tests
 

@@ -34,6 +34,11 @@ fn promises_hold_while_stored_files_rot_in_namespaces() {
 }
 
 #[test]
+fn promises_hold_while_an_input_is_unmounted_in_namespaces() {
+    keeps_every_promise("--cluster 903 --fault Unmount");
+}
+
+#[test]
 fn promises_hold_for_a_commit_on_full_disks_in_namespaces() {
     keeps_every_promise("--cluster 901 --fault FullThenOldDisks");
 }

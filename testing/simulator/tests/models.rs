@@ -101,3 +101,14 @@ fn slow_links_and_crashes_cost_little_with_tables_in_object_storage() {
         }
     }
 }
+
+/// The real leader places the copies. With so many files, free placement would use over 5% of the pairs.
+#[test]
+fn two_losses_among_400_workers_seldom_break_a_result() {
+    let setting = Setting::parse("--workers 400 --rack-workers 40 --gigabytes 1000").unwrap();
+    let projection = project(setting, &Scenario::load("calm").unwrap(), 0.0, Duration::ZERO);
+    let Outcome::Committed(summary) = &projection.outcome else { panic!("{projection}") };
+    let (files, fatal) = (summary.files, projection.fatal[0]);
+    println!("{files} files lie on {fatal:.4} of the pairs");
+    assert!(files > 5000 && fatal <= 0.05, "{files} files lie on {fatal} of the pairs");
+}

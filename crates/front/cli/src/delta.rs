@@ -4,6 +4,7 @@
 //! On a cluster, the leader would finish or undo the write. Here the leader dies with the command,
 //! so the command must learn the outcome, or say that it could not, and delete unused objects.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use lazyjoin_client::{Client, Error};
@@ -50,7 +51,27 @@ pub async fn resolve_outcome(
     }
 }
 
-pub fn unknown_outcome(name: &str, table: &Url, why: &str) -> CliError {
+/// If the command's own worker stops, its work is broken off wherever it is. This notes whether that
+/// has happened.
+#[derive(Default)]
+pub struct Writing {
+    is_under_way: Cell<bool>,
+}
+
+impl Writing {
+    pub async fn around<T>(&self, work: impl Future<Output = T>) -> T {
+        self.is_under_way.set(true);
+        let outcome = work.await;
+        self.is_under_way.set(false);
+        outcome
+    }
+
+    pub fn explain(&self, name: &str, table: &Url, error: CliError) -> CliError {
+        if self.is_under_way.get() { unknown_outcome(name, table, &error.message) } else { error }
+    }
+}
+
+fn unknown_outcome(name: &str, table: &Url, why: &str) -> CliError {
     let message = format!(
         "{why}; `{table}` has the whole result or none of it, and if it has, its history names job \
          `{name}`"
@@ -66,4 +87,24 @@ pub async fn delete_orphans(client: &Client, name: &str, is_hurried: bool) {
         Buckets::new(&["/".into()]).of(&orphans.folder).ok()?.delete_orphans(&orphans).await.ok()
     };
     timeout(if is_hurried { LAST_STEP_TIME } else { CLEAN_UP_TIME }, deletion).await.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_stop_leaves_the_outcome_unknown_only_if_it_breaks_the_work_off() {
+        let (writing, table) = (Writing::default(), Url::parse("s3://lake/t").unwrap());
+        let exit = || writing.explain("j", &table, CliError::failed("the worker stopped")).exit;
+        assert_ne!(exit(), Exit::Unknown);
+        assert!(writing.around(ready(())).now_or_never().is_some());
+        assert_ne!(exit(), Exit::Unknown);
+        assert!(writing.around(pending::<()>()).now_or_never().is_none());
+        assert_eq!(exit(), Exit::Unknown);
+    }
 }

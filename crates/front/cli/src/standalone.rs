@@ -243,19 +243,10 @@ impl Standalone {
                     &summary?,
                 ))
             };
-            // If the worker stops, the work is broken off wherever it is.
-            let is_under_way = Cell::new(false);
-            let watched = async |client: &Client| {
-                is_under_way.set(true);
-                let outcome = work(client).await;
-                is_under_way.set(false);
-                outcome
-            };
+            let writing = delta::Writing::default();
+            let watched = async |client: &Client| writing.around(work(client)).await;
             let outcome = with_nodes(workspace.path(), &self.resources, watched).await;
-            outcome.map_err(|error| match is_under_way.get() {
-                true => delta::unknown_outcome(&request.name, table, &error.message),
-                false => error,
-            })
+            outcome.map_err(|error| writing.explain(&request.name, table, error))
         })
     }
 

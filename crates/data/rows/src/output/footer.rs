@@ -260,16 +260,17 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_row_groups_of_a_wide_file_take_little_memory_and_are_all_written() {
-        const COLUMNS: usize = 600;
-        const GROUPS: usize = 300;
+    const COLUMNS: usize = 600;
+    const GROUPS: usize = 300;
+
+    /// Returns the footer, and where its last row group ends.
+    fn wide_footer(groups: usize) -> (Footer, u64) {
         let hints = (0..COLUMNS).map(|at| Hint::new(format!("column_{at}"), DataType::Int64, true));
         let hints = Arc::new(arrow_schema::Schema::new(Vec::from_iter(hints)));
         let empty = ArrowWriter::try_new(Vec::new(), hints, None).unwrap().finish().unwrap();
         let fields = schema::fields_of(empty.file_metadata()).unwrap();
         let (mut footer, mut end) = (Footer::new(&fields, false).unwrap(), 4);
-        for _ in 0..GROUPS {
+        for _ in 0..groups {
             let chunk = |_| {
                 let start = end;
                 end += 400 + start % 97;
@@ -279,6 +280,20 @@ mod tests {
             };
             footer.push_group(60, &Vec::from_iter((0..COLUMNS).map(chunk)));
         }
+        (footer, end)
+    }
+
+    #[test]
+    fn the_memory_of_a_footer_has_a_bound() {
+        let [short, long] = [GROUPS, 4 * GROUPS].map(|it| wide_footer(it).0.memory_bytes());
+        lazyjoin_testbed::known_issue("Long footers", "it grows", || {
+            assert!(long <= short + PACK_BYTES, "it grows from {short} to {long} bytes");
+        });
+    }
+
+    #[test]
+    fn the_row_groups_of_a_wide_file_take_little_memory_and_are_all_written() {
+        let (footer, end) = wide_footer(GROUPS);
         assert!(footer.memory_bytes() < 16 * COLUMNS * GROUPS, "{}", footer.memory_bytes());
 
         let bytes = bytes::Bytes::from_iter(footer.finish().unwrap().flatten());

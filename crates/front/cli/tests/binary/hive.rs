@@ -154,3 +154,14 @@ fn a_folder_with_an_offset_equals_its_own_text_and_an_escaped_name_is_decoded() 
     let wanted = r#"SELECT 0::BIGINT AS id, TIMESTAMPTZ '2027-01-02 03:00:00+00' AS "seen at""#;
     shell.check_sql("out", wanted);
 }
+
+#[test]
+fn an_escaped_name_of_a_partition_column_is_exported_as_the_same_column() {
+    let (_cluster, shell) = cluster(2);
+    samples::write(&shell.path("t/seen%20at=a%20b/0.parquet"), [("id", numbers(0..1))]);
+    shell.ok("load t t");
+    shell.ok("export t copy");
+    assert_eq!(shell.sql(r#"SELECT "seen at" FROM 'copy/*/*.parquet'"#), [["a b"]]);
+    shell.ok("load copy copy");
+    assert_eq!(shell.ok("head copy").stdout, shell.ok("head t").stdout);
+}
