@@ -40,4 +40,6 @@ again, over the newer table. The workers delete a replaced table's manifest, whi
 The review's test is now a regression test, which also covers a dropped table and a second recovery.
 
 A second review recovered an attached table and a join's result, dropped the one and replaced the other, restarted the workers, and recovered again. Both ids were refused.
-Generated names count towards a worker's 20,000 records too.
+Generated names counted towards a worker's 20,000 records too, so a busy cluster soon forgot the ids that users had chosen. A later review gave them a folder and a limit of their own, `spent-generated`,
+which is one more kind of fact in the protocol. By reading, it also found that a worker at its limit would delete its newest records first once its clock had gone back far enough. A new record is now dated after all others.
+The tests are `generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones` and `a_new_record_outlasts_those_from_before_the_clock_went_back`.

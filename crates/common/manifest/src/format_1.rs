@@ -59,6 +59,7 @@ impl Contents {
         };
         Manifest {
             name,
+            cluster: None,
             // Such a table reaches a later release only by a recovery, which raises the epoch.
             order: CommitOrder { epoch: 0, sequence: written_at.0 },
             table: Table::new(JobId(job), Schema(schema), files),

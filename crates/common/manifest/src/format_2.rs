@@ -5,9 +5,9 @@
 //! many readers of JSON would round them.
 
 use lazyjoin_model::{
-    Address, Checksum, CommitOrder, DeleteFile, DeleteFiles, Deletes, DeletionVector, FileStats,
-    JobId, Location, Object, Origin, PartitionValues, Redundancy, Schema, SegmentId, Sides, Site,
-    Span, Table, TableFile, TableIdentity, Url, WorkerId,
+    Address, Checksum, ClusterId, CommitOrder, DeleteFile, DeleteFiles, Deletes, DeletionVector,
+    FileStats, JobId, Location, Object, Origin, PartitionValues, Redundancy, Schema, SegmentId,
+    Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ const REDUNDANCY_NAMES: [(Redundancy, &str); 4] = [
 pub struct Contents {
     name: Option<String>,
     version: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cluster: Option<String>,
     /// The epoch and the sequence of a [`CommitOrder`].
     order: [u64; 2],
     copies_across: Option<String>,
@@ -118,7 +120,8 @@ enum FileLocation {
 
 impl From<&Manifest> for Contents {
     fn from(manifest: &Manifest) -> Contents {
-        let Manifest { name, order, table, workers, redundancy, request, input_digests } = manifest;
+        let Manifest { name, cluster, order, table, workers, redundancy, request, input_digests } =
+            manifest;
         let Table { job, schema, files, delete_files, origin } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
             address: address.0.clone(),
@@ -128,6 +131,7 @@ impl From<&Manifest> for Contents {
         Contents {
             name: name.clone(),
             version: job.to_string(),
+            cluster: cluster.map(|it| format!("{:016x}", it.0)),
             order: [order.epoch, order.sequence],
             copies_across: redundancy.and_then(redundancy_name).map(String::from),
             schema: hexadecimal(&schema.0),
@@ -218,6 +222,7 @@ impl TryFrom<Contents> for Manifest {
         };
         Ok(Manifest {
             name,
+            cluster: contents.cluster.as_deref().map(number).transpose()?.map(ClusterId),
             order: CommitOrder { epoch, sequence },
             table: Table { job, schema, files, delete_files, origin },
             workers: workers.into_iter().map(|it| it.map(worker)).collect(),

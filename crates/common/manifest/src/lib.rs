@@ -10,7 +10,8 @@ mod format_1;
 mod format_2;
 
 use lazyjoin_model::{
-    Address, Checksum, CommitOrder, JobRequest, Location, Redundancy, Sides, Site, Table, Timestamp,
+    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Redundancy, Sides, Site,
+    Table, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -22,6 +23,8 @@ pub use check::ManifestCheck;
 pub struct Manifest {
     /// Absent if the version had been dropped or replaced by the time that this was written.
     pub name: Option<String>,
+    /// The cluster in whose log `order` counts. Earlier releases did not write it.
+    pub cluster: Option<ClusterId>,
     pub order: CommitOrder,
     /// Its holders are positions in `workers`.
     pub table: Table,
@@ -61,6 +64,11 @@ struct Envelope<'a> {
 }
 
 impl Manifest {
+    /// Sorts manifests by their age, as `cluster` sees it. Those of another cluster come first.
+    pub fn rank_in(&self, cluster: ClusterId) -> (bool, CommitOrder) {
+        (self.cluster.is_none_or(|it| it == cluster), self.order)
+    }
+
     pub fn encode(&self) -> String {
         let contents = serde_json::value::to_raw_value(&format_2::Contents::from(self));
         let contents = contents.expect("every key is a string");

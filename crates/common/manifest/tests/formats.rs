@@ -29,6 +29,7 @@ fn sample() -> Manifest {
     let site = Site { machine: "m".into(), rack: Some("r".into()) };
     Manifest {
         name: Some("scans".into()),
+        cluster: None,
         order: CommitOrder { epoch: 5, sequence: 4 },
         table: Table::new(job, Schema(vec![0, 80, 255]), locations.map(file).into()),
         workers: vec![None, Some((Address("w:1".into()), site))],

@@ -6,6 +6,9 @@
 
 use crate::JOB_FOLDER_PREFIX;
 
+/// The empty file that marks a folder as a worker's `--data`.
+pub const WORKER_STAMP: &str = "worker-format-1";
+
 /// How many of a file's first bytes [`is_table_file`] needs.
 pub const MARKER_BYTES: u64 = 4;
 

@@ -16,6 +16,8 @@ pub enum Fact {
         role: Role,
         expires_at: Timestamp,
     },
+    /// As [`Fact::Spent`], for a generated name. These are many, and must not push out the others.
+    SpentGenerated(NameHash),
 }
 
 /// The hash of a task's name, and the number of the try. That is 0 if the job's name has none.

@@ -125,6 +125,11 @@ impl Roster {
         self.retired.iter().find(|(retired, _)| retired == address).map(|&(_, last)| last)
     }
 
+    /// How many retired workers are remembered.
+    pub fn retired_count(&self) -> usize {
+        self.retired.len()
+    }
+
     /// The address for each id in turn, or `None` if the id is free.
     pub fn addresses(&self) -> impl Iterator<Item = Option<&Address>> {
         (0..self.records.len() as u32).map(|id| Some(&self.get(WorkerId(id))?.address))

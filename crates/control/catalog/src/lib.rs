@@ -13,6 +13,9 @@ mod keys;
 mod recovery;
 mod tables;
 
+use std::cell::LazyCell;
+use std::collections::HashSet;
+
 use lazyjoin_history::HistoryStore;
 use lazyjoin_ledger::{Confirmations, Entry, Rejection};
 use lazyjoin_model::{
@@ -328,11 +331,30 @@ impl Catalog {
         self.recovery.note_drop(version, name, self.sequence);
     }
 
+    /// What workers may have no record of yet, of the drops up to `sequence`.
+    pub fn unrecorded_drops(&self, sequence: u64) -> Vec<Fact> {
+        let mut facts = self.recovery.unrecorded_drops(sequence);
+        let requests =
+            self.jobs.all_ended().map(|it| &it.job.request).filter(|it| it.is_name_generated);
+        let generated =
+            LazyCell::new(|| HashSet::<_>::from_iter(requests.map(|it| forgotten::key(&it.name))));
+        for fact in &mut facts {
+            if let Fact::Spent(name) = *fact
+                && generated.contains(&name)
+            {
+                *fact = Fact::SpentGenerated(name);
+            }
+        }
+        facts
+    }
+
     fn recall(&mut self, fact: Fact) {
         match fact {
             // `Command::Withdraw` brings those that matter.
             Fact::Dropped(_) => {}
-            Fact::Spent(name) => self.jobs.forgotten.add_committed(name),
+            Fact::Spent(name) | Fact::SpentGenerated(name) => {
+                self.jobs.forgotten.add_committed(name)
+            }
             Fact::Revoked { id, role, expires_at } => {
                 let key = KeyInfo { id, role, name: "unknown".into(), expires_at };
                 self.keys.register(key, Timestamp::default());

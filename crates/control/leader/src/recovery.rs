@@ -90,7 +90,8 @@ fn status(keepers: &Keepers, cluster: &Cluster) -> Reply {
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
 fn restore(manifest: Manifest, cluster: &mut Cluster) -> Result<(), Failure> {
-    let Manifest { name, order, mut table, workers, redundancy, request, input_digests } = manifest;
+    let Manifest { name, order, mut table, workers, redundancy, request, input_digests, .. } =
+        manifest;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
     let roster = cluster.catalog().roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));

@@ -11,6 +11,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Usage;
 use rustix::io::Errno;
 
+use crate::data_lock::DataLock;
 use crate::deleter::Deleter;
 use crate::pool::{Pool, lock};
 use crate::usage::blocked;
@@ -32,6 +33,7 @@ pub struct Disk {
     /// For reading stored files against their checksums, which must not wait for another job's scans.
     pub checks: Pool,
     pub deleter: Deleter,
+    pub lock: DataLock,
     under_way: Mutex<UnderWay>,
 }
 
@@ -58,7 +60,7 @@ impl Disk {
         let (streams, file_ops) = (Pool::new("disk", 3, 0), Pool::new("sync", 6, 0));
         let (checks, (deleter, under_way)) =
             (Pool::new("check", CHECKS_AT_ONCE, 0), Default::default());
-        Disk { data, streams, file_ops, checks, deleter, under_way }
+        Disk { lock: DataLock::new(&data), data, streams, file_ops, checks, deleter, under_way }
     }
 
     /// Does an operation that should be brief, where [`Disk::is_stalled`] can see it.

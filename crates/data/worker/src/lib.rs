@@ -20,6 +20,7 @@ mod budget;
 mod compute;
 mod config;
 mod coordinators;
+mod data_lock;
 mod deleter;
 mod disk;
 mod dispatch;

@@ -1,6 +1,6 @@
 //! Starting a worker, and running it until it is told to stop.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
+use crate::data_lock::{self, Held};
 use crate::disk::Disk;
 use crate::dispatch::Dispatcher;
 use crate::node::{Node, Notice};
@@ -36,7 +37,7 @@ pub struct Worker {
     listener: Listener,
     scrub: ScrubConfig,
     notices: mpsc::UnboundedReceiver<Notice>,
-    _data_lock: File,
+    _data_lock: Held,
 }
 
 impl Worker {
@@ -118,6 +119,7 @@ impl Worker {
             () = shutdown.cancelled() => Ok(()),
             ending = sessions.run() => ending,
             () = Dispatcher::new(node.clone()).run(signals, notices) => Ok(()),
+            error = data_lock::watch(&node.disk) => Err(error),
             never = serve::serve(&node, &mut listener) => never,
             never = crate::deleter::retry(&node.disk) => never,
             never = crate::mount::watch(&node) => never,
@@ -125,24 +127,20 @@ impl Worker {
         };
         listener.close().await;
         let disk = node.disk.clone();
-        timeout(CLEANUP_TIME_MAX, node.disk.file_ops.run(move || disk.clear_scratch())).await.ok();
+        let clear = move || disk.lock.hold().map(|()| disk.clear_scratch());
+        timeout(CLEANUP_TIME_MAX, node.disk.file_ops.run(clear)).await.ok();
         outcome
     }
 }
 
 /// Locks the data folder and clears its scratch. Returns the lock, and the bytes that are free.
-fn take_data_folder(disk: &Disk) -> Result<(File, u64), WorkerError> {
-    let path = || disk.data.clone();
-    let unusable = |cause: io::Error| WorkerError::Data { path: path(), cause };
+fn take_data_folder(disk: &Arc<Disk>) -> Result<(Held, u64), WorkerError> {
+    let unusable = |cause: io::Error| WorkerError::Data { path: disk.data.clone(), cause };
     fs::create_dir_all(&disk.data).map_err(unusable)?;
-    // The lock is on the folder itself, so it takes no space and survives a wipe of the contents.
-    let lock = File::open(&disk.data).map_err(unusable)?;
-    lock.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => WorkerError::DataInUse { path: path() },
-        TryLockError::Error(cause) => unusable(cause),
-    })?;
+    let (folder, lock) = (File::open(&disk.data).map_err(unusable)?, Held(disk.clone()));
+    disk.lock.hold()?;
     store::make_private(&disk.data);
     disk.clear_scratch();
-    let space = rustix::fs::fstatvfs(&lock).map_err(|cause| unusable(cause.into()))?;
+    let space = rustix::fs::fstatvfs(&folder).map_err(|cause| unusable(cause.into()))?;
     Ok((lock, space.f_bavail.saturating_mul(space.f_frsize)))
 }

@@ -18,6 +18,7 @@ pub const COORDINATOR: Format = Format {
     remedy: "carry the tables over: move every coordinator's --data aside, keep the workers', \
                 start all nodes with this release, and run `lazyjoin recover`",
 };
+/// Its stamp is [`lazyjoin_model::WORKER_STAMP`].
 pub const WORKER: Format =
     Format { node: "worker", version: 1, remedy: "give this node an empty --data" };
 

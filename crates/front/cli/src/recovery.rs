@@ -78,7 +78,7 @@ fn error_if_incomplete(found: &RecoveryReport) -> Option<CliError> {
                 .into(),
             absent => format!(
                 "could not look at {}, so tables may be missing or out of date; start them, or \
-                 `lazyjoin retire` those that are gone for good, and run this again",
+                 `lazyjoin retire --force` those that are gone for good, and run this again",
                 count(absent, "worker")
             ),
         };

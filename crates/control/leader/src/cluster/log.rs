@@ -50,6 +50,8 @@ pub(crate) struct Log {
     to_witness: u64,
     /// Enough workers have witnessed the log up to this sequence.
     witnessed: u64,
+    /// The round that is to begin once its manifests are stored.
+    next_round: Option<NextRound>,
     round: Option<Round>,
     changes: WitnessChanges,
     /// A cluster that lives for one job or in one process never restarts from its disks, and has no
@@ -67,6 +69,15 @@ pub(crate) struct Log {
 struct Round {
     witnesses: Witnesses,
     /// The tables whose manifests are being stored, and who stores them.
+    tables: Vec<JobId>,
+    keepers: Vec<WorkerId>,
+}
+
+/// A record that a version was replaced keeps any recovery from bringing it back. So workers are asked
+/// for that record only once the manifest of its successor is stored, or a power cut could leave neither.
+struct NextRound {
+    position: WitnessedPosition,
+    sequence: u64,
     tables: Vec<JobId>,
     keepers: Vec<WorkerId>,
 }
@@ -210,8 +221,10 @@ impl Log {
             self.changes.note_session(worker, &self.catalog);
         }
         if let Some(position) = self.position {
-            let question = Question::Witness(position, self.facts(true));
-            outbox.ask(worker, question, Topic::Witness(self.logged));
+            // Later drops wait for their own round.
+            let sequence = self.round.as_ref().map_or(self.witnessed, |it| it.witnesses.sequence);
+            let question = Question::Witness(position, self.facts(sequence, true));
+            outbox.ask(worker, question, Topic::Witness(sequence));
         }
     }
 
@@ -222,7 +235,8 @@ impl Log {
         self.end_round(fleet, awaited, outbox);
         // A manifest that the last leader left unstored needs its holders to have found this one.
         let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
-        if self.round.is_none() && !is_early && self.witnessed < self.to_witness.min(self.logged) {
+        let is_due = !is_early && self.witnessed < self.to_witness.min(self.logged);
+        if self.round.is_none() && (is_due || self.next_round.is_some()) {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
         }
@@ -277,17 +291,46 @@ impl Log {
         }
     }
 
+    /// Does nothing more than ask for the manifests, if those must come first. Call it again then.
     fn begin_round(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
-        let Some(position) = self.position else { return };
-        let (sequence, mut tables, mut keepers) = (self.logged, Vec::new(), Vec::new());
-        while let Some((_, job)) = self.manifests.pop_front_if(|(at, _)| *at <= sequence) {
-            tables.push(job);
-            let (present, failing) = (Vec::new(), BTreeSet::new());
-            keepers.extend(ask_keepers(job, present, &failing, &self.catalog, fleet, outbox));
+        let Some(next) = self.next_round.take().or_else(|| self.store_manifests(fleet, outbox))
+        else {
+            return;
+        };
+        let has_drops = !self.catalog.recovery().unrecorded_drops(next.sequence).is_empty();
+        if has_drops && is_storing(&next.keepers, fleet, outbox) {
+            self.next_round = Some(next);
+            return;
         }
-        let facts = self.facts(self.catalog.recovery().has_unrecorded_revocation());
+        let NextRound { position, sequence, tables, keepers } = next;
+        let facts = self.facts(sequence, self.catalog.recovery().has_unrecorded_revocation());
         let witnesses = Witnesses::ask(position, facts, sequence, fleet.now(), outbox);
         self.round = Some(Round { witnesses, tables, keepers });
+    }
+
+    fn store_manifests(&mut self, fleet: &Fleet, outbox: &mut Outbox) -> Option<NextRound> {
+        let (position, sequence) = (self.position?, self.logged);
+        // A version that is gone already has no manifest, so the round must take in what ended it.
+        let is_gone =
+            |it: &(u64, JobId)| it.0 <= sequence && self.catalog.tables().version(it.1).is_none();
+        if sequence < self.to_witness && self.manifests.iter().any(is_gone) {
+            return None;
+        }
+        let (mut tables, mut keepers) = (Vec::new(), Vec::new());
+        while let Some((_, job)) = self.manifests.pop_front_if(|(at, _)| *at <= sequence) {
+            tables.push(job);
+            let (present, failing, catalog) = (Vec::new(), BTreeSet::new(), &self.catalog);
+            keepers.extend(ask_keepers(
+                job,
+                position.cluster,
+                present,
+                &failing,
+                catalog,
+                fleet,
+                outbox,
+            ));
+        }
+        Some(NextRound { position, sequence, tables, keepers })
     }
 
     /// Ends the round if it has enough witnesses, and the keepers have answered about the
@@ -305,12 +348,7 @@ impl Log {
             }
             return;
         }
-        let is_keeping = |&worker: &WorkerId| {
-            fleet.is_live(worker)
-                && !fleet.is_disk_stalled(worker)
-                && outbox.is_asking(worker, |topic| matches!(topic, Topic::Keep(_)))
-        };
-        if keepers.iter().any(is_keeping) {
+        if is_storing(keepers, fleet, outbox) {
             return;
         }
         tracing::debug!(position = ?witnesses.position, "witnessed");
@@ -351,11 +389,20 @@ impl Log {
     }
 
     /// What each witness must record, so that no recovery undoes it.
-    fn facts(&self, with_revocations: bool) -> Vec<Fact> {
-        let mut facts = self.catalog.recovery().unrecorded_drops(self.logged);
+    fn facts(&self, sequence: u64, with_revocations: bool) -> Vec<Fact> {
+        let mut facts = self.catalog.unrecorded_drops(sequence);
         if with_revocations {
             facts.extend(self.catalog.keys().facts());
         }
         facts
     }
+}
+
+/// Whether any of these keepers is still at work on a manifest.
+fn is_storing(keepers: &[WorkerId], fleet: &Fleet, outbox: &Outbox) -> bool {
+    keepers.iter().any(|&worker| {
+        fleet.is_live(worker)
+            && !fleet.is_disk_stalled(worker)
+            && outbox.is_asking(worker, |topic| matches!(topic, Topic::Keep(_)))
+    })
 }

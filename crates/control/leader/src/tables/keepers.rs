@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command, Version, is_recoverable};
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{DataLoss, Direction, JobId, WorkerId, WorkerState};
+use lazyjoin_model::{ClusterId, DataLoss, Direction, JobId, WorkerId, WorkerState};
 use lazyjoin_protocol::packed::PackedText;
 use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_scheduler::Fleet;
@@ -18,7 +18,7 @@ use lazyjoin_scheduler::Fleet;
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::{Action, Cluster};
 
-const KEEPERS: usize = 3;
+pub(crate) const KEEPERS: usize = 3;
 /// A worker receives a manifest in one compressed message. An attached table of more than about 150,000 files
 /// goes without one, since it can be attached again.
 const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
@@ -145,7 +145,7 @@ impl Keepers {
             self.review_doubtful(cluster);
         }
         self.asked_at.retain(|_, at| now < *at + RETRY_GAP);
-        let Cluster { log, fleet, outbox, .. } = cluster;
+        let Cluster { log, fleet, outbox, settings, .. } = cluster;
         let catalog = log.catalog();
         let tombstoned = BTreeSet::from_iter(catalog.tables().tombstones());
         let mut keepers: BTreeMap<JobId, Vec<WorkerId>> = BTreeMap::new();
@@ -166,7 +166,7 @@ impl Keepers {
         for job in Vec::from_iter(short.take(REPLACEMENTS_AT_ONCE_MAX)) {
             self.asked_at.insert(job, now);
             let present = keepers.remove(&job).unwrap_or_default();
-            ask_keepers(job, present, &self.failing, catalog, fleet, outbox);
+            ask_keepers(job, settings.cluster, present, &self.failing, catalog, fleet, outbox);
         }
     }
 }
@@ -189,6 +189,7 @@ fn unknown_among(jobs: impl Iterator<Item = JobId>, catalog: &Catalog) -> u64 {
 /// all. The version's commit must be in the quorum's log.
 pub(crate) fn ask_keepers(
     job: JobId,
+    cluster: ClusterId,
     mut keepers: Vec<WorkerId>,
     failing: &BTreeSet<WorkerId>,
     catalog: &Catalog,
@@ -196,7 +197,7 @@ pub(crate) fn ask_keepers(
     outbox: &mut Outbox,
 ) -> Vec<WorkerId> {
     let Some(version) = catalog.tables().version(job) else { return keepers };
-    let manifest = manifest_of(version, catalog).encode();
+    let manifest = manifest_of(version, cluster, catalog).encode();
     if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
         return keepers;
     }
@@ -228,7 +229,7 @@ pub(crate) fn ask_keepers(
     keepers
 }
 
-fn manifest_of(version: &Version, catalog: &Catalog) -> Manifest {
+fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Manifest {
     let job = version.table.job;
     let made_by = catalog.jobs().ended(job).map(|ended| &ended.job);
     let mut workers = Vec::new();
@@ -239,6 +240,7 @@ fn manifest_of(version: &Version, catalog: &Catalog) -> Manifest {
     Manifest {
         // A version may have been replaced by a command that is not logged yet, and may never be.
         name: Some(version.name.clone()),
+        cluster: Some(cluster),
         order: version.order,
         table: version.table.clone(),
         workers,

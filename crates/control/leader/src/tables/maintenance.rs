@@ -64,15 +64,9 @@ impl Maintenance {
         unshown.is_some_and(|(unshown, segment)| unshown.contains_key(&segment))
     }
 
-    /// Whether the worker may be about to show a needed copy that the catalog does not name.
-    pub fn may_find(&self, worker: WorkerId, cluster: &Cluster) -> bool {
-        let stored = cluster.catalog().tables().versions().filter(|it| it.is_stored());
-        let is_missed =
-            |file: &TableFile| !file.holders.iter().any(|&it| cluster.fleet.is_live(it));
+    /// Whether the worker has listed copies that the catalog does not name yet.
+    pub fn has_found_copies(&self, worker: WorkerId) -> bool {
         self.found.get(&worker).is_some_and(|found| !found.is_empty())
-            || cluster.outbox.is_in_session(worker)
-                && !self.has_listed_store(worker)
-                && stored.flat_map(|version| &version.table.files).any(is_missed)
     }
 
     pub fn is_repairing(&self) -> bool {

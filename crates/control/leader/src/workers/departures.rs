@@ -11,7 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Command, Version};
-use lazyjoin_model::{Address, DataLoss, Failure, JobId, TableFile, WorkerId, WorkerState};
+use lazyjoin_model::{
+    Address, DataLoss, Failure, JobId, RecoveryState, TableFile, WorkerId, WorkerState,
+};
 use lazyjoin_protocol::client::{Reply, Response, Retirement};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order};
 
@@ -19,7 +21,7 @@ use super::remaining_copies::RemainingCopies;
 use crate::Cluster;
 use crate::cluster::outbox::Topic;
 use crate::jobs::{Jobs, Runner};
-use crate::tables::keepers::Keepers;
+use crate::tables::keepers::{KEEPERS, Keepers};
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
 
@@ -39,8 +41,8 @@ struct Retiring {
     manifests_left: u64,
     /// How many heartbeats have shown that `copies` are being read.
     steps: u64,
-    /// The worker may have a needed copy that the catalog does not name yet.
-    may_have_more: bool,
+    /// Why the worker may have something needed that the catalog does not name.
+    doubt: Option<String>,
 }
 
 /// How a file would fare without the copy of a worker that is leaving.
@@ -104,8 +106,7 @@ impl Departures {
                 retiring.map_or((0, 0, 0), |it| (it.steps, it.restarts, it.manifests_left));
             let obstacle = stranded.or(self.job_in_the_way(worker, jobs, cluster));
             let obstacle = obstacle.or_else(|| witnesses_in_the_way(worker, cluster));
-            let unshown = retiring.filter(|it| it.may_have_more);
-            let obstacle = obstacle.or(unshown.map(|_| "it has yet to show what it stores".into()));
+            let obstacle = obstacle.or_else(|| retiring?.doubt.clone());
             Retirement::UnderWay { files: files + manifests, bytes, steps, restarts, obstacle }
         };
         let retirement = roster.retiring().get(&worker).map_or(Retirement::NotAsked, under_way);
@@ -158,10 +159,13 @@ impl Departures {
             restarts: 0,
             manifests_left: 0,
             steps: 0,
-            may_have_more: false,
+            doubt: None,
         });
-        let may_have_more = losses == DataLoss::Refused && maintenance.may_find(worker, cluster);
-        retiring.may_have_more = may_have_more;
+        retiring.doubt = match losses {
+            DataLoss::Refused => doubt(worker, maintenance, keepers, cluster),
+            DataLoss::Accepted => None,
+        };
+        let may_have_more = retiring.doubt.is_some();
         retiring.manifests_left = keepers.left_on(worker, losses, cluster);
         let are_manifests_safe = retiring.manifests_left == 0 && !Keepers::is_listing(cluster);
 
@@ -308,6 +312,40 @@ fn verify_afresh(
         }
     }
     RemainingCopies::new(leaver, cluster)
+}
+
+/// Says why the catalog may not know of something that only this worker has. No listing can rule that
+/// out, since the worker may be down, its disk not mounted, or the file unreadable for now.
+fn doubt(
+    worker: WorkerId,
+    maintenance: &Maintenance,
+    keepers: &Keepers,
+    cluster: &Cluster,
+) -> Option<String> {
+    let (catalog, fleet) = (cluster.catalog(), &cluster.fleet);
+    if maintenance.has_found_copies(worker) {
+        return Some("it has yet to show what it stores".into());
+    }
+    let is_missed = |file: &&TableFile| !file.holders.iter().any(|&it| fleet.is_live(it));
+    let mut stored = catalog.tables().all_named().filter(|(_, version)| version.is_stored());
+    let missed = stored.find_map(|(name, it)| Some((name, it.table.files.iter().find(is_missed)?)));
+    if let Some((table, TableFile { location, .. })) = missed {
+        return Some(format!(
+            "{location} of table `{table}` has no copy on a worker that is up, and this worker may \
+             have one; start the workers that are down and mend their disks, or drop the table, or \
+             pass --force"
+        ));
+    }
+    // A table is unknown only if all of its keepers were absent. Some may have been retired since.
+    let absent = catalog.roster().iter().filter(|&(it, _)| !fleet.is_live(it)).count();
+    let may_lack_tables = catalog.recovery().state() == RecoveryState::Partial
+        && absent > 0
+        && absent + catalog.roster().retired_count() >= KEEPERS;
+    (may_lack_tables || keepers.unknown_tables(cluster) > 0).then(|| {
+        "it may have files of a table that the catalog lacks; start the workers that are down and \
+         run `lazyjoin recover`, or pass --force"
+            .into()
+    })
 }
 
 fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {

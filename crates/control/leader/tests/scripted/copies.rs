@@ -151,6 +151,17 @@ fn a_worker_does_not_retire_with_a_last_copy_that_the_catalog_does_not_name_yet(
     assert!(retires(&mut script));
 }
 
+#[test]
+fn a_worker_that_lists_nothing_retires_only_by_force_while_a_file_has_no_copy() {
+    let (mut script, segment) = loaded();
+    script.answer_all(|it| *it == Question::Inventory(None), Answer::Inventory(vec![]));
+    script.feed([0, 1].map(|worker| Input::Event(WorkerId(worker), Event::Lost(segment))));
+    for losses in [DataLoss::Refused, DataLoss::Accepted] {
+        script.feed([ask(Request::Retire(Address("m0:1".into()), Some(losses)))]);
+        assert_eq!(retires(&mut script), losses == DataLoss::Accepted);
+    }
+}
+
 /// A load and a join, each of whose holders are reading for its commit.
 fn committing() -> [Script; 2] {
     let mut join = Script::joining("out", None);

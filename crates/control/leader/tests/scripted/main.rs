@@ -23,15 +23,19 @@ fn uploaded() -> (Script, SegmentId) {
     let mut script = Script::with_two_workers();
     script.feed([submit("t", Work::Load { digest: Default::default() })]);
     let segment = SegmentId { job: script.last_job(), serial: 0 };
-    let files = vec![TableFile {
+    let files = one_file(segment);
+    script.feed([ask(Request::Loaded { name: "t".into(), schema: schema(), files })]);
+    (script, segment)
+}
+
+fn one_file(segment: SegmentId) -> Vec<TableFile> {
+    vec![TableFile {
         location: Location::Store(segment),
         stats: FileStats::default(),
         partition_values: PartitionValues::default(),
         deletes: Vec::new(),
         holders: vec![WorkerId(0), WorkerId(1)],
-    }];
-    script.feed([ask(Request::Loaded { name: "t".into(), schema: schema(), files })]);
-    (script, segment)
+    }]
 }
 
 fn confirms(question: &Question) -> bool {
@@ -94,6 +98,33 @@ fn a_manifest_that_one_leader_did_not_store_is_stored_by_the_next() {
     };
     assert!(is_asked_again(false));
     assert!(!is_asked_again(true));
+}
+
+#[test]
+fn no_worker_records_a_replacement_before_the_new_manifest_is_stored() {
+    let records = |it: &Question| matches!(it, Question::Witness(_, facts) if !facts.is_empty());
+    let (mut script, _) = uploaded();
+    script.answer_all(confirms, Answer::MissingCopies(vec![]));
+    for _ in 0..3 {
+        script.witness_and_confirm();
+        script.answer_all(keeps, Answer::Synced);
+    }
+
+    let work = Work::Load { digest: Default::default() };
+    let again = JobRequest { into: "t".into(), replace: true, ..script::request("again", work) };
+    script.feed([ask(Request::Submit(again.into()))]);
+    let files = one_file(SegmentId { job: script.last_job(), serial: 0 });
+    script.feed([ask(Request::Loaded { name: "again".into(), schema: schema(), files })]);
+    script.answer_all(confirms, Answer::MissingCopies(vec![]));
+    script.answer_all(
+        |it| matches!(it, Question::Witness(_, none) if none.is_empty()),
+        Answer::Synced,
+    );
+    script.connect(2, Default::default());
+    assert!(script.asked_of(keeps).is_some());
+    assert_eq!(script.asked_of(records), None);
+    script.answer_all(keeps, Answer::Synced);
+    assert!(script.asked_of(records).is_some());
 }
 
 #[test]

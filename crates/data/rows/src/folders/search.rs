@@ -16,7 +16,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use lazyjoin_model::{
-    MARKER_BYTES, PartitionValues, is_left_out, is_named_parquet, is_parquet, is_table_file,
+    MARKER_BYTES, PartitionValues, WORKER_STAMP, is_left_out, is_named_parquet, is_parquet,
+    is_table_file,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -279,6 +280,12 @@ impl Found {
 /// `real` is `None` for something like a pipe or a socket. A file that the user has named is taken
 /// whatever it is called, and is an error if it is not Parquet.
 fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, PathFault> {
+    if real.is_some_and(is_kept_by_worker) {
+        return Err(PathFault::Unclear(
+            "it is one of a worker's own files; name a folder that has no worker's --data in it"
+                .into(),
+        ));
+    }
     if is_named_parquet(name) {
         return real.map(|_| true).ok_or(PathFault::NotParquet);
     }
@@ -290,6 +297,17 @@ fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, Pa
         true => is_parquet(&head).then_some(true).ok_or(PathFault::NotParquet),
         false => is_table_file(name, &head).map_err(|why| PathFault::Unclear(why.into())),
     }
+}
+
+/// Whether it is a segment or a draft of one. Their rows are those of other tables, or of none.
+fn is_kept_by_worker(real: &Path) -> bool {
+    let above = |steps| real.ancestors().nth(steps).unwrap_or(Path::new("/"));
+    let is_job = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
+    let is_segment = above(2).ends_with("store")
+        && above(1).file_name().and_then(|it| it.to_str()).is_some_and(is_job);
+    let is_draft =
+        above(1).ends_with("scratch") && real.extension().is_some_and(|it| it == "lazyjoin");
+    (is_segment || is_draft) && above(if is_segment { 3 } else { 2 }).join(WORKER_STAMP).exists()
 }
 
 fn hash(real: &Path) -> u128 {

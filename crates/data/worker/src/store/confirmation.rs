@@ -63,12 +63,13 @@ async fn find_missing(
 ) -> Result<Vec<SegmentId>, Fault> {
     let store = node.store.clone();
     let to_read = node.disk.file_ops.run(move || {
+        store.check_owned()?;
         store.finish_deletions();
         let copies = segments.iter().map(|(segment, stats)| StoredCopy::new(*segment, stats));
         let checked = copies.inspect(|&copy| store.inventory.check(copy));
-        Vec::from_iter(checked.filter(|&copy| !is_trusted(copy, &store)))
+        Ok::<_, Fault>(Vec::from_iter(checked.filter(|&copy| !is_trusted(copy, &store))))
     });
-    let checks = stream::iter(to_read.await).map(|copy| {
+    let checks = stream::iter(to_read.await?).map(|copy| {
         let (store, watch) = (node.store.clone(), watch.clone());
         node.disk.checks.run_in(Lane::InOrder, move |cancelled| {
             Ok((!is_sound(copy, &store, &watch, cancelled)?).then_some(copy.segment))

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use lazyjoin_manifest::ManifestCheck;
 use lazyjoin_model::{Fact, JobId, Timestamp};
@@ -162,9 +163,18 @@ impl DropRecords {
 
         let recorded = names::facts(&self.disk.data, kind)?;
         if let Some(excess) = recorded.len().checked_sub(DROPPED_MAX + 1) {
-            let mut paths = paths(&recorded);
-            paths.sort_by_cached_key(|path| path.metadata().and_then(|it| it.modified()).ok());
-            paths.drain(..=excess).for_each(|path| self.disk.deleter.remove(path));
+            let dated = |path: PathBuf| (path.metadata().and_then(|it| it.modified()).ok(), path);
+            let mut all = Vec::from_iter(paths(&recorded).into_iter().map(dated));
+            // The new records must count as the newest, even if the clock has gone back.
+            let newest =
+                all.iter().filter_map(|it| it.0).max().map(|it| it + Duration::from_secs(1));
+            let new = HashSet::<_>::from_iter(new);
+            for (written_at, path) in all.iter_mut().filter(|it| new.contains(&it.1)) {
+                *written_at = newest;
+                newest.map_or(Ok(()), |at| File::open(&path)?.set_modified(at))?;
+            }
+            all.sort();
+            all.drain(..=excess).for_each(|(_, path)| self.disk.deleter.remove(path));
         }
         Ok(())
     }
@@ -176,5 +186,28 @@ impl DropRecords {
         }
         facts.extend(&*lock(&self.unrecorded));
         Ok(facts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn a_new_record_outlasts_those_from_before_the_clock_went_back() {
+        let data = tempfile::tempdir().unwrap();
+        let records = DropRecords::new(Arc::new(Disk::new(data.path().into())));
+        let dropped = |job: usize| Fact::Dropped(JobId(job as u64));
+        records.record((0..DROPPED_MAX).map(dropped).collect());
+        let next_year = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
+        for entry in fs::read_dir(data.path().join("dropped")).unwrap() {
+            File::open(entry.unwrap().path()).unwrap().set_modified(next_year).unwrap();
+        }
+        let new = [DROPPED_MAX, DROPPED_MAX + 1].map(dropped);
+        new.iter().for_each(|&fact| records.record(vec![fact]));
+        let kept = records.list().unwrap();
+        assert!(kept.len() == DROPPED_MAX && new.iter().all(|it| kept.contains(it)));
     }
 }

@@ -136,6 +136,23 @@ impl Store {
         outcome.map(|()| segments)
     }
 
+    /// Remembers the files that have appeared from outside, as when a disk is mounted again or a
+    /// backup is put back, and returns their jobs. A folder that cannot be listed is passed over.
+    fn discover(&self) -> Vec<JobId> {
+        let is_new = |file: &&names::StoredFile| {
+            file.in_service
+                && self.inventory.condition(file.copy).is_none()
+                && self.inventory.record_listed(file.copy)
+        };
+        let mut jobs = names::jobs(&self.disk.data).unwrap_or_default();
+        jobs.retain(|&job| {
+            !self.deleted_jobs.contains(job)
+                && names::files(&self.disk.data, job)
+                    .is_ok_and(|files| files.iter().filter(is_new).count() > 0)
+        });
+        jobs
+    }
+
     pub fn store_manifest(&self, job: JobId, manifest: &PackedText) -> Result<(), Fault> {
         let written = self.manifests.write(job, manifest);
         self.sweep_if_deleted(job)?;
@@ -194,8 +211,14 @@ impl Store {
         installed
     }
 
+    /// Fails if the store is another worker's too, since a file in it is then no second copy.
+    fn check_owned(&self) -> Result<(), Fault> {
+        self.disk.lock.hold().map_err(|error| Fault::Disk(error.to_string()))
+    }
+
     /// Moves a synced draft into the store, and syncs its new name.
     fn install(&self, draft: &Path, segment: SegmentId, stats: &FileStats) -> Result<(), Fault> {
+        self.check_owned()?;
         self.finish_deletions();
         let folder = names::job_folder(&self.disk.data, segment.job);
         let placed = self.disk.watch(|| {
@@ -225,7 +248,7 @@ impl Store {
     fn finish_deletions(&self) {
         let _deleting = lock(&self.deleting);
         let PendingDeletions { to_delete, to_trim } = std::mem::take(&mut *lock(&self.pending));
-        for copy in to_trim {
+        for copy in to_trim.into_iter().filter(|_| self.check_owned().is_ok()) {
             let path = self.inventory.path_of(copy);
             if let Err(error) = self.inventory.remove(copy, || fs::remove_file(&path)) {
                 tracing::warn!(path = %path.display(), %error, "a surplus copy was not deleted");

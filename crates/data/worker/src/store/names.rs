@@ -48,16 +48,16 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 }
 
 /// The folders of `--data` with the records of each kind of [`Fact`].
-pub const FACT_FOLDERS: [&str; 3] = ["dropped", "spent", "revoked"];
+pub const FACT_FOLDERS: [&str; 4] = ["dropped", "spent", "revoked", "spent-generated"];
 
 /// The folder and the name of a fact's record.
 pub fn of_fact(fact: Fact) -> (&'static str, String) {
-    let [dropped, spent, revoked] = FACT_FOLDERS;
+    let [dropped, spent, revoked, generated] = FACT_FOLDERS;
+    let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
         Fact::Dropped(job) => (dropped, job.to_string()),
-        Fact::Spent((task, number)) => {
-            (spent, format!("{:032x}-{number}", u128::from_le_bytes(task)))
-        }
+        Fact::Spent(name) => (spent, of_name(name)),
+        Fact::SpentGenerated(name) => (generated, of_name(name)),
         Fact::Revoked { id, role, expires_at } => {
             (revoked, format!("{id}-{role}-{}", expires_at.0))
         }
@@ -71,7 +71,9 @@ pub fn facts(data: &Path, folder: &str) -> io::Result<Vec<Fact>> {
             [job] => Fact::Dropped(JobId(hex(job)?)),
             [task, number] => {
                 let task = u128::from_str_radix(task, 16).ok()?;
-                Fact::Spent((task.to_le_bytes(), number.parse().ok()?))
+                let name = (task.to_le_bytes(), number.parse().ok()?);
+                let kinds = [Fact::Spent(name), Fact::SpentGenerated(name)];
+                kinds.into_iter().find(|&it| of_fact(it).0 == folder)?
             }
             [id, role, expires_at] => Fact::Revoked {
                 id: KeyId(hex(id)?),

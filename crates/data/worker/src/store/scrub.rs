@@ -3,7 +3,8 @@
 //! Three loops run for as long as the worker does:
 //!
 //! - One checks often that each file in the inventory exists, has its length and has not been
-//!   touched. It also reads all manifests once in every interval, since they are few.
+//!   touched, and looks for files that are not in it. It also reads all manifests once in every
+//!   interval, since they are few.
 //! - One reads any file that has become suspect, and any folder that could not be listed.
 //! - One reads every file in turn, which is the only way to find silent corruption.
 //!
@@ -27,7 +28,7 @@ use super::confirmation::judge;
 use super::direct::{DirectReader, Sink};
 use super::inventory::{Condition, UNREADABLE_MAX};
 use crate::disk::{is_transient_process_error, unless_absent};
-use crate::node::Node;
+use crate::node::{Node, Notice};
 
 /// A restarted worker has more urgent things to do at first.
 const FIRST_PASS_DELAY: Duration = Duration::from_secs(10);
@@ -90,8 +91,14 @@ impl Scrub {
                     store.manifests.note(job, false);
                 }
             }
+            store.discover()
         });
-        checking.await;
+        let found = checking.await;
+        // The leader then has those folders listed, and the manifests too.
+        let manifests = found.first().map(|_| Notice::ManifestLost);
+        for notice in found.into_iter().map(Notice::Uploaded).chain(manifests) {
+            self.node.notices.send(notice).ok();
+        }
     }
 
     async fn read_manifests(&self) {

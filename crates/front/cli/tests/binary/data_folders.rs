@@ -1,11 +1,13 @@
-//! A node never deletes or overwrites a file in its `--data` that it did not create.
+//! A node never deletes or overwrites a file in its `--data` that it did not create, and
+//! shares its own files with no other.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use lazyjoin_testbed::{Cluster, Node};
 
-use crate::harness::{JOIN, Shell, entries, spec};
+use crate::harness::{JOIN, Shell, cluster, contents, copy_folder, entries, spec, wait_until};
 
 const TEXT: &str = "somebody's own";
 
@@ -57,4 +59,57 @@ fn a_local_cluster_overwrites_no_file_that_has_one_of_its_names() {
     let error = shell.spawn("local --workers 2 --data home").exits(1).stderr;
     assert!(is_intact(&shell.path("home/lock")) && is_intact(&shell.path("home/addresses")));
     assert!(error.contains("`addresses`"), "{error}");
+}
+
+#[test]
+fn a_worker_does_not_start_on_the_store_of_another() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load scans scans");
+    let data = cluster.data_dir(Node::Worker(0));
+    // The second stands for NFS, where only the lock of a file is seen by other machines.
+    for name in ["store", "worker-format-1"] {
+        let other = shell.path(&format!("other-{name}"));
+        fs::create_dir(&other).unwrap();
+        symlink(data.join(name), other.join(name)).unwrap();
+        let line = format!("worker --listen 127.0.0.1:0 --data {}", other.display());
+        let mut worker = shell.spawn(&line);
+        worker.until(|it| {
+            assert!(!it.stderr().contains("following a leader"), "it shares `{name}`");
+            it.stderr().contains("another process is using")
+        });
+        worker.exits(1);
+    }
+}
+
+#[test]
+fn running_workers_that_come_to_share_a_store_delete_nothing_from_it() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load scans scans");
+    let store = cluster.data_dir(Node::Worker(0)).join("store");
+    let mut third = shell.start_worker("--listen 127.0.0.1:0 --data third --machine third");
+    // It would list the files as a third copy, and be told to delete that.
+    let link = || {
+        fs::rename(shell.path("third/store"), shell.path("third/moved")).ok();
+        symlink(&store, shell.path("third/store")).is_ok()
+    };
+    wait_until(link);
+    shell.ok("scrub");
+    third.until(|it| {
+        assert!(contents(&store) == contents(&shell.path("scans")), "a copy was deleted");
+        it.stderr().contains("another process is using")
+    });
+    third.exits(1);
+}
+
+#[test]
+fn a_workers_store_is_no_part_of_a_table_in_the_folder_around_it() {
+    let (_cluster, shell) = cluster(1);
+    copy_folder(&shell.path("scans"), &shell.path("disk/scans"));
+    let flags = "--listen 127.0.0.1:0 --machine second --data disk/lazyjoin --input disk";
+    let _second = shell.start_worker(flags);
+    shell.ok("load stored scans");
+    for line in ["attach all .", "load all disk"] {
+        shell.fails(line, 2, &["lazyjoin/store/", "a worker's own files"]);
+    }
+    shell.ok("attach scans scans");
 }

@@ -281,6 +281,68 @@ fn absent_workers_are_not_assumed_empty_and_a_second_run_finds_their_tables() {
 }
 
 #[test]
+fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_has() {
+    // With two away the table lacks files, and with three it is unknown.
+    for away in [2, 3] {
+        let (cluster, shell) = cluster(7);
+        shell.ok("load parcels parcels/1.parquet");
+        let (committed, table) = (exports(&shell, &["parcels"]), version(&shell, "parcels"));
+        let holds = |it: &Node| job_folder(&cluster, *it, &table).exists();
+        let mut hidden = Vec::from_iter(cluster.workers().filter(holds));
+        hidden.sort_by_key(|&it| parquet_files(&job_folder(&cluster, it, &table)).is_empty());
+        hidden.truncate(away);
+        hidden.iter().for_each(|&node| cluster.kill(node));
+        shell.ok("load scans scans");
+        lose_coordinators(&cluster);
+        shell.fails("recover --stall-timeout 3s", 3, &["again"]);
+
+        let line = format!("retire {} --stall-timeout 10m", cluster.address(hidden[0]));
+        let mut retiring = shell.spawn(&line);
+        retiring.until(|it| it.stderr().contains("or pass --force"));
+        start(&cluster, hidden);
+        wait_until(|| !shell.json("status")["workers"].to_string().contains("down"));
+        shell.ok("recover");
+        retiring.exits(0);
+        assert!(exports(&shell, &["parcels"]) == committed);
+    }
+}
+
+#[test]
+fn a_table_from_another_clusters_disk_takes_no_name_from_one_of_this_cluster() {
+    let (other, shell) = cluster(2);
+    // Its table is then further on in its log.
+    (0..12).for_each(|_| drop(shell.ok("load t parcels --replace")));
+    other.nodes().for_each(|node| other.kill(node));
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t scans");
+    let (committed, stranger) = (exports(&shell, &["t"]), Node::Worker(0));
+    cluster.kill(stranger);
+    copy_folder(&other.data_dir(stranger).join("store"), &cluster.data_dir(stranger).join("store"));
+    start(&cluster, [stranger]);
+    wait_until(|| shell.json("status")["unknown_tables"] != 0);
+    shell.spawn("recover").until(|it| it.stdout().contains("was `t`"));
+    assert!(exports(&shell, &["t"]) == committed);
+}
+
+#[test]
+fn generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t parcels --job-id chosen");
+    let generated = shell.json("load t parcels --replace")["job"].as_str().unwrap().to_owned();
+    shell.ok("drop t");
+    shell.ok("load kept parcels");
+    for worker in cluster.workers() {
+        let spent = cluster.data_dir(worker).join("spent");
+        assert!(!spent.exists() || entries(&spent).len() == 1);
+    }
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    for job in ["chosen", &generated] {
+        shell.fails(&format!("load t parcels --job-id {job}"), 2, &[job]);
+    }
+}
+
+#[test]
 fn an_interrupted_recovery_serves_nothing_and_is_run_again() {
     let (cluster, shell) = cluster_with_tables(3);
     let committed = exports(&shell, &["parcels", "scans"]);

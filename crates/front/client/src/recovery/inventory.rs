@@ -115,7 +115,7 @@ impl Inventory {
         &self,
         status: &RecoveryStatus,
     ) -> impl Iterator<Item = &(Address, Site)> {
-        let newest = self.manifests.values().max_by_key(|manifest| manifest.order);
+        let newest = self.manifests.values().max_by_key(|it| it.rank_in(status.cluster));
         let wanted = newest.filter(|_| status.state == RecoveryState::Required);
         wanted.into_iter().flat_map(|manifest| manifest.workers.iter().flatten())
     }

@@ -100,7 +100,7 @@ pub(super) fn plan(
     let mut taken =
         BTreeSet::from_iter(unchecked.iter().filter(|_| !is_catalog_stale).map(|it| it.0.clone()));
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
-    latest_first.sort_by_key(|it| std::cmp::Reverse((it.order, it.table.job)));
+    latest_first.sort_by_key(|it| std::cmp::Reverse((it.rank_in(status.cluster), it.table.job)));
     for manifest in latest_first {
         let (first, version) = (original_name(manifest), manifest.table.job);
         let is_first = taken.insert(first.clone());

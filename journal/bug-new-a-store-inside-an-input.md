@@ -1,0 +1,26 @@
+# An attach took in the files of a worker's own store
+
+## How it showed
+
+The workers' `--data` lay inside their `--input`. An attach of that folder exited with 0, and its table had 500 rows where the user's files had 100. The others were those of a loaded table.
+Once that was dropped, the attached table could not be read.
+
+## What caused it
+
+Stored files are plain Parquet, and nothing told them from the user's own.
+
+## The fix
+
+The one search of folders refuses a segment or a draft in a folder that has a worker's stamp, and names the file. So do `load` and a join with no cluster. Other folders beside `--data` can be attached as before.
+
+## The tests
+
+`a_workers_store_is_no_part_of_a_table_in_the_folder_around_it`.
+
+## What it cost
+
+To load the files of a store on purpose, copy them out of `--data` first.
+
+## The attempt to break it
+
+Not yet made.
