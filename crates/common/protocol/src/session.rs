@@ -340,13 +340,13 @@ pub struct Heartbeat {
     /// The steps taken by each scan and join that has begun. The same work always takes the same
     /// steps on one worker, and hung work takes none, so the leader can tell slow from stuck.
     pub computing: Vec<(Computation, u64)>,
-    /// The scans, and the questions by their numbers, whose `--input` or object store has not
-    /// answered since the last heartbeat. They give up their threads when other work needs those.
+    /// The scans whose `--input` or object store has not answered since the last heartbeat. They give
+    /// up their threads when other work needs those.
     pub silent_scans: Vec<Computation>,
-    pub silent_questions: Vec<u64>,
     /// The questions, by their numbers, for which something has been read since the last heartbeat.
     pub advancing_questions: Box<[u64]>,
     /// The number of each open question that has read or written something, and the steps that it has taken.
+    /// To wait behind other work that advances is a step too.
     pub answering: Vec<(u64, u64)>,
     /// The jobs that wait here for a thread, a transfer or room that another job has.
     pub queued: Vec<JobId>,

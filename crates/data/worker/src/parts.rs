@@ -11,6 +11,7 @@ use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes};
 use tokio::sync::mpsc::WeakSender;
 
 use crate::reader::cancellation;
+use crate::waits::InputWatch;
 
 const PART_BYTES: usize = 128 << 10;
 /// A part waits while more events than this do, so that few parts are in memory, and heartbeats pass.
@@ -22,14 +23,23 @@ const BLOCK_BYTES: usize = 128 << 10;
 pub struct Parts {
     session: Option<WeakSender<Event>>,
     number: u64,
+    /// Each part is a step, since a long list can take long to cross a slow link.
+    watch: InputWatch,
     unsent: AnswerPart,
     unsent_bytes: usize,
     sent_bytes: usize,
 }
 
 impl Parts {
-    pub fn new(session: Option<WeakSender<Event>>, number: u64) -> Parts {
-        Parts { session, number, unsent: AnswerPart::default(), unsent_bytes: 0, sent_bytes: 0 }
+    pub fn new(session: Option<WeakSender<Event>>, number: u64, watch: InputWatch) -> Parts {
+        Parts {
+            session,
+            number,
+            watch,
+            unsent: AnswerPart::default(),
+            unsent_bytes: 0,
+            sent_bytes: 0,
+        }
     }
 
     pub async fn add(&mut self, add: impl FnOnce(&mut AnswerPart)) -> Result<(), Fault> {
@@ -58,6 +68,7 @@ impl Parts {
             let session = session.ok_or_else(cancellation)?;
             if session.is_closed() || session.max_capacity() - session.capacity() <= BACKLOG_MAX {
                 let sent = session.try_send(Event::AnswerPart(self.number, part));
+                self.watch.note_step();
                 return sent.map_err(|_| cancellation());
             }
             drop(session);

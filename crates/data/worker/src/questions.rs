@@ -10,7 +10,7 @@ use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_rows::{cancellable, describe_with};
 
 use crate::compute::isolation::{Input, Work, try_isolated};
-use crate::compute::{file_fault, for_question, page_spiller, sample, size_estimate};
+use crate::compute::{Steps, file_fault, for_question, page_spiller, sample, size_estimate};
 use crate::disk::read_fault;
 use crate::input::OpenFile;
 use crate::node::Node;
@@ -172,9 +172,11 @@ async fn describe(
     // A few at a time, so that the scans of other jobs get their turns.
     let mut descriptions = stream::iter(paths.unpack())
         .map(|path| {
-            let (shared, relative) = (node.clone(), path.clone());
+            let (shared, relative, steps) = (node.clone(), path.clone(), watch.steps().clone());
             for_question(node, Lane::InOrder, watch)
-                .run(move |cancelled| describe_file(&shared, &relative, is_suspect, cancelled))
+                .run(move |cancelled| {
+                    describe_file(&shared, &relative, is_suspect, cancelled, &steps)
+                })
                 .map(|description| (description, path))
         })
         .buffered(2 * node.budget.workspaces);
@@ -192,13 +194,14 @@ fn describe_file(
     relative: &str,
     is_suspect: bool,
     cancelled: &Arc<AtomicBool>,
+    steps: &Steps,
 ) -> Result<(FileStats, Schema), Fault> {
     let ((file, path), page_spiller) = (
         OpenFile::of_input(node, relative, |_, fault| fault)?,
         page_spiller(node, Default::default()),
     );
     if is_suspect {
-        try_isolated(node, Input::Disk(&path, None), Work::Describe, cancelled, &0.into())?;
+        try_isolated(node, Input::Disk(&path, None), Work::Describe, cancelled, steps)?;
     }
     let description =
         cancellable(cancelled, || describe_with(&file, &page_spiller)).map_err(file_fault)?;

@@ -40,6 +40,19 @@ struct Watched {
     has_moved: AtomicBool,
     steps: Steps,
     reported_steps: AtomicU64,
+    /// How many pieces of the work are waiting for their turn.
+    in_line: AtomicUsize,
+    /// How often other work has advanced meanwhile.
+    steps_in_line: AtomicU64,
+}
+
+/// Lasts while some work waits for a thread, or for other room that the worker shares out.
+pub struct InLine(InputWatch);
+
+impl Drop for InLine {
+    fn drop(&mut self) {
+        self.0.0.in_line.fetch_sub(1, Relaxed);
+    }
 }
 
 /// A read that has yet to be answered.
@@ -66,6 +79,18 @@ impl InputWatch {
     /// Rises with every read that has ended. Other work for a question may raise it too.
     pub fn steps(&self) -> &Steps {
         &self.0.steps
+    }
+
+    pub fn join_line(&self) -> InLine {
+        self.0.in_line.fetch_add(1, Relaxed);
+        InLine(self.clone())
+    }
+
+    /// The count for one heartbeat. To wait behind other work is a step if that `has_advanced`. Such
+    /// steps are no advance to others, or two that wait could vouch for each other for ever.
+    pub fn take_steps_with_waits(&self, has_advanced: bool) -> u64 {
+        let step = u64::from(has_advanced && self.0.in_line.load(Relaxed) > 0);
+        self.0.steps.load(Relaxed) + self.0.steps_in_line.fetch_add(step, Relaxed) + step
     }
 
     pub fn around<F: Future>(&self, answer: F) -> impl Future<Output = F::Output> + use<F> {
@@ -111,8 +136,9 @@ impl Yielding {
         Work: FnMut(&Arc<AtomicBool>) -> Result<T, Fault> + Send + 'static,
     {
         let queue = |terms: &Yielding, mut work: Work| {
-            let own_terms = terms.clone();
+            let (own_terms, in_line) = (terms.clone(), terms.watch.join_line());
             terms.pool.run_in(terms.lane, move |cancelled| {
+                drop(in_line);
                 let (terms, flag) = (own_terms, cancelled.clone());
                 ATTEMPT.set(Some(Attempt { terms, cancelled: flag, abandoned: None }));
                 let outcome = work(cancelled);
@@ -229,6 +255,20 @@ mod tests {
             open.send(true).unwrap();
             assert_eq!(work.await, Ok(1 + u32::from(is_wanted)));
         }
+    }
+
+    #[tokio::test]
+    async fn to_wait_for_a_thread_is_a_step_only_while_other_work_advances() {
+        let (pool, watch) = (Pool::new("test", 1, 0), InputWatch::default());
+        let (open, ahead) = hung_work(&pool, Duration::MAX).await;
+        let terms =
+            Yielding { pool, lane: Lane::InOrder, wait_min: Duration::MAX, watch: watch.clone() };
+        let behind = terms.run(|_| Ok(()));
+        assert_eq!([true, false, true].map(|it| watch.take_steps_with_waits(it)), [1, 1, 2]);
+        assert!(!watch.take_advance());
+        open.send(true).unwrap();
+        assert_eq!((ahead.await, behind.await), (Ok(1), Ok(())));
+        assert_eq!(watch.take_steps_with_waits(true), 2);
     }
 
     #[tokio::test]

@@ -159,13 +159,12 @@ impl Jobs {
         let asks_all = |job| matches!(self.runners.get(&job), Some(Runner::Attach(_)));
         for job in self.answering.hear(worker, heartbeat, &cluster.outbox, asks_all) {
             if let Some(timer) = self.runners.get_mut(&job).and_then(Runner::question_timer) {
-                timer.note_steps(cluster);
+                timer.note_progress(cluster);
             }
         }
         for runner in self.runners.values_mut() {
             match runner {
                 Runner::Join(join) => join.hear(worker, heartbeat, cluster),
-                Runner::Attach(attach) => attach.hear(worker, heartbeat, cluster),
                 Runner::Load(load) => load.hear(worker, heartbeat, cluster),
                 _ => {}
             }

@@ -21,13 +21,12 @@ pub(crate) struct StallTimer {
     stall_timeout: Duration,
     pub started_at: Duration,
     advanced_at: Duration,
-    stepped_at: Duration,
 }
 
 impl StallTimer {
     pub fn new(job: JobId, stall_timeout: Duration, now: Duration) -> StallTimer {
         let stall_timeout = stall_timeout.min(STALL_TIMEOUT_MAX);
-        StallTimer { job, stall_timeout, started_at: now, advanced_at: now, stepped_at: now }
+        StallTimer { job, stall_timeout, started_at: now, advanced_at: now }
     }
 
     /// Restarts the timer.
@@ -41,12 +40,6 @@ impl StallTimer {
         cluster.recent_progress.note(self.job, cluster.fleet.now());
     }
 
-    /// A worker has got further with a question about the job.
-    pub fn note_steps(&mut self, cluster: &mut Cluster) {
-        self.stepped_at = cluster.fleet.now();
-        self.note_progress(cluster);
-    }
-
     pub fn advance_to(&mut self, at: Duration) {
         self.advanced_at = self.advanced_at.max(at);
     }
@@ -54,11 +47,6 @@ impl StallTimer {
     /// How long work that the ledger does not show must last before it counts as progress.
     pub fn period(&self) -> Duration {
         self.stall_timeout / PERIODS_PER_STALL_TIMEOUT
-    }
-
-    /// The time since any question about the job last took a step, as a multiple of its stall timeout.
-    pub fn stall_timeouts_spent(&self, cluster: &Cluster) -> f64 {
-        (cluster.fleet.now() - self.stepped_at).div_duration_f64(self.stall_timeout)
     }
 
     pub fn has_expired(&self, cluster: &Cluster) -> bool {

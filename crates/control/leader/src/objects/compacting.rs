@@ -78,11 +78,6 @@ impl Compacting {
         1.0 - (self.waiting.len() + self.running.len()) as f32 / self.slices.len().max(1) as f32
     }
 
-    /// Whether some worker is at a task, and none has failed at one since the last that ended.
-    pub fn is_running_cleanly(&self) -> bool {
-        !self.running.is_empty() && self.last_error.is_none()
-    }
-
     pub fn review(&mut self, cluster: &mut Cluster) {
         let (fleet, job) = (&cluster.fleet, self.job);
         let mut loads = BTreeMap::<WorkerId, usize>::new();

@@ -26,9 +26,6 @@ use crate::jobs::stall_timer::StallTimer;
 
 /// A table that is written more often than a commit takes could starve the job for ever.
 const LOST_RACES_MAX: u32 = 20;
-/// A task may be waiting for a thread, so one that has not failed gets this many stall timeouts from the
-/// last step that any task took.
-const TASK_STALL_TIMEOUTS_MAX: f64 = 10.0;
 
 pub(crate) struct Finishing {
     publication: Arc<Publication>,
@@ -96,10 +93,6 @@ impl Finishing {
         let (job, table) = (self.publication.write.job, &self.publication.write.table);
         if !self.is_current(cluster) {
             return;
-        }
-        let is_running = self.compacting.is_running_cleanly();
-        if is_running && self.timer.stall_timeouts_spent(cluster) < TASK_STALL_TIMEOUTS_MAX {
-            self.timer.note_progress(cluster);
         }
         if self.timer.has_expired(cluster) {
             let obstacle = match self.compacting.is_done() {

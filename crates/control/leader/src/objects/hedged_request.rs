@@ -100,11 +100,6 @@ impl HedgedRequest {
         }
     }
 
-    /// Whether a worker is making the request, and none has failed at it.
-    pub fn is_running_cleanly(&self) -> bool {
-        !self.asked.is_empty() && self.last_error.is_none()
-    }
-
     /// Explains why there is no response yet.
     pub fn obstacle(&self, url: &Url, cluster: &Cluster) -> String {
         // Most requests are not sent until the step that leads to them has been witnessed.

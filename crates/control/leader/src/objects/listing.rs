@@ -23,9 +23,6 @@ const BATCH_OBJECTS: usize = 64;
 const BATCHES_PER_WORKER: usize = 2;
 /// A table with more files than this keeps a cluster busy even if none of them is cut into splits.
 const FEW_FILES_MAX: usize = 1024;
-/// Not all that a table format's library does shows as steps, so a listing that has not failed gets this
-/// many stall timeouts from its last one.
-const LISTING_STALL_TIMEOUTS_MAX: f64 = 5.0;
 
 pub(crate) struct Listing {
     job: JobId,
@@ -86,11 +83,6 @@ impl Listing {
                 filter: filter.clone(),
                 pinned,
             });
-            if lister.is_running_cleanly()
-                && self.timer.stall_timeouts_spent(cluster) < LISTING_STALL_TIMEOUTS_MAX
-            {
-                self.timer.advance(cluster);
-            }
         }
         if self.awaits_client && self.timer.has_expired(cluster) {
             let obstacle = "the client has not sent its list of files".into();

@@ -39,16 +39,17 @@ fn failure(script: &Script) -> String {
     failures.next().expect("the job has failed")
 }
 
-/// The first worker has the table's one file, and the second takes two stall timeouts to say nothing.
-fn attach_beside_a_slow_worker(min_copies: Option<u32>, is_silent: bool) -> Script {
+/// The first worker has the table's one file, and the second has not answered after two stall timeouts.
+fn attach_beside_a_slow_worker(min_copies: Option<u32>, is_hung: bool) -> Script {
     let mut script = Script::with_two_workers();
     let options = AttachOptions { min_copies, ..AttachOptions::default() };
     script.feed([submit("t", Work::Attach { folder: "t".into(), options })]);
     script.answer(0, |it| matches!(it, Question::Describe { .. }), one_file(schema()));
-    for _ in 0..240 {
+    for beat in 0..240 {
         script.now += Duration::from_millis(500);
-        let silent_questions = if is_silent { script.questions_of(1) } else { Vec::new() };
-        let beats = [Heartbeat::default(), Heartbeat { silent_questions, ..Heartbeat::default() }];
+        let steps = if is_hung { 0 } else { beat };
+        let answering = script.questions_of(1).into_iter().map(|it| (it, steps)).collect();
+        let beats = [Heartbeat::default(), Heartbeat { answering, ..Heartbeat::default() }];
         let beats =
             (0..).zip(beats).map(|(it, beat)| Input::Event(WorkerId(it), Event::Heartbeat(beat)));
         script.feed(beats.chain([Input::Tick]));

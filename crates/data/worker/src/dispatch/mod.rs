@@ -68,6 +68,8 @@ pub struct Dispatcher {
     copies: Copies,
     /// The leader's questions that are being answered, by their numbers.
     questions: HashMap<u64, (Spawned, InputWatch)>,
+    /// The steps of all open scans and joins, as of the last heartbeat.
+    steps_computed: u64,
     /// Writes of the list of coordinators to the data folder.
     coordinator_writes: Vec<Spawned>,
     clock: HeartbeatClock,
@@ -98,6 +100,7 @@ impl Dispatcher {
             orders: VecDeque::new(),
             copies: Copies::default(),
             questions: HashMap::new(),
+            steps_computed: 0,
             coordinator_writes: Vec::new(),
             clock: HeartbeatClock {
                 interval: HEARTBEAT_INTERVAL_DEFAULT,
@@ -266,7 +269,7 @@ impl Dispatcher {
                     self.send_heartbeat();
                 }
                 let watch = InputWatch::default();
-                let parts = Parts::new(self.context.outbox.session(), number);
+                let parts = Parts::new(self.context.outbox.session(), number, watch.clone());
                 let answer = questions::answer(node, question, is_suspect, watch.clone(), parts);
                 let label = move |answer| Done::Answer(number, answer);
                 self.questions.insert(number, (self.context.spawner.spawn(answer, label), watch));
@@ -397,10 +400,13 @@ impl Dispatcher {
         let silent_scans = self.jobs.iter().flat_map(|(&id, job)| {
             job.scans.take_silent().map(move |split| Computation::Scan(id, split))
         });
-        let silent_questions = self.questions.iter().filter(|(_, (_, watch))| watch.take_silence());
         let advancing = self.questions.iter().filter(|(_, (_, watch))| watch.take_advance());
+        let advancing_questions: Box<[u64]> = advancing.map(|(&number, _)| number).collect();
+        let computed = computations().map(|(_, steps)| steps).sum();
+        let has_advanced = std::mem::replace(&mut self.steps_computed, computed) != computed
+            || !advancing_questions.is_empty();
         let steps_of = |(&number, (_, watch)): (&u64, &(_, InputWatch))| {
-            (number, watch.steps().load(Ordering::Relaxed))
+            (number, watch.take_steps_with_waits(has_advanced))
         };
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut clock.sent_at, now),
@@ -412,8 +418,7 @@ impl Dispatcher {
             progress: pulling.progress().chain(self.copies.progress()).collect(),
             computing: computations().filter(|&(_, steps)| steps > 0).collect(),
             silent_scans: silent_scans.collect(),
-            silent_questions: silent_questions.map(|(&number, _)| number).collect(),
-            advancing_questions: advancing.map(|(&number, _)| number).collect(),
+            advancing_questions,
             answering: self.questions.iter().map(steps_of).filter(|it| it.1 > 0).collect(),
             queued: [threads, queued(pulling.turns()), queued(self.copies.turns())].concat(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.info.counters.total())).collect(),

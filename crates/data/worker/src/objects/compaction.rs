@@ -27,6 +27,7 @@ use crate::disk::write_fault;
 use crate::node::Node;
 use crate::pool::Lane;
 use crate::store::Draft;
+use crate::waits::InputWatch;
 
 const DOWNLOADS_MIN: u64 = 4;
 const DOWNLOADS_MAX: u64 = 16;
@@ -38,14 +39,18 @@ struct Downloaded {
     ranges: BTreeMap<Arc<Url>, (Range<u64>, u64)>,
 }
 
-pub async fn compact(node: &Arc<Node>, task: &CompactionTask, steps: &Steps) -> Result<(), Fault> {
+pub async fn compact(
+    node: &Arc<Node>,
+    task: &CompactionTask,
+    watch: &InputWatch,
+) -> Result<(), Fault> {
     let parent = &task.output.folder;
     let folder = JobFolder::new(bucket(node, parent).await?, parent, task.job);
     let is_done = || folder.has_list(task.compaction.run, task.number);
     if is_done().await? {
         return Ok(());
     }
-    match run(node, task, &folder, steps).await {
+    match run(node, task, &folder, watch).await {
         // A rival that has ended the task deletes what it has merged.
         Err(Fault::FailsJob(_)) if is_done().await? => Ok(()),
         outcome => outcome,
@@ -56,9 +61,9 @@ async fn run(
     node: &Arc<Node>,
     task: &CompactionTask,
     folder: &JobFolder,
-    steps: &Steps,
+    watch: &InputWatch,
 ) -> Result<(), Fault> {
-    let (mut files, mut merges) = (Vec::new(), Vec::new());
+    let (mut files, mut merges, steps) = (Vec::new(), Vec::new(), watch.steps());
     for planned in folder.plan(task).await? {
         match planned {
             PlannedFile::Kept(file) => files.push(file),
@@ -76,13 +81,16 @@ async fn run(
         let write = |(number, (partition, sources)): (usize, (PartitionTuple, _))| async move {
             let path = folder.data_path(&layout.folders(&partition), serial, number);
             let (shared, layout, downloaded) = (node.clone(), layout.clone(), downloaded.clone());
-            let merge_steps = steps.clone();
+            let (merge_steps, in_line) = (steps.clone(), watch.join_line());
             let merging = node.compute.run_in(Lane::InOrder, move |cancelled| {
+                drop(in_line);
                 downloaded.merge(&shared, &layout, sources, cancelled, &merge_steps)
             });
             let (draft, Merged { stats, columns }) = merging.await?;
             let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];
             let url = folder.data_url(&path);
+            // All uploads share a few parts of memory.
+            let _in_line = watch.join_line();
             let etag = upload(node, &url, &draft.into(), &whole, steps).await?;
             Ok::<_, Fault>(DataFile {
                 path,

@@ -39,7 +39,7 @@ pub async fn run_storage_request(
             node.objects.buckets.prepare(&write).await?
         }
         StorageRequest::Compact(task) => {
-            compact(node, &task, watch.steps()).await?;
+            compact(node, &task, watch).await?;
             StorageResponse::Compacted
         }
         StorageRequest::Inspect(publication) => {
@@ -65,12 +65,12 @@ async fn describe(
     watch: &InputWatch,
 ) -> Answer {
     let describe = |ListedObject { object, bytes }| {
-        let (shared, url) = (node.clone(), object.url.clone());
+        let (shared, url, steps) = (node.clone(), object.url.clone(), watch.steps().clone());
         let described = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
-            let remote = Download::of(&shared, &object, bytes, cancelled, &Default::default());
+            let remote = Download::of(&shared, &object, bytes, cancelled, &steps);
             if is_suspect {
                 let input = Input::Remote(&remote);
-                try_isolated(&shared, input, Work::Describe, cancelled, &0.into())?;
+                try_isolated(&shared, input, Work::Describe, cancelled, &steps)?;
             }
             lazyjoin_rows::describe_remote(&remote).map_err(file_fault)
         });

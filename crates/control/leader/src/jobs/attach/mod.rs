@@ -14,7 +14,7 @@ use lazyjoin_model::{
     Summary, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 
 use self::evidence::{Evidence, FileCount, Gap, Objection};
 pub(crate) use self::schemas::{Schemas, evolution_warning};
@@ -22,18 +22,12 @@ use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::jobs::stall_timer::StallTimer;
 
-/// A worker that neither reads nor waits for its input may be waiting for a thread, so it gets this many
-/// stall timeouts from the last step that any worker took.
-const STALL_TIMEOUTS_MAX: f64 = 30.0;
-
 pub(crate) struct Attach {
     job: JobId,
     folder: String,
     options: AttachOptions,
     pub timer: StallTimer,
     answered: BTreeSet<WorkerId>,
-    /// The workers whose last heartbeat said that their `--input` does not answer.
-    silent: BTreeSet<WorkerId>,
     /// The workers that were down at some time, and so may be retired without having answered.
     missed: BTreeSet<Address>,
     /// By path.
@@ -45,8 +39,8 @@ pub(crate) struct Attach {
 
 impl Attach {
     pub fn new(job: JobId, folder: String, options: AttachOptions, timer: StallTimer) -> Attach {
-        let (answered, silent, missed, files, evidence, schemas) = Default::default();
-        Attach { job, folder, options, timer, answered, silent, missed, files, evidence, schemas }
+        let (answered, missed, files, evidence, schemas) = Default::default();
+        Attach { job, folder, options, timer, answered, missed, files, evidence, schemas }
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
@@ -58,14 +52,6 @@ impl Attach {
             .filter(|worker| !self.answered.contains(worker))
             .partition(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
         self.missed.extend(down.iter().map(|&worker| cluster.address(worker)));
-        let is_reading = |worker: &WorkerId| {
-            cluster.fleet.state(*worker) == WorkerState::Up && !self.silent.contains(worker)
-        };
-        if awaited.iter().any(is_reading)
-            && self.timer.stall_timeouts_spent(cluster) < STALL_TIMEOUTS_MAX
-        {
-            self.timer.note_progress(cluster);
-        }
         let are_hung = self.timer.has_expired(cluster);
         if (awaited.is_empty() || are_hung) && !cluster.outbox.is_checking_a_rival() {
             return self.conclude(&down, &awaited, cluster);
@@ -77,14 +63,6 @@ impl Attach {
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
         }
-    }
-
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
-        let is_ours = |&number: &u64| cluster.outbox.is_about(worker, number, self.job);
-        match heartbeat.silent_questions.iter().any(is_ours) {
-            true => self.silent.insert(worker),
-            false => self.silent.remove(&worker),
-        };
     }
 
     /// Whether the table may come to name this worker as a holder.
@@ -214,6 +192,7 @@ impl Attach {
         cluster: &mut Cluster,
     ) -> Result<(), Failure> {
         self.answered.insert(worker);
+        self.timer.note_progress(cluster);
         self.note_input(worker, &described, cluster);
         self.evidence
             .without_files
