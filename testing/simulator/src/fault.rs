@@ -232,6 +232,7 @@ pub fn update_conditions(world: &mut World) {
                 PowerLossEverywhere => condition.is_powered_off = true,
                 PowerLoss => condition.is_powered_off |= machines[at] == machines[number],
                 PairCut if other == number => condition.cut_from.push(at),
+                DataPortCut if at != number => condition.closed_ports.push(at),
                 _ if at == number => condition.add(kind, other),
                 _ => {}
             }

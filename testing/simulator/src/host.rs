@@ -55,6 +55,8 @@ pub struct Condition {
     pub is_port_cut: bool,
     /// The hosts that this one cannot reach.
     pub cut_from: Vec<usize>,
+    /// The other hosts whose data ports are cut.
+    pub closed_ports: Vec<usize>,
     /// Scans and joins stop where they are, and nothing else shows it.
     pub are_threads_hung: bool,
     pub is_disk_hung: bool,

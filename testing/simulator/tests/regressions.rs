@@ -65,10 +65,45 @@ fn joins_with_short_scratch_do_not_crawl_behind_a_cut() {
 
 #[test]
 fn a_join_whose_second_disk_is_full_fails_after_one_stall_timeout() {
+    for kind in ["DiskFull", "DiskHung", "ThreadsHung"] {
+        let script = timed("second-machine-is-lost").replace("LostForGood", kind);
+        let [(full_at, _), (failed_at, failure)] = lines_with(&script, ["FAULT", "LOG Fail"]);
+        assert!((20.0..40.0).contains(&(failed_at - full_at)), "{kind}: {failure}");
+        assert!(failure.contains("h1:7000"), "{kind}: {failure}");
+    }
+}
+
+#[test]
+fn a_join_outlasts_a_disk_that_is_full_for_less_than_its_stall_timeout() {
+    let script =
+        timed("second-machine-is-lost").replace("kind=LostForGood", "lasts=18s kind=DiskFull");
+    lines_with(&script, ["LOG Commit"]);
+}
+
+#[test]
+fn a_full_disk_may_take_longer_than_the_stall_timeout_to_hand_over_the_last_segment() {
+    let [(full_at, _), (committed_at, _)] =
+        lines_with(&timed("full-disk-hands-over-its-segment"), ["FAULT", "LOG Commit"]);
+    assert!(committed_at - full_at > 2.0 * 8.0);
+}
+
+#[test]
+fn a_join_whose_two_workers_are_cut_fails_one_stall_timeout_after_a_transfer_has_shown_that() {
+    let report = run_script(&timed("only-two-workers-are-cut"), true).unwrap();
+    assert_eq!(report.violation, None);
+    let [tried_at, failed_at] = [" Copy {", "LOG Fail"].map(|word| {
+        let line = report.trace.iter().find(|line| line.contains(word)).unwrap();
+        line.split_whitespace().next().unwrap().parse::<f64>().unwrap()
+    });
+    assert!(failed_at - tried_at < 2.0 * 20.0, "from {tried_at} s to {failed_at} s");
+}
+
+#[test]
+fn a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout() {
     known_issue("A7", "fails late", || {
-        let script = timed("second-machine-is-lost").replace("LostForGood", "DiskFull");
-        let [(full_at, _), (failed_at, _)] = lines_with(&script, ["FAULT", "LOG Fail"]);
-        assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
+        let [(cut_at, _), (failed_at, _)] =
+            lines_with(&timed("only-holder-is-unreachable"), ["FAULT", "LOG Fail"]);
+        assert!(failed_at - cut_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
     });
 }
 

@@ -72,11 +72,3 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
         assert_eq!((traced.counts, traced.simulated), (plain.counts, plain.simulated));
     }
 }
-
-#[test]
-fn a_join_is_not_failed_for_one_worker_that_hears_nothing_after_a_failover() {
-    lazyjoin_testbed::known_issue("F1", "no progress for", || {
-        let violation = run(603_023_231, false).violation;
-        assert!(violation.is_none(), "{violation:?}");
-    });
-}

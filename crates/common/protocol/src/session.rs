@@ -451,6 +451,8 @@ pub enum Question {
     Manifests,
     /// Something to do in object storage.
     StorageRequest(StorageRequest),
+    /// Writes, syncs and deletes a small file, and connects to the data port of each of these peers.
+    Probe(Vec<(WorkerId, Address)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -480,6 +482,10 @@ pub enum Answer {
     Manifests(Vec<JobId>),
     Synced,
     Storage(StorageResponse),
+    Probed {
+        disk_fault: Option<Fault>,
+        unreached: Vec<WorkerId>,
+    },
     /// `file` is the path that the fault concerns, if there is one.
     Failed {
         file: Option<String>,

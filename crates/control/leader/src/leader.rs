@@ -351,6 +351,11 @@ impl Leader {
                 let missing = maintenance.inventory(worker, credited, answer, cluster);
                 self.lost(worker, missing);
             }
+            Topic::Probe(job) => {
+                if let Some(Runner::Join(join)) = jobs.get_mut(job) {
+                    join.stalls.probes.answered(worker, answer, cluster.fleet.now());
+                }
+            }
             Topic::Job(job, subject) => {
                 if let Some(runner) = jobs.get_mut(job) {
                     runner.answer(worker, subject, answer, cluster);

@@ -4,12 +4,13 @@
 //! with no holder left is retired, so that its cells are assigned again. So is one whose last holder
 //! has so much to send, or is so slow, that joining it again is quicker.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::WorkerId;
 
+use crate::fleet::STUCK_AFTER;
 use crate::forecast::Backlog;
 use crate::state::JoinState;
 use crate::{ByWorker, Step, View};
@@ -24,8 +25,9 @@ const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AcceptedSegments {
-    /// Holders that are live, but slow to confirm their copies. Those are made again elsewhere.
-    pub unconfirmed_holders: BTreeSet<WorkerId>,
+    /// Holders that are live, but slow to confirm their copies. Those are made again elsewhere. Each has
+    /// the time since which it has been overdue and has read nothing.
+    pub unconfirmed_holders: BTreeMap<WorkerId, Duration>,
     /// The holders that did not count when every segment was last found to have enough copies.
     /// The ledger need not be gone through again until they change.
     settled_without: Option<BTreeSet<WorkerId>>,
@@ -44,14 +46,22 @@ impl AcceptedSegments {
 
     pub fn review(&mut self, join: &mut JoinState, view: View, out: &mut Vec<Step>) {
         let (fleet, now) = (view.fleet, view.fleet.now());
+        // A holder that is left with nothing is asked nothing, and must not be blamed for a later segment.
+        self.unconfirmed_holders
+            .retain(|&holder, _| view.ledger.segments().any(|it| it.is_held_by(holder)));
         let wait_seconds = (join.forecast.seconds_left * WAIT_PART).min(WAIT_MAX_SECONDS);
+        // A worker can send heartbeats and hear nothing. Its copies are then of no more use than a dead one's.
+        let is_mute = |worker| {
+            let since = self.unconfirmed_holders.get(&worker);
+            since.is_some_and(|&at| now - at > STUCK_AFTER.min(view.wait_max))
+        };
         let is_gone = |worker, wait: Duration| match fleet.is_live(worker) {
-            true => fleet.is_disk_stalled(worker),
+            true => fleet.is_disk_stalled(worker) || is_mute(worker),
             false => fleet.silence(worker) > wait,
         };
         let is_absent = |worker: &WorkerId| {
             is_gone(*worker, Duration::from_secs_f64(wait_seconds))
-                || self.unconfirmed_holders.contains(worker)
+                || self.unconfirmed_holders.contains_key(worker)
                 || fleet.is_leaving(*worker)
         };
         let absent: BTreeSet<_> = view.roster.iter().map(|(id, _)| id).filter(is_absent).collect();
@@ -83,6 +93,9 @@ impl AcceptedSegments {
             let is_lost = accepted.holders().next().is_none();
             if is_lost || (can_redo && (is_better_redone || join.copies.is_hopeless(segment.id))) {
                 join.copies.end(segment.id, None, out);
+                for holder in accepted.holders().filter(|&holder| is_mute(holder)) {
+                    join.back_off(holder, "it does not confirm its copies", view, out);
+                }
                 join.tasks.unassigned_mut().insert(segment.cover);
                 out.push(Step::Enter(Entry::Retire(segment.id)));
             } else {

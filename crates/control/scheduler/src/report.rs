@@ -1,6 +1,6 @@
 //! What a schedule can tell the user: how far the job is, and what is holding it up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{Cover, Direction, Span, WorkerId};
@@ -119,7 +119,7 @@ fn sole_source_warning(worker: WorkerId, join: &JoinState, view: View) -> Option
 
 pub(crate) fn obstacles(
     join: &JoinState,
-    unconfirmed_holders: &BTreeSet<WorkerId>,
+    unconfirmed_holders: &BTreeMap<WorkerId, Duration>,
     view: View,
 ) -> Vec<String> {
     let (fleet, name) = (view.fleet, |worker| view.roster[worker].address.to_string());
@@ -158,7 +158,7 @@ pub(crate) fn obstacles(
         let copying = join.copies.attempts().map(|(_, attempt)| attempt.to);
         let busy = join.tasks.counted().map(|open| open.worker).chain(copying);
         let busy = some_of(busy.map(name));
-        let holders = || some_of(unconfirmed_holders.iter().copied().map(name));
+        let holders = || some_of(unconfirmed_holders.keys().copied().map(name));
         let everyone = || some_of(fleet.live().map(name));
         obstacles.push(format!(
             "waiting for {}",

@@ -246,12 +246,17 @@ impl Schedule {
         }
     }
 
-    /// Sets whether the worker is so slow to confirm its copies that they should be made again.
-    pub fn set_unconfirmed(&mut self, worker: WorkerId, is_unconfirmed: bool) {
-        match is_unconfirmed {
-            true => self.accepted.unconfirmed_holders.insert(worker),
-            false => self.accepted.unconfirmed_holders.remove(&worker),
-        };
+    /// Sets since when the worker is so slow to confirm its copies that they should be made again.
+    pub fn set_unconfirmed(&mut self, worker: WorkerId, since: Option<Duration>) {
+        match since {
+            Some(since) => _ = self.accepted.unconfirmed_holders.entry(worker).or_insert(since),
+            None => _ = self.accepted.unconfirmed_holders.remove(&worker),
+        }
+    }
+
+    /// The worker is getting further with some question, so its confirmation may yet come.
+    pub fn note_reading(&mut self, worker: WorkerId, now: Duration) {
+        self.accepted.unconfirmed_holders.entry(worker).and_modify(|at| *at = now);
     }
 
     /// Another join has ended, and has left its scratch to this one.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
-use lazyjoin_model::{FileStats, InputState, Location, Schema};
+use lazyjoin_model::{Address, FileStats, InputState, Location, Schema, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_rows::{cancellable, describe_with};
@@ -17,6 +18,7 @@ use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
 use crate::pool::Lane;
 use crate::reader::CheckedReader;
+use crate::store::Draft;
 use crate::waits::InputWatch;
 use crate::{objects, store};
 
@@ -43,6 +45,7 @@ pub async fn answer(
         }
         Question::List { folder } => list(&node, folder, &watch, &mut parts).await,
         Question::Ping => Ok(Answer::Pong),
+        Question::Probe(peers) => Ok(probe(&node, peers).await),
         Question::Sample(wanted) => {
             sample(&node, *wanted, is_suspect, &watch).await.map(Answer::Sampled)
         }
@@ -84,6 +87,14 @@ pub async fn answer(
     };
     let answer = async { parts.finish(answer?).await }.await;
     answer.unwrap_or_else(|fault| Answer::Failed { file: None, fault })
+}
+
+async fn probe(node: &Node, peers: Vec<(WorkerId, Address)>) -> Answer {
+    let store = node.store.clone();
+    let writing = node.disk.file_ops.run(move || Draft::create(store)?.probe());
+    let dial = async |(peer, address)| (!node.connections.reaches(&address).await).then_some(peer);
+    let unreached = join_all(peers.into_iter().map(dial)).await.into_iter().flatten().collect();
+    Answer::Probed { disk_fault: writing.await.err(), unreached }
 }
 
 /// Runs a search of `--input`, which calls its last argument at each step, and stops once nobody

@@ -7,7 +7,7 @@ use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question, Sto
 use super::store::Store;
 use crate::data;
 use crate::env::Environment;
-use crate::host::Hardware;
+use crate::host::{Condition, Hardware, host_at};
 
 pub fn answer(
     question: Question,
@@ -25,6 +25,13 @@ pub fn answer(
             Answer::Listed(sizes.collect())
         }),
         Question::Ping => Ok(Answer::Pong),
+        Question::Probe(mut peers) => {
+            let Condition { cut_from, closed_ports, .. } = &hardware.condition;
+            let is_cut = |host| cut_from.contains(&host) || closed_ports.contains(&host);
+            peers.retain(|(_, address)| is_cut(host_at(address)));
+            let unreached = peers.into_iter().map(|(peer, _)| peer).collect();
+            Ok(Answer::Probed { disk_fault: hardware.try_write(env).err(), unreached })
+        }
         Question::SizeEstimate(_) => unreachable!("every join takes all rows and columns"),
         Question::Sample(wanted) => hardware.try_read(env).map(|()| {
             // Half of all joins find a popular key, with up to all of the rows.

@@ -49,6 +49,8 @@ pub(crate) enum Topic {
     /// To list what the worker stores of one job, so that its garbage can be deleted.
     Sweep(JobId),
     Job(JobId, Subject),
+    /// Whether the worker could store and copy a segment of this join.
+    Probe(JobId),
     /// To delete the objects that an ended job has left in object storage.
     DeleteOrphans(JobId),
 }

@@ -130,7 +130,7 @@ impl Committer {
                 cluster.outbox.ask(holder, question, topic.clone());
             }
             let due_at = *self.asked.entry(holder).or_insert(now + REPLACE_AFTER);
-            schedule.set_unconfirmed(holder, now > due_at);
+            schedule.set_unconfirmed(holder, (now > due_at).then_some(now));
         }
     }
 

@@ -12,6 +12,7 @@
 mod commit;
 mod history;
 mod metrics;
+mod probes;
 mod stall_detector;
 mod watermark;
 
@@ -32,6 +33,7 @@ use self::metrics::Metrics;
 pub(crate) use self::stall_detector::RecentProgress;
 use self::stall_detector::{Gain, StallDetector};
 use crate::Cluster;
+use crate::cluster::outbox::Topic;
 use crate::jobs::stall_timer::StallTimer;
 use crate::objects::seal;
 
@@ -119,6 +121,7 @@ impl Join {
             cluster.outbox.order(worker, Order::Open(self.descriptor.clone()));
         }
         self.committer.forget(worker);
+        self.stalls.probes.forget(worker);
         self.drive(cluster, |schedule, view, out| schedule.adopt(worker, retained, view, out));
     }
 
@@ -134,6 +137,9 @@ impl Join {
         if self.committer.verification.is_advanced_by(worker, heartbeat, self.job, &cluster.outbox)
         {
             self.stalls.timer.note_progress(cluster);
+        }
+        if !heartbeat.advancing_questions.is_empty() {
+            self.schedule.note_reading(worker, cluster.fleet.now());
         }
         let Some(view) = cluster.view(self.job) else { return };
         self.schedule.hear(worker, heartbeat, view);
@@ -185,7 +191,7 @@ impl Join {
             // Reading a large result takes long, and each batch of it is progress.
             self.stalls.note_entry(Gain::Copy, cluster);
         }
-        self.schedule.set_unconfirmed(holder, false);
+        self.schedule.set_unconfirmed(holder, None);
         if missing.is_empty() {
             self.try_commit(cluster);
         }
@@ -199,6 +205,7 @@ impl Join {
     /// in object storage.
     pub fn close(&mut self, cluster: &mut Cluster) {
         self.history.finish(&self.schedule, &self.metrics, cluster);
+        cluster.outbox.cancel_questions(|topic| *topic == Topic::Probe(self.job));
         cluster.outbox.broadcast(Order::Close(self.job));
     }
 

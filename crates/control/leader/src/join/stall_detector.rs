@@ -6,7 +6,8 @@
 //! join that goes in circles still fails.
 //!
 //! A join that is known to lack the workers to finish gains nothing from work that they would have to
-//! complete. Only accepted segments and their copies put off its failure.
+//! complete. Only accepted segments and their copies put off its failure. The same holds if its workers
+//! are up, and [`Probes`] show that they could not store a segment twice.
 //!
 //! Each job has its own timer. Another job's progress restarts it only while a worker reports that
 //! this job is queued there, or while this job leaves the scratch space to the other.
@@ -20,6 +21,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Computation, Heartbeat, JobEvent};
 use lazyjoin_scheduler::Schedule;
 
+use super::probes::Probes;
 use super::watermark::{Rise, Stage, Watermarks};
 use crate::Cluster;
 use crate::jobs::stall_timer::StallTimer;
@@ -48,6 +50,7 @@ pub(crate) struct StallDetector {
     lacks_workers: bool,
     /// It runs while the join is sure not to finish with the live workers.
     doomed: Option<StallTimer>,
+    pub probes: Probes,
     /// When some work last rose in a way that is progress, or may yet turn out to be.
     pub risen_at: Option<Duration>,
     /// How many milestones the scheduler had reached at the last review. Each one, such as a
@@ -104,6 +107,7 @@ impl StallDetector {
             failed,
             lacks_workers: false,
             doomed: None,
+            probes: Probes::new(job, timer.started_at),
             risen_at,
             milestones: 0,
             queued_since,
@@ -120,6 +124,7 @@ impl StallDetector {
                 Gain::Totals => self.timer.note_progress(cluster),
                 Gain::Copy => {
                     self.doomed.iter_mut().for_each(|timer| timer.advance(cluster));
+                    self.probes.note_gain(cluster.fleet.now());
                     self.note_gain(cluster);
                 }
             }
@@ -164,17 +169,27 @@ impl StallDetector {
         if schedule.is_giving_way() {
             self.timer.advance(cluster);
         }
+        self.probes.ask(period, cluster);
         let Some(view) = cluster.view(self.job) else { return };
+        let can_deliver = schedule.has_all_inputs()
+            && view.roster.spreads(view.ledger.redundancy(), view.fleet.willing());
         self.lacks_workers = !view.roster.spreads(view.ledger.redundancy(), view.fleet.live())
             || !schedule.has_all_inputs();
         // A worker may be silent only because its heartbeats wait in the queue of a slow link.
         let workers = view.roster.iter().map(|(worker, _)| worker);
-        let present = workers.filter(|&worker| !view.fleet.seems_lost(worker));
-        if view.roster.spreads(view.ledger.redundancy(), present) && !schedule.needs_missing_input()
+        let present = Vec::from_iter(workers.filter(|&worker| !view.fleet.seems_lost(worker)));
+        if view.roster.spreads(view.ledger.redundancy(), present.iter().copied())
+            && !schedule.needs_missing_input()
+            && !self.probes.rule_out_segments(&present, view)
         {
             self.doomed = None;
         } else if self.doomed.is_none() {
             self.doomed.insert(self.timer).advance(cluster);
+        }
+        // Only a transfer can clear a worker of serving nobody, and the join has no other worker to use.
+        if !can_deliver {
+            let wait = self.timer.wait_max(self.risen_at, cluster) / 2;
+            cluster.fleet.forget_verdicts_older_than(wait);
         }
         if std::mem::replace(&mut self.milestones, schedule.milestones()) < self.milestones {
             self.note_gain(cluster);
@@ -184,6 +199,7 @@ impl StallDetector {
         if has_waited_in_vain || (self.timer.has_expired(cluster) && !is_promising) {
             let view = cluster.view(self.job).expect("it is running");
             let mut obstacles = schedule.obstacles(view);
+            obstacles.splice(..0, self.probes.obstacles(view));
             // A worker says nothing of object storage until its own retries have run out.
             let reads_objects =
                 view.tables.left.is_in_object_storage() || view.tables.right.is_in_object_storage();
@@ -228,6 +244,14 @@ impl StallDetector {
                 None => continue,
             };
             let rise = watermark.note(bytes, now);
+            // A worker that can store nothing more may still hand over the segments that it has.
+            if stage == Stage::Copy
+                && !self.lacks_workers
+                && rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX)
+                && cluster.view(job).is_some_and(|view| !self.probes.is_unable(worker, view))
+            {
+                self.doomed.iter_mut().for_each(|timer| timer.advance(cluster));
+            }
             self.note_rise(rise, worker, cluster);
         }
         // Work that keeps failing is also queued now and then, but only for moments.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::session::Flow;
 
-use super::{DOWN_AFTER, SUSPECTED_AFTER};
+use super::SUSPECTED_AFTER;
 use crate::ByWorker;
 
 #[derive(Clone, Debug, Default)]
@@ -61,9 +61,14 @@ impl Cuts {
     }
 
     /// Nobody asks much of a worker that serves nobody, so that verdict lapses by itself.
-    pub fn forget_senders(&mut self, now: Duration, is_absent: impl Fn(WorkerId) -> bool) {
+    pub fn forget_senders(
+        &mut self,
+        now: Duration,
+        age: Duration,
+        is_absent: impl Fn(WorkerId) -> bool,
+    ) {
         for (worker, wait) in self.senders.iter_mut() {
-            wait.take_if(|wait| is_absent(worker) || now - wait.last_at > DOWN_AFTER);
+            wait.take_if(|wait| is_absent(worker) || now - wait.last_at > age);
         }
     }
 

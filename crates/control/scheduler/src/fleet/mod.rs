@@ -101,7 +101,7 @@ impl Fleet {
             worker.heard_at = (worker.heard_at + held_up).min(now);
             worker.silent = now - worker.heard_at > SILENT_AFTER + interval * HEARTBEATS_MISSED;
         }
-        self.cuts.forget_senders(now, |worker| self.workers[worker].silent);
+        self.cuts.forget_senders(now, DOWN_AFTER, |worker| self.workers[worker].silent);
         self.resources.advance(now, self.round(), &Vec::from_iter(self.live()));
         for (id, worker) in self.workers.iter_mut() {
             let speed = |direction| self.resources.speed(id, direction);
@@ -115,7 +115,7 @@ impl Fleet {
         self.workers[worker] =
             Worker { capacity: Some(capacity), heard_at, received_at, ..Worker::default() };
         self.resources.connect(worker, rack);
-        self.cuts.forget_senders(self.now, |it| it == worker);
+        self.cuts.forget_senders(self.now, DOWN_AFTER, |it| it == worker);
     }
 
     pub fn disconnect(&mut self, worker: WorkerId) {
@@ -218,7 +218,7 @@ impl Fleet {
         self.workers[worker].draining || self.workers[worker].retiring
     }
 
-    pub(crate) fn are_all_threads_hung(&self, worker: WorkerId) -> bool {
+    pub fn are_all_threads_hung(&self, worker: WorkerId) -> bool {
         self.workers[worker].are_all_threads_hung
     }
 
@@ -241,6 +241,11 @@ impl Fleet {
     /// Whether it heartbeats, but delivers no data to anyone. What it joined would be of no use.
     pub(crate) fn serves_nobody(&self, worker: WorkerId) -> bool {
         self.cuts.serves_nobody(worker)
+    }
+
+    /// Lets the workers that serve nobody be tried again, once nobody has waited for them for so long.
+    pub fn forget_verdicts_older_than(&mut self, age: Duration) {
+        self.cuts.forget_senders(self.now, age, |_| false);
     }
 
     /// Whether data can be had from it.
@@ -329,7 +334,7 @@ impl Fleet {
             && self.workers.values.len() < LARGE_CLUSTER_WORKERS_MIN
     }
 
-    pub(crate) fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {
+    pub fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {
         self.cuts.may_be_cut(one, other)
     }
 

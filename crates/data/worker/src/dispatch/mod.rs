@@ -24,7 +24,6 @@ mod tasks;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{JobId, Traffic};

@@ -51,6 +51,13 @@ impl Draft {
         self.store.disk.watch(|| file.write_all_at(bytes, offset)).map_err(write_fault)
     }
 
+    /// Shows whether the disk takes a little more data.
+    pub fn probe(self) -> Result<(), Fault> {
+        self.write_at(0, &[1; 4096])?;
+        let (file, _) = self.open.as_ref().expect("a draft is open until it is committed");
+        self.store.disk.watch(|| file.sync_data()).map_err(write_fault)
+    }
+
     /// Returns once the segment would survive a power cut.
     pub fn commit(mut self, segment: SegmentId, stats: &FileStats) -> Result<(), Fault> {
         let (file, path) = self.open.as_ref().expect("a draft is open until it is committed");

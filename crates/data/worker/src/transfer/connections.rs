@@ -22,6 +22,7 @@ const IDLE_CONNECTIONS_MAX: usize = 1100;
 /// Silence is counted in these steps and not by the clock, so a worker that was itself
 /// paused does not blame its peers.
 const SILENCE_STEP: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Connections {
     security: Security,
@@ -113,6 +114,11 @@ impl Connections {
             first: Some(first),
             has_granted: false,
         })
+    }
+
+    /// Whether a new connection can be made to this data port.
+    pub async fn reaches(&self, address: &Address) -> bool {
+        self.security.connect_within(address, Purpose::Data, PROBE_TIMEOUT).await.is_ok()
     }
 
     /// Applies the bandwidth cap. Every data connection gets it, whichever end dialled. The session
