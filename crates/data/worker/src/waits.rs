@@ -261,8 +261,12 @@ mod tests {
     async fn to_wait_for_a_thread_is_a_step_only_while_other_work_advances() {
         let (pool, watch) = (Pool::new("test", 1, 0), InputWatch::default());
         let (open, ahead) = hung_work(&pool, Duration::MAX).await;
-        let terms =
-            Yielding { pool, lane: Lane::InOrder, wait_min: Duration::MAX, watch: watch.clone() };
+        let terms = Yielding {
+            pool: pool.clone(),
+            lane: Lane::InOrder,
+            wait_min: Duration::MAX,
+            watch: watch.clone(),
+        };
         let behind = terms.run(|_| Ok(()));
         assert_eq!([true, false, true].map(|it| watch.take_steps_with_waits(it)), [1, 1, 2]);
         assert!(!watch.take_advance());

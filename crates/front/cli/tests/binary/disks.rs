@@ -79,7 +79,11 @@ fn a_join_that_must_spill_names_full_disks_and_is_exact_once_enough_have_room() 
     let join = format!("join scans parcels --on {} --into out", data.key);
 
     set_health(&cluster, cluster.workers(), Health::Full);
-    shell.fails(&format!("{join} --stall-timeout 20s"), 1, &["the disk is full"]);
+    shell.fails(
+        &format!("{join} --stall-timeout 20s"),
+        1,
+        &["the disk is full", "cannot write a file"],
+    );
 
     set_health(&cluster, [0, 1].map(Node::Worker), Health::Sound);
     let summary = shell.json(&join);

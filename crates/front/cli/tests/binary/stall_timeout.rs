@@ -17,9 +17,18 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Starts a join on workers that `throttle.c` makes `slow` or `hung`. Each table is one row group,
 /// so it is one split, and every row has the same `key`.
 fn join_throttled(throttle: &str, key: Option<i64>, rows: [usize; 2]) -> (Cluster, Shell, Running) {
+    join_throttled_on(spec(2), throttle, key, rows)
+}
+
+fn join_throttled_on(
+    spec: ClusterSpec,
+    throttle: &str,
+    key: Option<i64>,
+    rows: [usize; 2],
+) -> (Cluster, Shell, Running) {
     let shell = Shell::empty();
     let env = shell.preload(include_str!("throttle.c"), "THROTTLE");
-    let cluster = Cluster::start(ClusterSpec { env, ..spec(2) }).unwrap();
+    let cluster = Cluster::start(ClusterSpec { env, ..spec }).unwrap();
 
     let shell = shell.on(&cluster);
     for (table, rows) in ["scans", "parcels"].into_iter().zip(rows) {
@@ -53,6 +62,21 @@ fn one_scan_may_outlast_the_stall_timeout() {
 #[test]
 fn one_join_may_outlast_the_stall_timeout() {
     outlasts_its_stall_timeout(Some(1), [6000, 6000]);
+}
+
+#[test]
+fn an_attach_waits_for_a_thread_behind_a_scan_that_advances() {
+    let spec = ClusterSpec { threads: 1, ..spec(2) };
+    let (cluster, shell, mut join) = join_throttled_on(spec, "slow", None, [40_000_000, 10]);
+    (0..2).for_each(|worker| samples::write_tables(&cluster.input_dir(worker)));
+    join.until(|join| join.stderr().contains('%'));
+    let attach =
+        shell.spawn(&format!("attach t scans --stall-timeout {}s", STALL_TIMEOUT.as_secs()));
+    let began = Instant::now();
+    join.until(|_| began.elapsed() > STALL_TIMEOUT * 2);
+    fs::remove_file(shell.path("slow")).unwrap();
+    attach.exits(0);
+    join.exits(0);
 }
 
 #[test]
