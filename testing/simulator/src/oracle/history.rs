@@ -87,6 +87,7 @@ pub struct History {
     /// The range is part of the key because the tasks that share a hot partition each need the same
     /// rows.
     sent: BTreeMap<(JobId, SplitId, Sides<Span>), Vec<bool>>,
+    scanned: BTreeSet<(JobId, SplitId)>,
     joined: BTreeSet<RowSetId>,
     copied: BTreeSet<RowSetId>,
     /// The most steps that any attempt at each scan and join has taken.
@@ -98,7 +99,7 @@ pub struct History {
     pub(super) job_active_at: BTreeMap<JobId, Duration>,
     /// The most cells that each join's ledger has ever covered.
     covered_max: BTreeMap<JobId, u128>,
-    /// When any ledger last changed.
+    /// When any ledger last changed, or would have but for an earlier scan that was lost.
     entered_at: Duration,
     /// By job name: the log index at which the job ended.
     pub(super) ended: BTreeMap<String, Timed<u64>>,
@@ -146,6 +147,15 @@ impl History {
         *highest = index.max(*highest);
     }
 
+    /// The first scan of a split is an entry in the ledger. One that makes up for a disturbance is
+    /// the same work, and adds no entry, so it counts here, once.
+    pub fn record_scanned(&mut self, job: JobId, split: SplitId, now: Duration) {
+        if self.scanned.insert((job, split)) {
+            self.job_active_at.insert(job, now);
+            self.entered_at = now;
+        }
+    }
+
     pub fn record_joined(&mut self, content: &Content, now: Duration) {
         if let Some(origin) =
             content.origin.as_ref().filter(|it| self.joined.insert(it.row_set_id()))
@@ -178,7 +188,7 @@ impl History {
     /// progress.
     pub fn record_disturbance(&mut self, now: Duration) {
         self.disturbed_at = now;
-        (self.sent, self.joined, self.copied, self.computed) = Default::default();
+        (self.sent, self.scanned, self.joined, self.copied, self.computed) = Default::default();
     }
 
     /// Returns whether any of these cells is being sent for the first time.

@@ -447,7 +447,10 @@ impl Process {
     fn finish(&mut self, kind: ActivityKind, hardware: &mut Hardware, env: &mut Environment) {
         let event = match kind {
             ActivityKind::Scan(job, scan) => match self.scan(job, &scan, hardware, env) {
-                Ok(scanned) => Event::Job(job, JobEvent::Scanned(scanned)),
+                Ok(scanned) => {
+                    env.history.record_scanned(job, scan.split, env.now);
+                    Event::Job(job, JobEvent::Scanned(scanned))
+                }
                 Err(fault) => {
                     env.count(format!("path: a scan failed: {}", variant(&fault)));
                     let (split, pass) = (scan.split, self.jobs[&job].pass);
