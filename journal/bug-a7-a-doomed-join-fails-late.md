@@ -29,13 +29,45 @@ A join used to outlast a long outage of a worker that it needs, if it happened t
 Two workers were paused in turn for 7 s, under a stall timeout of 12 s. One of 19 such runs failed, and named the first worker as not heard from. Its logs were not kept, so we do not know why that worker stayed
 silent after its pause. Since then, a silent worker whose peers still get bytes from it does not count as absent.
 
+## Full disks, hung workers and cuts
+
+A worker whose disk is full is live, so the second timer did not run. With the second of two disks full, a join failed after 422 s on a stall timeout of 20 s.
+The leader learned of the fault only when work failed there, and of its end only when work succeeded. Either could take longer than the stall timeout.
+
+Now it asks (`leader/src/join/probes.rs`). Whenever a join has had no segment accepted for a fifth of its stall timeout, each worker writes and syncs 4 KiB. One that seems cut
+from every possible partner, of up to 16, also dials them. A worker that finds something wrong is asked again every second. The second timer runs while the answers leave no two
+workers that could store a segment. A worker all of whose threads hang counts as unable too. A copy that is on its way to a sound worker restarts the timer, since it may be the last.
+
+That join now fails 24 s after the disk has filled. Seeds 703020377, 803009146 and 1003019079 pass. These tests fail without the fix:
+`a_join_whose_second_disk_is_full_fails_after_one_stall_timeout`, `a_join_whose_two_workers_are_cut_fails_one_stall_timeout_after_a_transfer_has_shown_that`, and, on real workers,
+`a_join_that_must_spill_names_full_disks_and_is_exact_once_enough_have_room`. The other side is guarded by `a_join_outlasts_a_disk_that_is_full_for_less_than_its_stall_timeout` and
+`a_full_disk_may_take_longer_than_the_stall_timeout_to_hand_over_the_last_segment`. The real worker's dialling has no test.
+
+It costs a new question in the protocol, and a small synced write on each worker five times in a stall timeout during a long scan. A disk that the join needs must now
+get room within `--stall-timeout`, even if the join had other work for longer.
+
+## Thirty stall timeouts for a silent worker
+
+A worker that took no step and reported no fault was given 30 stall timeouts in an attach, 5 in a listing and 10 in a merge, in case it was waiting for a thread.
+Now the worker says so: a question that waits for a thread, or for the memory of uploads, takes a step in each heartbeat in which other work there has advanced (`worker/src/waits.rs`).
+Each part of a long answer is a step too, as is the trial of a suspect file. The three multiples are gone, and so is the heartbeat's list of silent questions, which changes the protocol.
+
+`an_attach_waits_for_an_input_that_answers_and_leaves_out_a_hung_one_only_if_it_has_copies` demanded patience for a worker that said nothing at all. It now demands it for one that takes steps,
+and a failure for one that does not. `an_attach_waits_for_a_thread_behind_a_scan_that_advances` guards the wait on real workers.
+The cost is that work which shows no steps, such as a library's decoding of one large file of a table's log, must end within one stall timeout.
+
 ## What is still open
 
-A worker whose disk is full or failing is live, and the leader learns that it has recovered only when some work succeeds there. That work may take longer than the stall timeout, so to count the worker as absent
-would fail joins that can finish. Such a join still does what it can first, and each piece of that work counts at most four times. The same holds if every cell of a lost split is with a task that has yet to fetch it.
-`a_join_whose_second_disk_is_full_fails_after_one_stall_timeout` is expected to fail: that join fails after 422 s, on a stall timeout of 20 s. Seed 803009146, with two full disks of three, fails too late for the oracle.
+A join still does what it can first, with each piece of that work counted at most four times, in these cases:
+
+- No peer can reach the only holder of a file, while two other workers can reach each other. `a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout` is expected to fail: that join fails after 188 s.
+- A disk takes 4 KiB, but no segment.
+- The result goes to object storage, where a disk may be full only until an upload has ended.
+- Every cell of a lost split is with a task that has yet to fetch it.
 
 ## The attempt to break it
 
 Another engineer only read the change, and looked for a join that could finish and that the second timer fails. The timer is dropped as soon as the workers are back,
 so short outages do not add up, and a new leader starts it afresh. No attack was run on real processes.
+
+No attempt has yet been made on the probes, or on the steps of waiting questions.

@@ -41,6 +41,20 @@ The script `three-joins-share-short-scratch` had met its bound on time only beca
 Each transfer in a heartbeat carries a count of bytes, which changes the protocol. A join whose long piece of work is lost again and again, on workers that report no fault, fails up to three of those attempts later than before.
 The guarantees used to say that bytes which are sent again are never progress. With a stall timeout under a minute, work is moved sooner, and may be done twice for nothing.
 
+## Two more causes
+
+Both were found by seeds that the review below left open.
+
+| A healthy join was failed because | The fix | The script |
+|---|---|---|
+| The only holder of a segment sent heartbeats but heard nothing, so it never confirmed its copy. It counted as live, so the segment was not joined again (603023231). | A holder that is overdue, and has read nothing for 15 s or a quarter of the stall timeout, counts as gone. | `only-holder-hears-nothing` |
+| After a cut between its only two workers, each was taken to serve nobody. No transfer was tried for 10 s, and only a transfer could have cleared them (3025548). | While a join stands still and has too few other workers, that verdict lapses after an eighth of the stall timeout. | `cut-heals-while-both-workers-are-shunned` |
+
+Each script fails without its fix. The cost is that such a holder's segments may be joined again for nothing. No attempt has yet been made to break these two fixes.
+
+One check of the oracle was corrected (803008268). It took a ledger that does not change for a join that does not advance, unless some host had been slowed. But a split that is scanned again after a power loss
+adds no entry, since its totals are known. One such scan of each split, after each disturbance, now counts as its first scan did.
+
 ## The attempt to break it
 
 An independent review ran joins on links of 1 Mbit/s through the real binary, with stall timeouts of 6 to 12 s. Four failovers, six restarts of workers, five pauses of 7 s and six joins at once failed none.
@@ -71,14 +85,10 @@ The reworded guarantee lets lost work count four times, which F1 demands. It set
 | 1003004693 | The modelled worker reported no queue at the instant between two tasks, where the real one does. | It calls the real worker's function. |
 
 **Seeds that still fail.** The review ran over 160,000 fresh seeds of all seven families while it made these changes, so only the last of them ran on the final engine.
-The one broken promise of safety was that of seed 503003334 above. These were read only as far as the table says.
+The one broken promise of safety was that of seed 503003334 above. Six of the thirteen that failed [now pass](#two-more-causes), and these are left.
 
 | Seeds | What happens |
 |---|---|
-| 703020377, 803009146, 1003019079 | A join that is doomed by a full disk, or by a lasting cut between its only two workers, fails too late. That is the open part of A7. |
-| 603023231 | After a failover, a join waits for a worker that hears nothing, until its stall timeout of 11 s ends. This may be a fault of the engine. |
-| 3025548 | A cut between two workers heals, and no copy passes in the 6 s that are left of the stall timeout. The oracle allows 5 s to recover. |
 | 403012122, 803010219, 803017453 | A job fails while it lacks witnesses, or while one of its two machines is retiring. The oracle seems to overlook those lacks. |
 | 803000648 | `--placement even` on a slow disk is in its seventh pass at the cap of 1,500 s. That is the open part of A8. |
-| 803002259, 803003547, 803007859 | A retirement that shares slow links with joins or repairs takes longer than its own bytes would need. |
-| 803008268 | Scanning again after a power loss takes over a minute on slow disks, and the oracle does not count it as progress. |
+| 803002259, 803003547, 803007859 | A retirement that shares slow links with joins or repairs takes longer than its own bytes would need. In two, every copy must go to one worker behind a slow link, and in the third the copy shares a slow uplink with a shuffle. The oracle assumes that a retirement has its links to itself. |

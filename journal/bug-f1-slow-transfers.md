@@ -25,7 +25,7 @@ failed after 30, 5 and 10 stall timeouts however much they read, and the check b
   carries which request. So a connection vouches for a request only until it has sent twice that request's size, and a silent request still ends.
 - **Steps.** Every call of the storage crate raises its caller's steps as bytes or names move (`storage/steps.rs`). So do a wait for `--bandwidth` and a scan's download.
 - **Questions.** A heartbeat has the steps of each open question, and a rise restarts the job's timer (`leader/jobs/answering.rs`). The multiples
-  of 30, 5 and 10 now run from the last step. They remain for a worker that takes no step and reports no fault, as when it waits for a thread.
+  of 30, 5 and 10 [are gone](bug-a7-a-doomed-join-fails-late.md#thirty-stall-timeouts-for-a-silent-worker).
 - **Clients** watch the bytes on the socket (`client/silence.rs`), and wait their whole stall timeout from the last one. They give up only after a round of the holders
   that ended later than that. Only the first try at a holder still limits each piece to 5 s, so that a crawling holder gives way to a healthy one.
 - Work that is done again counts three more times, and then only beyond its furthest point (`model/effort.rs`). So a transfer that always breaks still fails.

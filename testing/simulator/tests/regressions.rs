@@ -91,7 +91,8 @@ fn a_full_disk_may_take_longer_than_the_stall_timeout_to_hand_over_the_last_segm
 fn a_join_whose_two_workers_are_cut_fails_one_stall_timeout_after_a_transfer_has_shown_that() {
     let report = run_script(&timed("only-two-workers-are-cut"), true).unwrap();
     assert_eq!(report.violation, None);
-    let [tried_at, failed_at] = [" Copy {", "LOG Fail"].map(|word| {
+    // Nothing needs to cross the cut until a split of the big table has been scanned.
+    let [tried_at, failed_at] = ["Totals(SplitId { side: Left", "LOG Fail"].map(|word| {
         let line = report.trace.iter().find(|line| line.contains(word)).unwrap();
         line.split_whitespace().next().unwrap().parse::<f64>().unwrap()
     });
