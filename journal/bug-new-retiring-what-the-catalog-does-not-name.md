@@ -19,7 +19,7 @@ A retirement looked only at the files for which the catalog named the worker, an
 
 ## The tests
 
-`a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_has`, `a_worker_that_lists_nothing_retires_only_by_force_while_a_file_has_no_copy` and `files_that_come_back_under_running_workers_count_again`.
+`a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_has`, `a_worker_that_lists_nothing_retires_only_by_force_while_a_file_has_no_copy` and `files_that_come_back_under_a_running_worker_count_again`.
 
 ## What it cost
 

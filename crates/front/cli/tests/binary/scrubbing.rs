@@ -108,22 +108,26 @@ fn copies_that_stay_unreadable_are_given_up_and_count_again_once_the_disk_recove
 }
 
 #[test]
-fn files_that_come_back_under_running_workers_count_again() {
+fn files_that_come_back_under_a_running_worker_count_again() {
     let (cluster, shell) = start("1s");
-    let stores = Vec::from_iter(cluster.workers().map(|it| cluster.data_dir(it).join("store")));
-    let files = Vec::from_iter(stores.iter().flat_map(|it| parquet_files(it)));
+    let files = parquet_files(&store(&cluster));
     let unavailable = || {
         let tables = shell.json("tables");
         let tables = tables["tables"].as_array().unwrap().iter();
         tables.map(|it| it["files_unavailable"].as_u64().unwrap() as usize).sum::<usize>()
     };
-    cluster.workers().for_each(|it| cluster.pause(it));
+    // A new leader has no listings left to ask for, and with one worker it begins no repair.
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    cluster.coordinators().for_each(|node| cluster.start_node(node).unwrap());
+    cluster.wait_until_up().unwrap();
+    cluster.workers().for_each(|node| cluster.kill(node));
     files.iter().for_each(|it| fs::rename(it, it.with_extension("away")).unwrap());
-    cluster.workers().for_each(|it| cluster.resume(it));
+    cluster.start_node(VICTIM).unwrap();
     let struck = |node| cluster.log(node).matches("a copy is missing or damaged").count();
     wait_until(|| cluster.coordinators().map(struck).sum::<usize>() >= files.len());
-    wait_until(|| unavailable() == files.len() / 2);
+    wait_until(|| unavailable() == files.len());
+
     files.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
     wait_until(|| unavailable() == 0);
-    shell.join_and_check();
+    shell.ok("export scans exported");
 }
