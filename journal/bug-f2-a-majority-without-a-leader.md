@@ -67,3 +67,5 @@ It changed two things.
 - A coordinator that heard a minority lent its log though one of them knew of a later mark, which the borrower might not hear. It no longer does. This matters only beyond the faults that the guarantees allow.
 
 `a_follower_is_a_successor_only_while_it_could_be_elected` is as strict as it first was. It passed ten runs of ten, and fails if the leader ignores whether a follower could be elected.
+
+A later review read the check on loans and the new way to end an era, and found no loss in either: a node that leaves its era is in the same state as one that restarts. It cut no links, so it ran neither.

@@ -47,3 +47,5 @@ An independent review read the retirement's code and ran it on slow disks. It fo
 
 With these fixes, the outside audit played its five rounds of retirement, `damaged_files` and `mangled_disks` for three minutes on each of the seeds 7111 to 7120. It found no violation in 59 retirements
 and 4,153 committed jobs. The round `unnoticed_damage`, which waits a quarter of an hour for the scrub, was not played.
+
+A later review attacked the first of those two fixes, and [broke it](bug-new-retiring-what-the-catalog-does-not-name.md) with a worker that was down during a recovery, and with one whose store was away for a moment.

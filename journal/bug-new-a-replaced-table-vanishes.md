@@ -20,7 +20,10 @@ The round still goes on if every keeper fails or falls silent, since replacing a
 
 ## The tests
 
-`no_worker_records_a_replacement_before_the_new_manifest_is_stored`, among the leader's scripted tests.
+`no_worker_records_a_replacement_before_the_new_manifest_is_stored`, among the leader's scripted tests. With the fix, the experiment above lost the table in none of 12 tries.
+
+Four random runs of four minutes then replaced tables from four clients at once, and killed every node 150 times in all. After each time, all coordinators' disks were emptied, or one disk was old, cloned from
+another node or damaged, or two had changed places, or nothing more happened. Every table came back whole, and in a version no older than its last confirmed one.
 
 ## What it cost
 
