@@ -214,10 +214,10 @@ def was_publishing(history, job, cancel):
 
 
 def has_a_reason(history, request):
-    """Whether a request failed for a reason other than faults. `one_order` and `outcomes` check that those reasons are true."""
+    """Whether a request failed for a reason other than faults. `one_order`, `outcomes` and `errands` check that those reasons are true."""
     if request.error_kind in ("table_exists", "no_such_table", "no_such_job") or request.reply.get("state") == "committed":
         return True
-    if request.bad_filter and request.code == 2:
+    if (request.bad_filter or request.promise) and request.code == 2:
         return True
     if request.error_kind == "forestalled" and request.replace:
         return any(not change.request.replace and change.begin < request.end and change.end > history.failed_since(request) for change in history.changes(request.table))
@@ -312,6 +312,19 @@ def expectations(history, judged):
             judged["requests with a known answer"] += 1
             if request.code not in request.expected[1]:
                 yield Violation(request.expected[0], f"A command should have exited with one of {request.expected[1]}.", [request])
+
+
+def errands(history, judged):
+    """An errand knows which requests are to be refused, and what it should find. `completion` judges its other failures."""
+    for request in history.requests:
+        if request.promise and request.code in (0, 2):
+            judged["requests with a known answer"] += 1
+            if request.code != (2 if request.refused else 0):
+                yield Violation(request.promise, "A command should have been refused." if request.refused else "A sound command was refused.", [request])
+    for claim in history.events["claim"]:
+        judged["claims of errands"] += 1
+        if claim.found != claim.truth:
+            yield Violation(claim.promise, f"This is not as it should be: {claim.what}.", [claim])
 
 
 def summaries(history, judged):
@@ -460,7 +473,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, summaries, recoveries, lake, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, retirements, replacements, nodes]
 
 
 def check(history):

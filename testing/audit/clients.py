@@ -65,8 +65,9 @@ class Client:
         """Returns the exit code and the JSON. `look` adds what a reader received to the record.
 
         `through` names the coordinators to ask, and `keys` the folder to ask with. `expected` is a promise and the exit codes that keep it.
+        The request of an `errand` gets a command of another name, since the history does not follow those tables.
         """
-        command, is_stream = "dry run" if "--dry-run" in words else words[0], words[0] == "cat"
+        command, is_stream = "dry run" if "--dry-run" in words else words[0] + " in an errand" * ("errand" in meaning), words[0] == "cat"
         coordinators = list(meaning.get("through") or self.cluster.coordinators)
         line = self.record.add("ask", client=self.name, command=command, words=words, **meaning)
         if command in ("load", "attach", "join"):

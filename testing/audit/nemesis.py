@@ -18,6 +18,7 @@ from pathlib import Path
 from clients import TABLES, Client
 from cluster import PORT, shell
 from data import LAKE_TABLES, ROWS_AT_MOST
+from errands import ERRANDS, Errand
 
 ROUNDS = {}
 DAMAGES = ["delete", "truncate", "flip bits"]
@@ -735,6 +736,45 @@ class Nemesis:
     def slow_links(self):
         with self.slowed(self.some(self.workers, 2)):
             self.hold(long=0.5)
+
+    @a_round(1)
+    def pauses_in_a_slow_join(self):
+        """Workers stop for about as long as it takes to be declared down, while their links are full."""
+        with self.slowed(self.some(self.workers, len(self.workers))):
+            for _ in range(3):
+                time.sleep(self.rng.uniform(1, 4))
+                with self.paused(self.some(self.workers, self.rng.choice([1, 3, len(self.workers)]))):
+                    time.sleep(self.rng.choice([7, self.rng.uniform(3, 11)]))
+
+    @a_round(1)
+    def lost_input(self):
+        """Both holders of an attached file are down, so a join of it must fail and say what to bring back."""
+        holders = self.rng.sample(self.workers, 2)
+        if self.operator.write("attach", "depots10", holders=[holders]) == 0:
+            with self.killed(holders):
+                words = ["join", "depots10", "scans0", "--on", ",".join(self.settings["keys"]), "--into", "joined10", *self.operator.patience]
+                error = self.operator.ask(words, errand="lost input", expected=("P39", [1]))[1].get("error", "")
+            names = [*map(self.cluster.address, holders), self.load.attached["depots10"][-1]]
+            self.record.add("claim", promise="P40", what=f"whether this names a file or a holder: {error}", found=any(name in error for name in names), truth=True)
+        self.operator.ask(["drop", "depots10"], table="depots10")
+
+    @a_round(1)
+    def errands(self):
+        """Every errand is run three times, while one worker and a minority of the coordinators are struck again and again."""
+        doomed = self.rng.choice(self.workers)
+        spared = [worker for worker in self.workers if worker != doomed]
+        with ThreadPoolExecutor(3) as pool:
+            runs = [pool.submit(Errand(self.load, spared).run, story) for story in self.rng.sample(ERRANDS * 3, 3 * len(ERRANDS))]
+            while not all(run.done() for run in runs):
+                self.find_leader()
+                coordinators = self.minority()
+                for _ in range(3):
+                    self.await_commit(doomed)
+                    with self.any_fault([doomed]), self.any_fault(coordinators, may_destroy=False) if self.rng.random() < 0.4 else ExitStack():
+                        time.sleep(self.rng.uniform(0, 4))
+                time.sleep(6)  # Another minority may be struck only once this one is of use again.
+        for run in runs:
+            run.result()
 
     @a_round(1)
     def dying_clients(self):

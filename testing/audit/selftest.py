@@ -227,6 +227,12 @@ STORIES = {
     "P37 P43 a replacement conflicts with nothing": lambda s: s.join("e", RESULT, **DELTA, **CONFLICT),
     "P128 a job commits twice": lambda s: s.join("d", RESULT, **DELTA).look(("d", RESULT), ("d", RESULT)),
     "P133 a snapshot has other rows": lambda s: s.join("d", RESULT, table="iceberg0").look(("d", NEW_RESULT), table="iceberg0"),
+    "P111 an errand finds other rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 1}, truth={"rows": 2}),
+    "an errand finds the true rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 2}, truth={"rows": 2}),
+    "P9 an errand's bad request is accepted": lambda s: s.ask("join in an errand", {"state": "committed"}, promise="P9", refused=True),
+    "an errand's bad request is refused": lambda s: s.ask("join in an errand", None, code=2, error="usage", promise="P9", refused=True),
+    "P80 an errand's table is gone": lambda s: s.ask("cat in an errand", None, code=2, error="no_such_table", promise="P80"),
+    "P37 an errand's request fails": lambda s: s.ask("join in an errand", None, code=1, error="stuck", promise="P80"),
     "P142 a revoked key is accepted": lambda s: s.ask("jobs", {"jobs": []}, expected=["P142", [2]]),
     "a revoked key is refused": lambda s: s.ask("jobs", None, code=2, error="revoked", expected=["P142", [2]]),
 }
