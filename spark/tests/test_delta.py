@@ -90,5 +90,13 @@ def test_spark_writes_a_table_with_a_constraint_and_enforces_it(spark):
     assert spark.table("checked").count() == 0
 
 
+def test_spark_writes_a_table_with_a_member_that_is_not_null(spark):
+    spark.sql("""CREATE TABLE members (
+                   details struct<grams: bigint NOT NULL, tags: array<string>>) USING delta""")
+    with pytest.raises(Exception, match="NOT NULL constraint"):
+        spark.sql(f"INSERT INTO members SELECT details FROM {JOIN}")
+    assert spark.table("members").count() == 0
+
+
 def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "delta", "stored")

@@ -34,6 +34,11 @@ def test_create_table_as_commits_lazyjoins_own_files(spark, clause):
     assert writers(spark, f"{table}_on") == {"lazyjoin"}
 
 
+def test_a_column_with_the_physical_name_of_another_table_is_stored_under_its_own(spark):
+    frame = spark.sql(SELECT).withMetadata("city", {"delta.columnMapping.physicalName": "col-1"})
+    assert check_write(spark, frame.write.saveAsTable, "renamed") == WRITTEN
+
+
 def test_a_data_frame_is_written_in_sparks_save_modes(spark, tmp_path):
     frame, folder = spark.sql(SELECT), tmp_path / "été"
     rows = frame.count()

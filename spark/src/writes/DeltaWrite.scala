@@ -1,7 +1,7 @@
 package io.lazyjoin.spark.writes
 
 import io.lazyjoin.spark.execution.JoinMetrics
-import io.lazyjoin.spark.tables.Credentials
+import io.lazyjoin.spark.tables.{Credentials, StoredAs}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
@@ -9,7 +9,7 @@ import org.apache.spark.sql.delta._
 import org.apache.spark.sql.delta.actions.{Action, AddFile}
 import org.apache.spark.sql.delta.commands.{WriteIntoDelta, WriteIntoDeltaLike}
 import org.apache.spark.sql.delta.commands.DMLUtils.TaggedCommitData
-import org.apache.spark.sql.delta.constraints.Constraints
+import org.apache.spark.sql.delta.constraints.{Constraint, Constraints}
 import org.apache.spark.sql.delta.skipping.clustering.temp.ClusterBySpec
 import org.apache.spark.sql.types.{DataType, StructType, TimestampType}
 
@@ -119,12 +119,23 @@ private object DeltaWrite {
   /** The layout enforces `NOT NULL`. Any other constraint or computed column needs Spark. */
   private def takesPlainFiles(txn: OptimisticTransaction, session: SparkSession): Boolean =
     txn.protocol.writerFeatureNames.subsetOf(KnownFeatures) &&
-      Constraints.getAll(txn.metadata, session).forall(_.isInstanceOf[Constraints.NotNull]) &&
+      Constraints.getAll(txn.metadata, session).forall(isEnforcedByLayout) &&
+      !hasUnusedPhysicalNames(txn) &&
       !ColumnWithDefaultExprUtils.tableHasDefaultExpr(
         txn.protocol,
         txn.metadata,
         nullAsDefault = false) &&
       !txn.metadata.partitionSchema.exists(it => Layout.isUnfitForPartition(it.dataType))
+
+  /** Delta also refuses a null struct if a member is `NOT NULL`, which the layout would allow. */
+  private def isEnforcedByLayout(constraint: Constraint): Boolean = constraint match {
+    case Constraints.NotNull(column) => column.size == 1
+    case _ => false
+  }
+
+  /** The layout would store the columns under those names, where Delta does not look for them. */
+  private def hasUnusedPhysicalNames(txn: OptimisticTransaction): Boolean =
+    txn.metadata.columnMappingMode == NoMapping && txn.metadata.schema.json.contains(StoredAs.Name)
 
   /** Delta reads a timestamp with no zone in the reader's own, and an empty string as null. */
   private def partitionValue(text: Option[String], dataType: DataType): String =

@@ -4,7 +4,7 @@ import java.util.UUID
 
 import io.lazyjoin.spark.execution.LazyJoinExec
 import io.lazyjoin.spark.planner.StaysInSpark
-import io.lazyjoin.spark.tables.{Credentials, FileList}
+import io.lazyjoin.spark.tables.{Credentials, FileList, StoredAs}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LocalRelation
 import org.apache.spark.sql.connector.write.WriterCommitMessage
 import org.apache.spark.sql.execution.{LeafExecNode, QueryExecution, SparkPlan}
 import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils
 import org.apache.spark.sql.lazyjoin.SparkInternals
 import org.apache.spark.sql.types.{StructField, StructType}
 
@@ -46,7 +47,13 @@ case class ParquetWriteExec(child: SparkPlan)(write: WriteFiles, join: WrittenJo
     val job = spec.description
     val hidden = new Path(job.path, s"_lazyjoin-${UUID.randomUUID()}")
     val fs = hidden.getFileSystem(job.serializableHadoopConf.value)
-    val columns = job.allColumns.map(it => StructField(it.name, it.dataType, true, it.metadata))
+    // A column may still have the physical name of a table that it came from. Spark ignores that.
+    val columns = job.allColumns.map { column =>
+      StoredAs.annotate(StructField(column.name, column.dataType, true, column.metadata)) { it =>
+        val id = Option.when(ParquetUtils.hasFieldId(it))(ParquetUtils.getFieldId(it).toLong)
+        StoredAs(it.name, id)
+      }
+    }
     val partitionBy = job.partitionColumns.map(it => PartitionField(it.name, Seq(it.name)))
     val layout =
       Layout(StructType(columns), columns.map(_.name), partitionBy, storesPartitionColumns = false)
