@@ -131,7 +131,11 @@ pub(crate) fn value(field: &Field, text: &str) -> Option<Column> {
         }
         DataType::Int64 => values.words.push(text.parse::<i64>().ok()? as u64),
         DataType::Date32 => values.words.push(ValueType::Date.number(text)? as u64),
-        DataType::Timestamp(..) => values.words.push(ValueType::Timestamp.number(text)? as u64),
+        DataType::Timestamp(..) => {
+            // A Delta log keeps the old values of a column that was widened from a date.
+            let midnight = || ValueType::Date.number(text)?.checked_mul(86_400_000_000);
+            values.words.push(ValueType::Timestamp.number(text).or_else(midnight)? as u64);
+        }
         DataType::Boolean => values.words.push(text.to_lowercase().parse::<bool>().ok()?.into()),
         DataType::Float32 => values.words.push(text.parse::<f32>().ok()?.to_bits() as i32 as u64),
         DataType::Float64 => values.words.push(text.parse::<f64>().ok()?.to_bits()),

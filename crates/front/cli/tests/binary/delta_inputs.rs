@@ -42,6 +42,17 @@ def commit(name, change, **options):
 commit("t/uncounted", lambda it: it.get("add", {}).pop("stats", None), partition_by=["day"])
 expect("t/uncounted")
 
+# Spark leaves the partition values as they are when it widens a date.
+def widen(action):
+    if "protocol" in action:
+        features = ["timestampNtz", "typeWidening"]
+        action["protocol"] = dict(minReaderVersion=3, minWriterVersion=7, readerFeatures=features, writerFeatures=features)
+    if "metaData" in action:
+        action["metaData"]["schemaString"] = action["metaData"]["schemaString"].replace('"date"', '"timestamp_ntz"')
+commit("t/widened-day", widen, partition_by=["day"])
+days = rows(range(3))
+pq.write_table(days.set_column(1, "day", days["day"].cast(pa.timestamp("us"))), "t/widened-day.parquet")
+
 # No writer at hand puts a deletion vector into the log itself, so one of Spark's is moved there.
 def z85(data):
     digits = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$\x23"
@@ -103,9 +114,14 @@ fn every_table_has_the_rows_that_its_writer_reads() {
     let Lake { shell, s3: _s3 } = with_tables(Lake::alone());
     let by_spark =
         ["deleted", "deleted@v2", "mapped-by-name", "mapped-by-id", "widened", "partitioned"];
-    for name in
-        by_spark.into_iter().chain(["history", "history@v1", "cleaned", "uncounted", "inline"])
-    {
+    for name in by_spark.into_iter().chain([
+        "history",
+        "history@v1",
+        "cleaned",
+        "uncounted",
+        "inline",
+        "widened-day",
+    ]) {
         for place in ["t", "s3://lake/t"] {
             shell.ok(&copy(&format!("{place}/{name}")));
             shell.check_sql("out", &expected(name));
