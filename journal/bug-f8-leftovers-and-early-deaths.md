@@ -32,5 +32,21 @@ The second bug had been fixed after 0.1: the history starts with the workers tha
 
 An independent review read `--delete-leftovers` against running jobs, absent workers and unreadable manifests, and found no way to have it delete a table. No existing test was changed.
 
-One leak stays, as a known issue: the unpublished data files in object storage of a job that ran while the quorum was formed again. [L3](bug-l3-forgotten-commits-deleted.md) says why.
-`a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3` is expected to fail.
+It left one leak: the unpublished data files in object storage of a job that ran while the quorum was formed again. [L3](bug-l3-forgotten-commits-deleted.md) says why they stayed.
+
+## Files in object storage
+
+The catalog may have forgotten a commit of such a job, but the store has forgotten nothing. So when the job ends, a worker lists its folder and then asks the table (`storage/output/unnamed.rs`).
+
+- **Delta** keeps a receipt for good. With none, the job has never committed. With one, the files of that version are kept, provided that they are as many as the receipt says.
+- **Iceberg** may have lost its history, so every file that any remaining snapshot names is kept. A table whose data folder is not the job's proves nothing. This assumes, as `remove_orphan_files` does, that no two tables share a location.
+- **Unless the table has the job's commit,** a write that the catalog has forgotten could still be on its way. Such a write is made from the lists in the job's folder, so those lists and their files are kept.
+- If the table cannot be read, no data file is deleted.
+
+The tests are in `cli/tests/binary/restoring.rs`. `a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3` was expected to fail, and now passes for both formats.
+`a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotten_commit` restores every disk, after the forgotten commit has been replaced by another.
+
+The protocol has one more request, and no stored type has changed. After such a job, one worker reads every manifest of an Iceberg table once.
+
+What stays is a known issue: the listed files of a job that fails, and all data files if there is no table to ask. Only a commit in the intended version could rule out the late write, and a job that fails must make none.
+`a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed` demands that other files go, and is expected to fail for those. No independent attempt to break this part has been made yet.

@@ -44,3 +44,6 @@ ended while the files were being deleted. It no longer needs the join to be runn
 The three planted bugs that the fix had moved were run, and each is caught while the sound code passes: `publish-before-the-witnesses` by 339 of 400 seeds, `take-a-timeout-for-a-lost-race` by 14, and `disown-a-delta-commit` by its chaos run.
 
 A second review checked the change to `files_that_are_vacuumed_after_the_intent_are_not_committed`. It still waits for the refused request, and demands exit code 3 and an empty history, so it is as strict.
+
+A third review asked whether P65 can do without its outcome that "stays unknown for good". It cannot. If the log is deleted while the answer to the write is lost, the store and the cluster are in the same state whether or not
+the write had landed. A second record in the store would not help, since it is not written by the same request. The review also found that [an intent could be applied to another table](bug-new-an-intent-and-another-table.md).

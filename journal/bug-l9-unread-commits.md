@@ -52,3 +52,17 @@ A join now holds a lock on the folder from reading the record until its rename, 
 - A join with no cluster cannot replace a plain folder that it reads, since that is refused before it starts.
 
 `retries` in `writing.py` is as strict as before: it still demands that no version and no file is added, and now also that the earlier commit is reported. P134 keeps every property that a table had, and the one that is added is the receipt.
+
+## The ids of release 0.1
+
+A later review narrowed what was left. A job with a chosen id already read every entry of the log to look for its own id. It now keeps the other ids of 0.1 that it meets, and its commit records each
+in a `txn` action, `lazyjoin-0.1:ID`, which checkpoints keep. One commit records at most 1,000, the oldest first. `a_job_id_that_release_0_1_committed_does_not_commit_again` now demands the refusal after two clean-ups.
+It was expected to fail there before. The cost is one more pass over the log's `txn` actions before such a job, and one action in the checkpoints for each old id. A job's logged `Output` has the ids after its earlier contents, and one without them is still read.
+
+**No fix is possible for an entry that was cleaned away first.** In the source of 0.1, the job's name reaches the store in one place, `userMetadata` in the `commitInfo` of `objects/src/delta/commit.rs`. Folders and `txnId` have the job's number, which
+is drawn at random. A checkpoint has no `commitInfo`. So take two tables that 0.1 wrote as the jobs `a` and `b`, and clean both: they differ in nothing that depends on the name. Running `a` must be refused on the first and is ordinary use on the second.
+Refusing both would refuse every `--job-id` for ever on any table that 0.1 may have written, and after a replacement by another writer that is any table with a cleaned log.
+`a_job_id_of_release_0_1_that_was_cleaned_away_unrecorded_does_not_commit_again` is expected to fail.
+
+**The property of P134 has to stay.** A receipt in Iceberg must outlive the job's snapshot, and other writers do not carry a snapshot's summary forward. A tag would outlive it, but would keep that snapshot's files for ever.
+A file beside the table is not written by the commit, so it could be there without the commit or the reverse, and `remove_orphan_files` deletes it. Without the property, P22 would end when the snapshot expires.

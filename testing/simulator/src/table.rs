@@ -109,6 +109,12 @@ pub fn answer(request: StorageRequest, env: &mut Environment) -> Result<StorageR
         StorageRequest::Publish(publication, intent) => {
             publish(publication.write.job, intent.version, env)
         }
+        StorageRequest::DeleteUnnamed(write) => {
+            if !env.table.ended.contains(&write.job) {
+                env.violate(Promise::Kept, format!("{write:?} is cleaned up while it runs"));
+            }
+            Ok(StorageResponse::OrphansDeleted)
+        }
         StorageRequest::DeleteOrphans(orphans) => {
             let is_in_table = env.table.version_of(orphans.job).is_some();
             if !env.table.ended.contains(&orphans.job) || is_in_table != orphans.published.is_some()

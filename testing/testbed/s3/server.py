@@ -25,6 +25,7 @@ from werkzeug.serving import make_server
 
 KEY, CHECKER_KEY, BUCKET = sys.argv[1], "checker", sys.argv[2]
 VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
+ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")
 
 
@@ -76,7 +77,7 @@ class Server:
         if self.mode == "garbling" and request["REQUEST_METHOD"] == "GET" and VERSION.search(request["PATH_INFO"]):
             return self.answer_as_gateway(respond)
         if self.mode == "withholding" and step == "commit":
-            self.withheld.append((request["PATH_INFO"], request["catalog.body"]))
+            self.withheld.append((request["PATH_INFO"], request.get("catalog.body")))
             return self.answer_as_gateway(respond)
         if self.mode == "unconditional":
             request.pop("HTTP_IF_NONE_MATCH", None)
@@ -193,7 +194,8 @@ class Server:
 def step_of(request):
     """The gate that a request passes, or None."""
     method, path = request["REQUEST_METHOD"], request["PATH_INFO"]
-    if method == "PUT" and VERSION.search(path) or b"add-snapshot" in request.get("catalog.body", b""):
+    is_version = VERSION.search(path) or ICEBERG_VERSION.search(path)
+    if method == "PUT" and is_version or b"add-snapshot" in request.get("catalog.body", b""):
         return "commit"
     if method in ("PUT", "POST") and SEGMENT.search(path):
         return "upload"

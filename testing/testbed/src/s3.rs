@@ -66,7 +66,7 @@ pub enum Gate {
     Upload,
     /// The listing of a job's segments, which is its last request before it logs the intent to commit.
     Inspection,
-    /// A write to a Delta log or an Iceberg catalog, before it takes effect.
+    /// A write to a Delta log, or to an Iceberg catalog or folder, before it takes effect.
     Commit,
     /// The same write, after it has taken effect but before it is answered.
     Answer,

@@ -33,6 +33,19 @@ pub enum StorageRequest {
     Publish(Arc<Publication>, Intent),
     /// Deletes what an ended job wrote and did not publish.
     DeleteOrphans(OrphanObjects),
+    /// The same for a job of which the catalog may have forgotten a part, so that its table is asked.
+    DeleteUnnamed(Box<ForgottenWrite>),
+}
+
+/// An ended job that was running when the quorum was formed again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForgottenWrite {
+    pub job: JobId,
+    pub job_name: String,
+    pub table: Url,
+    pub format: OutputFormat,
+    /// The [`Output::folder`], or the table if the catalog has no layout of the job.
+    pub folder: Url,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

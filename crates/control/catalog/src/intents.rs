@@ -129,8 +129,8 @@ pub(crate) fn orphans(job: &Job, outcome: &Outcome) -> Option<OrphanObjects> {
     let (table, writing) = (job.request.destination()?, job.join.as_ref()?.writing.as_deref());
     let folder = writing.map_or(table.clone(), |it| it.output.folder.clone());
     if job.past != Past::Known {
-        // The table may name files that the job wrote in a lost part of the log. It cannot prove that
-        // it does not, since its history can expire. With no digest, every data file stays.
+        // The table may name files that the job wrote in a lost part of the log. With no digest, every
+        // data file stays, unless the leader can have the table asked which it names.
         let published = Some(FileLists { run: 0, count: 0 });
         return Some(OrphanObjects { job: job.id, folder, published, files_digest: None });
     }

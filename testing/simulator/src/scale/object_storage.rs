@@ -66,7 +66,9 @@ impl ObjectStorage {
                 StorageResponse::Inspected { intent, totals, warnings: Vec::new() }
             }
             StorageRequest::Publish(..) => StorageResponse::Published(0),
-            StorageRequest::DeleteOrphans(_) => StorageResponse::OrphansDeleted,
+            StorageRequest::DeleteOrphans(_) | StorageRequest::DeleteUnnamed(_) => {
+                StorageResponse::OrphansDeleted
+            }
         }
     }
 }

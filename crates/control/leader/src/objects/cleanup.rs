@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
-use lazyjoin_model::{JobId, WorkerId};
-use lazyjoin_protocol::objects::StorageRequest;
+use lazyjoin_catalog::{Catalog, Command, Job, Past};
+use lazyjoin_model::{JobId, OrphanObjects, OutputFormat, WorkerId};
+use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
@@ -44,7 +44,7 @@ impl OrphanCleanup {
             } else if now >= deletion.due_at && cluster.log.is_witnessed(deletion.sequence) {
                 deletion.request.send(Topic::DeleteOrphans(job), cluster, |cluster| {
                     let orphans = cluster.catalog().orphans().iter().find(|it| it.job == job);
-                    StorageRequest::DeleteOrphans(orphans.expect("it was just listed").clone())
+                    request_for(orphans.expect("it was just listed"), cluster.catalog())
                 });
             }
         }
@@ -57,4 +57,20 @@ impl OrphanCleanup {
             cluster.log.must_apply(Command::OrphansDeleted(job));
         }
     }
+}
+
+/// The catalog cannot say which files a job from an earlier epoch has published, but its table can.
+fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
+    let job = catalog.jobs().ended(orphans.job).map(|it| &it.job);
+    let forgotten =
+        job.filter(|it| it.past != Past::Known).and_then(|Job { id, request, .. }| {
+            let (job_name, format) = (request.name.clone(), request.write.format.clone());
+            let (table, folder) = (request.destination()?, orphans.folder.clone());
+            let has_log = !matches!(format, OutputFormat::Files(_));
+            has_log.then(|| Box::new(ForgottenWrite { job: *id, job_name, table, format, folder }))
+        });
+    forgotten.map_or_else(
+        || StorageRequest::DeleteOrphans(orphans.clone()),
+        StorageRequest::DeleteUnnamed,
+    )
 }

@@ -8,6 +8,7 @@ use lazyjoin_model::{Commit, DataFile, Intent, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::ResolvedLayout;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::definition::{Definition, Target};
@@ -18,6 +19,8 @@ use crate::Result;
 use crate::output::{Receipt, fingerprint, totals, unfit};
 
 const ENGINE: &str = "lazyjoin";
+/// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
+pub(super) const OLD_JOB_PREFIX: &str = "lazyjoin-0.1:";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
@@ -44,6 +47,13 @@ pub(super) enum Author {
     },
 }
 
+/// A job that release 0.1 committed as this version.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OldJob {
+    pub version: u64,
+    pub name: String,
+}
+
 /// The files of a table that a job replaces.
 pub(super) enum Replaced {
     Nothing,
@@ -62,6 +72,7 @@ pub(super) fn build(
     intent: &Intent,
     earlier: Option<&Log>,
     files: &[DataFile],
+    old_jobs: &[OldJob],
 ) -> Result<Vec<u8>> {
     let existing = earlier.map(Log::definition).transpose()?;
     let Target { definition, layout, .. } =
@@ -85,9 +96,12 @@ pub(super) fn build(
     let fingerprint = fingerprint(write, earlier.map(|it| it.identity(&write.table)));
     let receipt = Receipt { job: write.job, fingerprint, commit };
     let id = format!("{}{receipt}", receipt_prefix(&write.job_name));
-    append(
-        json!({ "txn": { "appId": id, "version": intent.version, "lastUpdated": NEVER_OLD_MILLIS } }),
-    );
+    let old_ids = old_jobs.iter().map(|it| (format!("{OLD_JOB_PREFIX}{}", it.name), it.version));
+    for (id, version) in [(id, intent.version)].into_iter().chain(old_ids) {
+        append(
+            json!({ "txn": { "appId": id, "version": version, "lastUpdated": NEVER_OLD_MILLIS } }),
+        );
+    }
 
     let replaced = Replaced::by(write.mode, &definition, files)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {

@@ -1,5 +1,7 @@
 //! What a writer needs to know of a Delta table, as `delta_kernel` reads it. Every call blocks.
 
+use std::collections::HashSet;
+
 use delta_kernel::EngineData;
 use delta_kernel::actions::LOG_TXN_SCHEMA;
 use delta_kernel::arrow::json::WriterBuilder;
@@ -9,7 +11,7 @@ use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 
-use super::commit::{Replaced, receipt_prefix};
+use super::commit::{OLD_JOB_PREFIX, Replaced, receipt_prefix};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use crate::Result;
@@ -28,13 +30,32 @@ impl Log {
 
     /// The receipt of the job of this name, if one has committed.
     pub fn receipt(&self, job_name: &str) -> Result<Option<Receipt>> {
-        let (segment, prefix) = (self.snapshot.log_segment(), receipt_prefix(job_name));
+        self.find_transaction(&receipt_prefix(job_name), Receipt::parse)
+    }
+
+    /// The names of the jobs of release 0.1 that later commits have recorded.
+    pub fn old_jobs(&self) -> Result<HashSet<String>> {
+        let mut names = HashSet::new();
+        self.find_transaction(OLD_JOB_PREFIX, |name| {
+            names.insert(name.to_owned());
+            None::<()>
+        })?;
+        Ok(names)
+    }
+
+    /// Shows `find` what follows `prefix` in each `appId`, until it finds something.
+    fn find_transaction<T>(
+        &self,
+        prefix: &str,
+        mut find: impl FnMut(&str) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let segment = self.snapshot.log_segment();
         let mut batches = guarded(|| segment.read_actions(&*self.engine, LOG_TXN_SCHEMA.clone()))?;
         while let Some(batch) = guarded(|| batches.next().transpose())? {
             let rows = json_rows(batch.actions)?;
             let mut ids = rows.iter().filter_map(|row| row["txn"]["appId"].as_str());
-            if let Some(receipt) = ids.find_map(|id| Receipt::parse(id.strip_prefix(&prefix)?)) {
-                return Ok(Some(receipt));
+            if let Some(found) = ids.find_map(|id| find(id.strip_prefix(prefix)?)) {
+                return Ok(Some(found));
             }
         }
         Ok(None)

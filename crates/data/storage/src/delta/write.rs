@@ -5,27 +5,29 @@
 //! nobody who asked for the overwrite has seen those. Whatever does not conflict is committed on top
 //! of the other writers' versions.
 
+use std::collections::HashSet;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use lazyjoin_model::{
-    Commit, DELTA_LOG_FOLDER, DataFile, Failure, ForgottenState, Intent, Output, Scalar,
-    TableIdentity, Url, WriteMode,
+    Commit, DELTA_LOG_FOLDER, DataFile, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, Output,
+    Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
+use lazyjoin_protocol::objects::{ForgottenWrite, StorageResponse, TableWrite};
 use object_store::{Error, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
-use super::commit::{self, Author, Replaced};
+use super::commit::{self, Author, OldJob, Replaced};
 use super::definition::Target;
 use super::log::{self, Log};
 use super::{Newest, blocking, version_of, version_url};
 use crate::bucket::{Entry, path};
 use crate::fault::fault;
-use crate::output::{Found, intent_for, read_version};
+use crate::output::{Found, Named, Receipt, intent_for, read_version};
 use crate::{Bucket, Result};
 
 /// Delta's default. Without checkpoints, reading a table would replay every night's files.
@@ -34,6 +36,8 @@ const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(30);
 /// lazyjoin's own first lines are far shorter.
 const FIRST_LINE_BYTES_MAX: usize = 256 << 10;
 const FIRST_LINES_AT_ONCE: usize = 16;
+/// So many jobs of release 0.1 are recorded by one commit, the oldest first. The next records more.
+const OLD_JOBS_MAX: usize = 1000;
 
 /// What a job knew of its table when it began. It is kept in the job's `Output`.
 #[derive(Serialize, Deserialize)]
@@ -45,14 +49,23 @@ struct Base {
     is_input: bool,
 }
 
+/// A job's `Output` has its [`Base`], and then the jobs of release 0.1 that its commit is to record.
+fn decode(output: &Output) -> Result<(Base, Vec<OldJob>)> {
+    match postcard::take_from_bytes(&output.base).map_err(log::unreadable)? {
+        (base, []) => Ok((base, Vec::new())),
+        (base, rest) => Ok((base, postcard::from_bytes(rest).map_err(log::unreadable)?)),
+    }
+}
+
 pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<Found<Output>> {
     let (table, latest) = (&write.table, bucket.latest_version(&write.table).await?);
     if let Some(commit) = earlier_run(bucket, write, latest).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
-    if latest.is_some() && !write.is_name_generated {
-        check_not_committed_by_0_1(bucket, write).await?;
-    }
+    let old_jobs = match latest.is_some() && !write.is_name_generated {
+        true => unrecorded_jobs_of_0_1(bucket, write, latest).await?,
+        false => Vec::new(),
+    };
     match latest {
         Some(_) if write.mode == WriteMode::Create => {
             return Err(Failure::TableExists(table.to_string()).into());
@@ -69,7 +82,7 @@ pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<
     bucket.probe(&table.join(&format!("{DELTA_LOG_FOLDER}/_{}", write.job))).await?;
     let read = identity.zip(latest).and_then(|(table, latest)| read_version(write, table, latest));
     let base = Base { table: identity, first: next(read.or(latest)), is_input: read.is_some() };
-    let base = postcard::to_stdvec(&base).expect("it is plain data");
+    let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
     let warnings = warning.into_iter().chain(unchecked).collect();
     Ok(Found::Ready(Output { folder: table.clone(), layout, base, warnings }))
 }
@@ -86,8 +99,7 @@ pub(crate) async fn intend(
     if let Some(commit) = earlier_run(bucket, write, latest).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
-    let Base { table, first, is_input } =
-        postcard::from_bytes(&output.base).map_err(log::unreadable)?;
+    let (Base { table, first, is_input }, old_jobs) = decode(output)?;
     let removes_rows = write.mode != WriteMode::Append;
     if latest.is_some() && write.mode == WriteMode::Create {
         return Err(conflict(write, 0, "neither --append nor --replace was given"));
@@ -102,19 +114,8 @@ pub(crate) async fn intend(
     let intent = intent_for(next(latest));
     let (own_output, own_files, own_intent) = (output.clone(), files.clone(), intent.clone());
     let checked = read(bucket, write, latest, move |write, log| {
-        let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0);
-        let Some(target) = target.ok().filter(|it| it.layout == own_output.layout) else {
-            let reason = "the table no longer has the definition for which the files were written";
-            return Err(conflict(write, latest.unwrap_or(0), reason));
-        };
-        if removes_rows && table.is_some() && table != log.map(|it| it.identity(&write.table)) {
-            return Err(conflict(
-                write,
-                latest.unwrap_or(0),
-                "it is another table of the same name",
-            ));
-        }
-        commit::build(write, &own_intent, log, &own_files)?;
+        let target = check_same_table(write, log, &own_output, table)?;
+        commit::build(write, &own_intent, log, &own_files, &old_jobs)?;
         let replaced = Replaced::by(write.mode, &target.definition, &own_files)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         Ok((changing.unwrap_or_default(), target.definition.partition_keys()?))
@@ -145,10 +146,31 @@ pub(crate) async fn intend(
     Ok(Found::Ready(intent))
 }
 
+/// Fails unless the table is still the one for which the job has worked. `then` is its identity at the start.
+fn check_same_table(
+    write: &TableWrite,
+    log: Option<&Log>,
+    output: &Output,
+    then: Option<TableIdentity>,
+) -> Result<Target> {
+    let version = log.map_or(0, |it| it.snapshot.version());
+    let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0);
+    let Some(target) = target.ok().filter(|it| it.layout == output.layout) else {
+        let reason = "the table no longer has the definition for which the files were written";
+        return Err(conflict(write, version, reason));
+    };
+    let is_another = then.is_some() && then != log.map(|it| it.identity(&write.table));
+    match is_another && write.mode != WriteMode::Append {
+        true => Err(conflict(write, version, "it is another table of the same name")),
+        false => Ok(target),
+    }
+}
+
 /// Writes the intended version unless the table has got that far, and reads whose it is.
 pub(crate) async fn publish(
     bucket: &Bucket,
     write: &Arc<TableWrite>,
+    output: &Arc<Output>,
     intent: &Intent,
     files: impl Future<Output = Result<Vec<DataFile>>>,
 ) -> Result<StorageResponse> {
@@ -157,8 +179,13 @@ pub(crate) async fn publish(
     if free < version {
         return Err(log::unreadable(format!("it has lost version {}", version - 1)));
     } else if free == version {
-        let (files, intent) = (files.await?, intent.clone());
-        let build = move |write: &_, log: Option<&_>| commit::build(write, &intent, log, &files);
+        let (files, intent, output) = (files.await?, intent.clone(), output.clone());
+        let build = move |write: &_, log: Option<&_>| {
+            // The table may have been made again since the intent, and have as many versions.
+            let (base, old_jobs) = decode(&output)?;
+            check_same_table(write, log, &output, base.table)?;
+            commit::build(write, &intent, log, &files, &old_jobs)
+        };
         let commit = read(bucket, write, version.checked_sub(1), build).await?;
         is_written_now = bucket.create(&version_url(table, version), commit).await?;
     }
@@ -202,6 +229,33 @@ async fn committed_version(
     .await
 }
 
+/// The files that the job's commit has added, or `None` if the log no longer shows them all. A receipt
+/// stays for good, so a table without one has never had such a commit.
+pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Named>> {
+    let Some(latest) = bucket.latest_version(&write.table).await? else {
+        return Ok(Some(Named::default()));
+    };
+    bucket.check_commit_sizes(&write.table, latest).await?;
+    let (bucket, write) = (bucket.clone(), write.clone());
+    blocking(move || {
+        let receipt = Log::in_bucket(&bucket, &write.table, latest)?.receipt(&write.job_name)?;
+        let mut named = Named::default();
+        named.is_final = receipt.is_some();
+        let Some(Receipt { commit, .. }) = receipt.filter(|it| it.job == write.job) else {
+            return Ok(Some(named));
+        };
+        let folder = format!("{JOB_FOLDER_PREFIX}{}/", write.job);
+        Log::in_bucket(&bucket, &write.table, commit.version)?.visit_adds(|add| {
+            if add.file.path.contains(&folder) {
+                named.add(&add.file.path);
+            }
+            Ok(())
+        })?;
+        Ok(Some(named).filter(|it| it.len() == commit.files))
+    })
+    .await
+}
+
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
 async fn earlier_run(
     bucket: &Bucket,
@@ -216,21 +270,37 @@ async fn earlier_run(
     .await
 }
 
-/// Release 0.1 wrote a job's name only in the first line of its entry. It did not write the job's
-/// arguments, so a repeat cannot be told from another job, and both are refused.
-async fn check_not_committed_by_0_1(bucket: &Bucket, write: &TableWrite) -> Result<()> {
-    let check = |Entry { relative, .. }| async move {
+/// Release 0.1 wrote a job's name only in the first line of its entry, which a clean-up removes. So the
+/// names that are still there are returned, for this job's commit to record where they last.
+///
+/// It fails if this job has such a name. 0.1 did not write a job's arguments, so a repeat cannot be told
+/// from another job, and both are refused.
+async fn unrecorded_jobs_of_0_1(
+    bucket: &Bucket,
+    write: &Arc<TableWrite>,
+    latest: Option<u64>,
+) -> Result<Vec<OldJob>> {
+    let old_job = |Entry { relative, .. }| async move {
         let version = version_of(&relative).filter(|it| relative == format!("{it:020}.json"));
-        let Some(version) = version else { return Ok(()) };
+        let Some(version) = version else { return Ok(None) };
         match author(bucket, &write.table, version).await? {
-            Author::Lazyjoin { name_in_0_1: Some(job), .. } if job == write.job_name => {
-                Err(Failure::JobForgotten { job, state: ForgottenState::Committed }.into())
-            }
-            _ => Ok(()),
+            Author::Lazyjoin { name_in_0_1: Some(name), .. } => Ok(Some(OldJob { version, name })),
+            _ => Ok(None),
         }
     };
     let entries = bucket.entries(&write.table.join(DELTA_LOG_FOLDER))?;
-    entries.try_for_each_concurrent(FIRST_LINES_AT_ONCE, check).await
+    let found = entries.map_ok(old_job).try_buffer_unordered(FIRST_LINES_AT_ONCE);
+    let mut jobs: Vec<_> = found.try_filter_map(|it| ready(Ok(it))).try_collect().await?;
+    let recorded = read(bucket, write, latest, |_, log| log.expect("it has a version").old_jobs());
+    let (recorded, job) = (recorded.await?, write.job_name.clone());
+    if recorded.contains(&job) || jobs.iter().any(|it| it.name == job) {
+        return Err(Failure::JobForgotten { job, state: ForgottenState::Committed }.into());
+    }
+    jobs.retain(|it| !recorded.contains(&it.name));
+    jobs.sort_unstable_by_key(|it| it.version);
+    let mut seen = HashSet::new();
+    jobs.retain(|it| seen.len() < OLD_JOBS_MAX && seen.insert(it.name.clone()));
+    Ok(jobs)
 }
 
 /// Runs `work` on a thread that may block, with the table as of `version` if there is one.

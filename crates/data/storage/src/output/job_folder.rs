@@ -34,8 +34,8 @@ use crate::fault::fault;
 use crate::steps::step;
 use crate::{Bucket, Result};
 
-const STAGING: &str = "_staging/";
-const LISTS: &str = "_staging/lists/";
+pub(super) const STAGING: &str = "_staging/";
+pub(super) const LISTS: &str = "_staging/lists/";
 /// For an index or a list. It is enough for thousands of files of a thousand columns.
 const OBJECT_BYTES_MAX: usize = 512 << 20;
 /// Indexes and lists are small, so reading them is a matter of round trips.
@@ -205,7 +205,7 @@ impl JobFolder {
         self.url.join(&format!("{LISTS}{run:016x}-{number}"))
     }
 
-    async fn read_object<T: DeserializeOwned>(&self, url: Url) -> Result<T> {
+    pub(super) async fn read_object<T: DeserializeOwned>(&self, url: Url) -> Result<T> {
         let bytes = self.bucket.get(&url, OBJECT_BYTES_MAX).await?;
         let value = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         value.ok_or_else(|| Failure::ObjectLost(url).into())

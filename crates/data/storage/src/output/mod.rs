@@ -12,6 +12,7 @@ mod files;
 mod job_folder;
 mod receipt;
 mod slice;
+mod unnamed;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -25,6 +26,7 @@ pub use self::files::{ListedFile, parse_layout};
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
 pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
 pub use self::slice::{PlannedFile, SourcePiece};
+pub(crate) use self::unnamed::Named;
 use crate::bucket::path;
 use crate::{Bucket, Buckets, Result, delta, iceberg};
 
@@ -91,7 +93,9 @@ impl Buckets {
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
         let files = folder.stored_files(*lists);
         match write.format {
-            OutputFormat::Delta => delta::publish(&folder.bucket, write, intent, files).await,
+            OutputFormat::Delta => {
+                delta::publish(&folder.bucket, write, output, intent, files).await
+            }
             OutputFormat::Iceberg => iceberg::publish(self, write, output, intent, files).await,
             OutputFormat::Files(_) => {
                 files::publish(&folder, output, files).await.map(|()| StorageResponse::Published(0))

@@ -54,6 +54,11 @@ pub async fn run_storage_request(
             bucket(node, &orphans.folder).await?.delete_orphans(&orphans).await?;
             StorageResponse::OrphansDeleted
         }
+        StorageRequest::DeleteUnnamed(write) => {
+            bucket(node, &write.folder).await.ok();
+            node.objects.buckets.delete_unnamed(&write).await?;
+            StorageResponse::OrphansDeleted
+        }
     }))
 }
 

@@ -114,22 +114,83 @@ fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
     lake.check_delta("out", 0, "inner");
 }
 
-#[test]
-fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3() {
-    let (lake, cluster) = Lake::on_cluster();
-    let Lake { shell, s3 } = &lake;
-    let join = lake.join_up_to(Gate::Inspection, "--stall-timeout 10m");
+fn data_keys(lake: &Lake) -> Vec<String> {
+    let keys = lake.s3.keys("out").unwrap().into_iter();
+    keys.filter(|key| key.ends_with(".parquet")).collect()
+}
+
+/// Restarts every node during a join, and returns the key of a file that the join will not publish.
+fn restart_with_a_stray_file(lake: &Lake, cluster: &Cluster, meanwhile: impl FnOnce()) -> String {
     cluster.nodes().for_each(|node| cluster.kill(node));
     // It imitates the upload of a task that lost a race.
-    let uploaded = s3.keys("out").unwrap().into_iter().find(|key| key.ends_with(".parquet"));
-    let unpublished = uploaded.unwrap().replace(".parquet", "-lost.parquet");
-    s3.put(&parquet_files(&shell.path("scans"))[0], &unpublished).unwrap();
+    let stray = data_keys(lake)[0].replace(".parquet", "-lost.parquet");
+    lake.s3.put(&parquet_files(&lake.shell.path("scans"))[0], &stray).unwrap();
+    meanwhile();
     lake.release(ServerMode::Normal);
-    start(&cluster);
-    join.exits(0);
-    // The lists under `_staging` are the last to be deleted.
-    wait_until(|| !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
-    lake.check_delta("out", 0, "inner");
-    let stays = s3.keys("out").unwrap().contains(&unpublished);
-    lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
+    start(cluster);
+    stray
+}
+
+#[test]
+fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3() {
+    for format in ["delta", "iceberg"] {
+        let (lake, cluster) = Lake::on_cluster();
+        let Lake { shell, s3 } = &lake;
+        let flags = format!("--format {format} --job-id night --stall-timeout 10m");
+        let join = lake.join_up_to(Gate::Inspection, &flags);
+        let stray = restart_with_a_stray_file(&lake, &cluster, || {});
+        join.exits(0);
+        // The lists under `_staging` are the last to be deleted.
+        wait_until(|| !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
+        assert!(!data_keys(&lake).contains(&stray));
+        let summary = shell.json(&format!("{JOIN} {flags}"));
+        assert_eq!(summary["files"], data_keys(&lake).len());
+        let read =
+            shell.json("join s3://lake/out s3://lake/parcels --on id --how semi --into read");
+        assert_eq!(read["rows"], summary["rows"]);
+    }
+}
+
+#[test]
+fn a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed() {
+    let (lake, cluster) = Lake::on_cluster();
+    let join = lake.join_up_to(Gate::Inspection, "--stall-timeout 10m");
+    let rival = "from deltalake import write_deltalake; import pyarrow as pa
+write_deltalake('s3://lake/out', pa.table({'id': [1]}), storage_options=options)";
+    let create = || lake.s3.run_python(&lake.shell.path(""), rival).unwrap();
+    let stray = restart_with_a_stray_file(&lake, &cluster, create);
+    join.exits(1);
+    wait_until(|| !data_keys(&lake).contains(&stray));
+    // A write that the restored log has forgotten could be on its way, and would name these.
+    let stay = data_keys(&lake).iter().any(|key| key.contains("/lazyjoin-"));
+    lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
+}
+
+#[test]
+fn a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotten_commit() {
+    for format in ["delta", "iceberg"] {
+        let (lake, cluster) = Lake::on_cluster();
+        let Lake { shell, s3 } = &lake;
+        let flags = format!("--format {format} --job-id night --stall-timeout 10m");
+        let join = lake.join_up_to(Gate::Upload, &flags);
+        back_up(&cluster, shell);
+        lake.release(ServerMode::Normal);
+        join.exits(0);
+        wait_until(|| !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
+        let (published, summary) = (data_keys(&lake), shell.json(&format!("{JOIN} {flags}")));
+        // Only an earlier version names them now.
+        shell.ok(&format!("{JOIN} --format {format} --replace"));
+
+        restore(&cluster, shell);
+        let stray = published[0].replace(".parquet", "-lost.parquet");
+        s3.put(&parquet_files(&shell.path("scans"))[0], &stray).unwrap();
+        start(&cluster);
+        wait_until(|| !data_keys(&lake).contains(&stray));
+        let version = match format {
+            "delta" => "v0",
+            _ => summary["iceberg_snapshot_id"].as_str().unwrap(),
+        };
+        let read = format!("join s3://lake/out@{version} s3://lake/parcels --on id --how semi");
+        assert_eq!(shell.json(&format!("{read} --into read"))["rows"], summary["rows"]);
+    }
 }

@@ -172,6 +172,32 @@ fn files_that_are_vacuumed_after_the_intent_are_not_committed() {
 }
 
 #[test]
+fn an_intent_is_not_applied_to_another_table_that_has_got_as_far() {
+    let first_versions = [
+        ("delta", "out/_delta_log/00000000000000000000.json"),
+        ("iceberg", "out/metadata/v1.metadata.json"),
+    ];
+    for (format, first) in first_versions {
+        let lake = with_ids(Lake::alone());
+        let line = copy_ids("s3://lake/out", &format!("--format {format} --replace"));
+        lake.shell.ok(&line);
+        let join = held_at(&lake, Gate::Commit, &format!("{line} --stall-timeout 15s"));
+        let make_again = format!(
+            r#"import re, uuid
+text = s3.get_object(Bucket='lake', Key='{first}')['Body'].read().decode()
+old = re.search('"(?:id|table-uuid)":"(.*?)"', text)[1]
+s3.put_object(Bucket='lake', Key='{first}', Body=text.replace(old, str(uuid.uuid4())))"#
+        );
+        python(&lake, &make_again);
+        lake.release(ServerMode::Withholding);
+        wait_until(|| lake.s3.counts().unwrap().refused > 0);
+        lake.release(ServerMode::Normal);
+        join.exits(3);
+        python(&lake, "assert not keys('out/metadata/v2') + keys(f'out/_delta_log/{1:020}')");
+    }
+}
+
+#[test]
 fn a_join_whose_commit_a_catalog_may_still_accept_does_not_report_failure() {
     let lake = with_ids(lake_with_catalog());
     let line = copy_ids(CATALOG_TABLE, "--append");
@@ -347,8 +373,8 @@ fn a_join_that_replaces_a_plain_folder_keeps_the_id_of_one_that_was_publishing()
     shell.fails(&join("out", "rival"), 2, &["committed earlier"]);
 }
 
-#[test]
-fn a_job_id_that_release_0_1_committed_does_not_commit_again() {
+/// The table `out` has one version, which release 0.1 committed as the job `old`.
+fn lake_of_0_1() -> Lake {
     let lake = with_ids(Lake::alone());
     python(
         &lake,
@@ -359,13 +385,29 @@ info = {'operationParameters': {'mode': 'Overwrite'}, 'engineInfo': 'lazyjoin', 
 lines = [json.dumps({'commitInfo': info})] + [it for it in lines if 'commitInfo' not in it]
 s3.put_object(Bucket='lake', Key=entry, Body='\\n'.join(lines))",
     );
+    lake
+}
+
+#[test]
+fn a_job_id_that_release_0_1_committed_does_not_commit_again() {
+    let lake = lake_of_0_1();
     let old = copy_ids("s3://lake/out", "--replace --job-id old");
     lake.shell.fails(&old, 2, &["`old` committed"]);
     lake.shell.ok(&copy_ids("s3://lake/out", "--append --job-id new"));
     python(&lake, "delta().create_checkpoint(); append(8)");
     lake.shell.fails(&old, 2, &["`old` committed"]);
     python(&lake, "holds(1, 2, 7, 8); clean()");
+    lake.shell.fails(&old, 2, &["`old` committed"]);
+    lake.shell.ok(&copy_ids("s3://lake/out", "--replace --job-id newer"));
+    python(&lake, "append(9); clean(); holds(1, 2, 9)");
+    lake.shell.fails(&old, 2, &["`old` committed"]);
+}
 
+#[test]
+fn a_job_id_of_release_0_1_that_was_cleaned_away_unrecorded_does_not_commit_again() {
+    let lake = lake_of_0_1();
+    python(&lake, "append(8); clean()");
+    let old = copy_ids("s3://lake/out", "--replace --job-id old");
     let is_refused = lake.shell.command(&old).output().unwrap().status.code() == Some(2);
     lazyjoin_testbed::known_issue("L9", "it ran again", || assert!(is_refused, "it ran again"));
 }

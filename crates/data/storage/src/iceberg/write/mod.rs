@@ -14,6 +14,7 @@ mod conflicts;
 mod definition;
 mod intend;
 mod manifests;
+mod named;
 mod prepare;
 mod publish;
 
@@ -25,6 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::intend::intend;
+pub(crate) use self::named::{data_folder_of, named_files};
 pub(crate) use self::prepare::prepare;
 pub(crate) use self::publish::publish;
 use super::metadata::Metadata;

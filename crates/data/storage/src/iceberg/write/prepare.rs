@@ -35,8 +35,7 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
         }
         None => (new_table(buckets, write, &table).await?, None),
     };
-    let folder = data_path.unwrap_or_else(|| format!("{}/data", base.location));
-    let folder = url(folder.trim_end_matches('/'))?;
+    let folder = data_folder(&base.location, data_path)?;
     let own = url(base.location.trim_end_matches('/'))?;
     let mut warnings =
         Vec::from_iter(buckets.of(&folder)?.check_outside_tables(&folder, &own).await?);
@@ -50,6 +49,11 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
         stores_partition_columns: true,
     };
     Ok(Found::Ready(Output { folder, layout, base: encode(&base), warnings }))
+}
+
+/// Where a table's data files go. `data_path` is its property `write.data.path`.
+pub(super) fn data_folder(location: &str, data_path: Option<String>) -> Result<Url> {
+    url(data_path.unwrap_or_else(|| format!("{location}/data")).trim_end_matches('/'))
 }
 
 /// Looks in the table, and if some of its snapshots have expired, in the earlier metadata files that

@@ -112,7 +112,9 @@ impl Proposal {
     /// Whether the table would accept the commit.
     fn is_applicable(&self, table: &Table, metadata: Option<&Metadata>) -> Result<bool> {
         if let Table::InFolder(_) = table {
-            return Ok(metadata.map(|it| &it.location) == self.built_on.as_ref());
+            // A table that was made again in its folder has files of the same names.
+            let is_another = metadata.is_some_and(|it| self.fails("assert-table-uuid", &it.table));
+            return Ok(!is_another && metadata.map(|it| &it.location) == self.built_on.as_ref());
         }
         let current = metadata.map(|it| &it.table);
         for requirement in &self.requirements {

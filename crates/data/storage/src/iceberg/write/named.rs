@@ -1,0 +1,59 @@
+//! Finds which of a job's files a table names. Its history can expire, so the question is not what the job
+//! has committed, but what any snapshot that can still be read has.
+
+use std::collections::HashSet;
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use lazyjoin_model::{ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
+use lazyjoin_protocol::objects::ForgottenWrite;
+
+use super::prepare::data_folder;
+use super::snapshot_id;
+use crate::iceberg::manifest::{self, ColumnTypes};
+use crate::iceberg::metadata::Metadata;
+use crate::iceberg::table::Table;
+use crate::output::Named;
+use crate::{Buckets, Result};
+
+/// `None` if the table that the job wrote may have another name by now.
+pub(crate) async fn named_files(
+    buckets: &Buckets,
+    write: &ForgottenWrite,
+) -> Result<Option<Named>> {
+    let Some((metadata, _)) = load(buckets, write).await?.filter(|it| it.1 == write.folder) else {
+        return Ok(None);
+    };
+    let (mut named, mut seen) = (Named::default(), HashSet::new());
+    named.is_final = metadata.table.snapshot_by_id(snapshot_id(write.job)).is_some();
+    let (folder, no_columns) = (format!("/{JOB_FOLDER_PREFIX}{}/", write.job), ColumnTypes::new());
+    for snapshot in Vec::from_iter(metadata.table.snapshots()) {
+        let mut manifests = manifest::read_list(buckets, Some(snapshot)).await?;
+        manifests.retain(|it| seen.insert(it.manifest_path.clone()));
+        let mut manifests = pin!(manifest::read_each(buckets, &metadata, manifests, &no_columns));
+        while let Some((_, entries)) = manifests.try_next().await? {
+            let paths = entries.iter().map(|it| it.file_path());
+            paths.filter(|it| it.contains(&folder)).for_each(|it| named.add(it));
+        }
+    }
+    Ok(Some(named))
+}
+
+/// Where the table now has its data files, if it exists.
+pub(crate) async fn data_folder_of(
+    buckets: &Buckets,
+    write: &ForgottenWrite,
+) -> Result<Option<Url>> {
+    Ok(load(buckets, write).await?.map(|(_, folder)| folder))
+}
+
+async fn load(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<(Metadata, Url)>> {
+    let table = match write.table.as_str().strip_prefix(ICEBERG_PREFIX) {
+        Some(name) => Table::in_catalog(name).await?,
+        None => Table::InFolder(write.table.clone()),
+    };
+    let Some(metadata) = table.load(buckets).await? else { return Ok(None) };
+    let data_path = metadata.table.properties().get("write.data.path").cloned();
+    let folder = data_folder(metadata.table.location(), data_path)?;
+    Ok(Some((metadata, folder)))
+}

@@ -1,0 +1,93 @@
+//! Cleans up after a job of which the catalog may have forgotten a part, a commit included.
+//!
+//! The store has forgotten nothing, and a file can be published in only two ways. Either the table names
+//! it, or a write that names it is still on its way. Such a write is made from lists in the job's
+//! folder, which stay until the table has taken a commit of the job, and after that it takes no other.
+
+use std::collections::HashSet;
+
+use futures::TryStreamExt;
+use lazyjoin_model::{DataFile, OutputFormat};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::objects::ForgottenWrite;
+
+use super::job_folder::{JobFolder, LISTS, STAGING};
+use crate::bucket::Entry;
+use crate::{Buckets, Result, delta, iceberg};
+
+/// What a table shows of a job's files.
+#[derive(Default)]
+pub(crate) struct Named {
+    /// Without their folders, which the writers of a table may spell in several ways.
+    names: HashSet<String>,
+    /// Whether the table has taken the one commit that it will take of this job.
+    pub is_final: bool,
+}
+
+impl Named {
+    pub fn add(&mut self, path: &str) {
+        self.names.insert(file_name(path).to_owned());
+    }
+
+    pub fn len(&self) -> u64 {
+        self.names.len() as u64
+    }
+}
+
+impl Buckets {
+    /// Several workers may do this at once. The folder is listed before the table is read, so that a
+    /// commit whose lists are gone is seen.
+    pub async fn delete_unnamed(&self, write: &ForgottenWrite) -> Result<()> {
+        let mut write = write.clone();
+        if write.format == OutputFormat::Iceberg && write.folder == write.table {
+            let Some(folder) = iceberg::data_folder_of(self, &write).await? else { return Ok(()) };
+            write.folder = folder;
+        }
+        let folder = JobFolder::new(self.of(&write.folder)?, &write.folder, write.job);
+        let stored: Vec<Entry> = folder.bucket.entries(&folder.url)?.try_collect().await?;
+        let (mut lists, mut unwanted): (Vec<_>, Vec<_>) =
+            stored.into_iter().partition(|it| it.relative.starts_with(LISTS));
+        let kept = match self.files_to_keep(&write, &folder, &lists).await {
+            Err(Fault::Unreadable(_) | Fault::FailsJob(_)) => None,
+            kept => kept?,
+        };
+        unwanted.retain(|Entry { relative, .. }| {
+            let is_unnamed =
+                kept.as_ref().is_some_and(|it| !it.names.contains(file_name(relative)));
+            relative.starts_with(STAGING) || (relative.ends_with(".parquet") && is_unnamed)
+        });
+        if !kept.is_some_and(|it| it.is_final) {
+            lists.clear();
+        }
+        for entries in [unwanted, lists] {
+            folder.bucket.delete(entries.into_iter().map(|it| it.meta.location).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// `None` if that cannot be told.
+    async fn files_to_keep(
+        &self,
+        write: &ForgottenWrite,
+        folder: &JobFolder,
+        lists: &[Entry],
+    ) -> Result<Option<Named>> {
+        let mut kept = match write.format {
+            OutputFormat::Delta => delta::named_files(&folder.bucket, write).await?,
+            OutputFormat::Iceberg => iceberg::named_files(self, write).await?,
+            OutputFormat::Files(_) => None,
+        };
+        if let Some(kept) = kept.as_mut().filter(|it| !it.is_final) {
+            for list in lists {
+                let files: Vec<DataFile> =
+                    folder.read_object(folder.url.join(&list.relative)).await?;
+                files.iter().for_each(|it| kept.add(&it.path));
+            }
+        }
+        Ok(kept)
+    }
+}
+
+fn file_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
+}

@@ -1,0 +1,27 @@
+# New: an intent could be applied to another table of the same name
+
+## How it showed
+
+It was found by reading. A job has logged its intent, and its first write does not reach the store. Meanwhile the table's log is deleted, and another table is made in that folder, which gets as many versions.
+The job's next try then commits to the new table. In Delta, `--replace` removes rows that the job never checked. In an Iceberg folder, the new table gets a snapshot that was made for the old one.
+
+## The cause
+
+The table's identity and columns were checked before the intent. The write itself looked only at the number of the latest version. Only a catalog checked the table's UUID.
+
+## The fix
+
+Each try checks the identity again, and in Delta also the layout. If they differ, nothing is written, and the job ends as unknown, since the old table may have had its commit.
+A single request that is under way for the whole time can still land, because a store's condition is only on the name.
+
+## The test
+
+`an_intent_is_not_applied_to_another_table_that_has_got_as_far` in `cli/tests/binary/table_logs.rs`. For it, the test server's gate for commits now also holds a write to an Iceberg folder.
+
+## What it cost
+
+No request, format or message was added.
+
+## The attempt to break it
+
+Not yet made.
