@@ -24,8 +24,11 @@ impl Heartbeats {
         let now = fleet.now();
         if is_busy {
             self.busy_at = now;
-        } else if now - self.busy_at > RATES_FORGOTTEN_AFTER {
-            fleet.forget_rates();
+        } else {
+            fleet.note_idle();
+            if now - self.busy_at > RATES_FORGOTTEN_AFTER {
+                fleet.forget_rates();
+            }
         }
         let interval = if is_busy {
             fleet.heartbeat_interval()

@@ -20,6 +20,8 @@ use crate::resources::{QueueDelayMeter, Resources};
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// That and [`DOWN_AFTER`] grow by this many heartbeats, which come less often in a large cluster.
 const HEARTBEATS_MISSED: u32 = 8;
+const ROUND_MIN: Duration = Duration::from_millis(400);
+const ROUNDS_IN_AGE: u32 = 16;
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
 /// A transfer that has gone this long with few bytes or none is in trouble.
@@ -35,6 +37,8 @@ const GRACE_PART: f64 = 0.03;
 pub struct Fleet {
     now: Duration,
     ticked_at: Duration,
+    /// When the cluster last had no work.
+    idle_at: Duration,
     workers: ByWorker<Worker>,
     resources: Resources,
     cuts: Cuts,
@@ -84,7 +88,8 @@ impl Fleet {
 
     /// How often the rates of resources are judged.
     pub(crate) fn round(&self) -> Duration {
-        (self.heartbeat_interval() * 2).max(Duration::from_millis(400))
+        let least = ((self.now - self.idle_at) / ROUNDS_IN_AGE).clamp(ROUND_MIN / 2, ROUND_MIN);
+        (self.heartbeat_interval() * 2).max(least)
     }
 
     /// How long a resource needs a backlog, to be judged afresh.
@@ -177,6 +182,10 @@ impl Fleet {
             Event::Job(_, JobEvent::Scanned(_)) if !worker.is_disk_full => worker.backoff /= 4,
             _ => {}
         }
+    }
+
+    pub fn note_idle(&mut self) {
+        self.idle_at = self.now;
     }
 
     /// What was slow for one job may not be slow hours later, for the next.

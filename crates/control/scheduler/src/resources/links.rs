@@ -16,6 +16,7 @@ use super::{BACKLOG_FLOWS, CRAWLING, DECAY, FLOWS_PER_LINK, MARGIN, SLOW, rank};
 use crate::ByWorker;
 
 const QUEUED_SECONDS_MIN: f64 = 0.003;
+const LONG_QUEUE_SECONDS: f64 = 0.02;
 /// Evidence counts for this much without a queue, as behind a switch that drops what it cannot carry.
 /// With no such discount, a third of the links of 100 calm machines were rated slow.
 pub(super) const UNQUEUED_WEIGHT: f64 = 0.2;
@@ -226,6 +227,17 @@ fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
     // With no queue to show, more flows must be waiting than is usual, and nothing else may explain it.
     let crawls = sample.rate() < baseline.typical * CRAWLING;
     let has_line = sample.flows() >= baseline.median_flows / if crawls { 1.0 } else { SLOW };
+    // Near the end of a join no link has a backlog. But one flow is enough to fill a link that
+    // crawls, and a sound link that carries so little has no queue.
+    let is_long = |delay| delay > LONG_QUEUE_SECONDS + 4.0 * baseline.delay_noise;
+    if crawls
+        && sample.flows() >= MARGIN
+        && sample.delay.is_some_and(is_long)
+        && !is_short
+        && !is_saturated
+    {
+        return Load::WaitedFor { evidence: 1.0 - sample.rate() / baseline.typical };
+    }
     match (is_short, is_queued) {
         (true, true) => Load::WaitedFor { evidence: shortfall },
         (true, false) if has_line && !is_saturated => {

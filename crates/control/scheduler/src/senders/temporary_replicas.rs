@@ -7,6 +7,8 @@
 //!
 //! Without this, `slow-both` on 400 workers at 2 Mbit/s did not finish (`journal/crowds.md`).
 
+use std::cmp::Reverse;
+
 use lazyjoin_model::{
     Direction, LARGE_CLUSTER_WORKERS_MIN, Location, SegmentId, SplitId, WorkerId, WorkerState,
 };
@@ -33,6 +35,8 @@ enum Stage {
     Travelling {
         copy: SegmentId,
         holder: WorkerId,
+        /// The worker that is asked for it first.
+        from: WorkerId,
     },
     Arrived {
         copy: SegmentId,
@@ -82,10 +86,17 @@ impl Senders {
         {
             replicated[holder] += 1;
         }
-        for (at, state) in self.splits.iter().enumerate() {
-            if !state.assignee.is_none_or(crawls) {
-                continue;
+        let mut sending_bytes = ByWorker::<u64>::default();
+        for (&at, replica) in &self.temporary_replicas {
+            if let Stage::Travelling { from, .. } = replica.stage {
+                sending_bytes[from] += self.splits[at].file(view).stats.bytes;
             }
+        }
+        // The largest go first, so that the small ones can even out what each holder must send.
+        let stranded = self.splits.iter().enumerate();
+        let mut stranded = Vec::from_iter(stranded.filter(|it| it.1.assignee.is_none_or(crawls)));
+        stranded.sort_by_key(|(_, state)| Reverse(state.file(view).stats.bytes));
+        for (at, state) in stranded {
             let (file, replica) =
                 (state.file(view), self.temporary_replicas.get(&at).copied().unwrap_or_default());
             let holders = || state.holders(view).filter(|&holder| is_there(holder));
@@ -113,12 +124,14 @@ impl Senders {
             let Some(holder) = holder else { return };
             replicated[holder] += 1;
 
-            let (copy, source, replica_sources) =
-                (new_id(), file.location.clone(), holders().collect());
+            let mut replica_sources = Vec::from_iter(holders());
+            replica_sources.sort_by_key(|&it| sending_bytes[it]);
+            let (copy, source, from) = (new_id(), file.location.clone(), replica_sources[0]);
+            sending_bytes[from] += file.stats.bytes;
             tracing::info!(file = %source, ?replica_sources, replica_holder = %holder, %copy, "a file is replicated");
             let order = Order::Replicate { copy, stats: file.stats, replica_sources, source };
             out.push(Step::Order(holder, order));
-            let stage = Stage::Travelling { copy, holder };
+            let stage = Stage::Travelling { copy, holder, from };
             self.temporary_replicas
                 .insert(at, TemporaryReplica { tries: replica.tries + 1, stage });
         }
@@ -127,7 +140,7 @@ impl Senders {
     /// A worker has ended a copy, which may be a temporary replica.
     pub fn note_replicated(&mut self, worker: WorkerId, id: SegmentId, has_arrived: bool) {
         for (&at, replica) in &mut self.temporary_replicas {
-            if let Stage::Travelling { copy, holder } = replica.stage
+            if let Stage::Travelling { copy, holder, .. } = replica.stage
                 && (copy, holder) == (id, worker)
             {
                 replica.stage =
@@ -184,7 +197,7 @@ impl Senders {
             if !is_over(replica.stage, &self.splits[at]) {
                 continue;
             }
-            if let Stage::Travelling { copy, holder } = std::mem::take(&mut replica.stage) {
+            if let Stage::Travelling { copy, holder, .. } = std::mem::take(&mut replica.stage) {
                 out.push(Step::Order(holder, Order::AbandonCopy(copy)));
             }
             self.splits[at].readers.clear();
