@@ -34,22 +34,49 @@ fn slow_links_cost_little_unless_placement_ignores_them() {
     assert!(time("slow-in", "even", calm) > 4 * calm);
 }
 
-/// The join takes two seconds, which is no longer than it takes to find the slow link and move its work.
+/// How many times as long a join takes if 5% of the links slow at the part `at` of its calm time.
+fn stretch_when_links_slow(arguments: &str, at: f64) -> f64 {
+    let time = |scenario, calm| {
+        let scenario = Scenario::load(scenario).unwrap();
+        let projection = project(Setting::parse(arguments).unwrap(), &scenario, at, calm);
+        assert!(matches!(projection.outcome, Outcome::Committed(_)), "{projection}");
+        projection.time
+    };
+    let calm = time("calm", Duration::ZERO);
+    time("late", calm).div_duration_f64(calm)
+}
+
+fn stretch_of_short_join(gigabytes: f64, seed: u64, at: f64) -> f64 {
+    let size = format!("--workers 20 --mbit 8 --gigabytes {gigabytes} --file-megabytes 0.1");
+    stretch_when_links_slow(&format!("{size} --seed {seed}"), at)
+}
+
+/// The join takes two seconds.
 #[test]
 fn a_short_join_keeps_the_bound_when_a_link_slows_midway() {
-    let stretch = |seed| {
-        let arguments =
-            format!("--workers 20 --mbit 8 --gigabytes 0.012 --file-megabytes 0.1 --seed {seed}");
-        let time = |scenario, calm| {
-            let scenario = Scenario::load(scenario).unwrap();
-            let projection = project(Setting::parse(&arguments).unwrap(), &scenario, 0.6, calm);
-            assert!(matches!(projection.outcome, Outcome::Committed(_)), "{projection}");
-            projection.time
-        };
-        let calm = time("calm", Duration::ZERO);
-        time("late", calm).div_duration_f64(calm)
-    };
-    let stretches = [1, 2, 3].map(stretch);
+    let stretches = [1, 2, 3].map(|seed| stretch_of_short_join(0.012, seed, 0.6));
+    assert!(stretches.iter().all(|&it| it <= 1.5), "they take {stretches:.2?} times as long");
+}
+
+/// The slow link has only two copies to receive, which is no backlog.
+#[test]
+fn a_link_that_slows_with_few_transfers_left_is_found() {
+    let stretch = stretch_of_short_join(0.012, 11, 0.50625);
+    assert!(stretch <= 1.5, "it takes {stretch:.2} times as long");
+}
+
+/// Three files have both of their copies on the two slow workers.
+#[test]
+fn slow_holders_share_the_sending_of_the_files_that_only_they_have() {
+    let arguments = "--workers 40 --mbit 2 --gigabytes 0.08 --file-megabytes 0.125 --seed 11";
+    let stretch = stretch_when_links_slow(arguments, 0.50625);
+    assert!(stretch <= 1.5, "it takes {stretch:.2} times as long");
+}
+
+/// Half of such a join is no longer than it takes to find the slow link and move its work.
+#[test]
+fn a_join_of_about_a_second_keeps_the_bound_when_a_link_slows_midway() {
+    let stretches = Vec::from_iter((1..=16).map(|seed| stretch_of_short_join(0.006, seed, 0.5)));
     lazyjoin_testbed::known_issue("F9", "times as long", || {
         assert!(stretches.iter().all(|&it| it <= 1.5), "they take {stretches:.2?} times as long");
     });

@@ -20,6 +20,8 @@ use crate::resources::{QueueDelayMeter, Resources};
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// That and [`DOWN_AFTER`] grow by this many heartbeats, which come less often in a large cluster.
 const HEARTBEATS_MISSED: u32 = 8;
+/// Rounds begin at half of this length, and grow to it as one in so many parts of the time that the
+/// cluster has been busy. A short join cannot wait for a verdict, and loses little by a wrong one.
 const ROUND_MIN: Duration = Duration::from_millis(400);
 const ROUNDS_IN_AGE: u32 = 16;
 const BACKOFF_MIN: Duration = Duration::from_millis(500);
