@@ -1,13 +1,13 @@
 # F9: with 5% of links at a tenth, some joins take more than 1.5 times as long
 
-**The join with tables in S3 now keeps the bound. Short joins do not, so the bug is open.**
+**The join with tables in S3 keeps the bound, and so do most short joins since [the fix](#the-fix). Some joins of three seconds do not, so the bug is open.**
 
-## How it showed, and where it stands
+## How it showed
 
 Release 0.1 broke the bound in five kinds of run. They were run again with a release build of `247266b`, on an otherwise idle machine with 32 cores and with the disks in memory.
 Six clusters ran side by side, at a load of 17 to 34. Each night has seeds 1 to 3, and each time is over that of the same seed's calm run. Results were not compared with DuckDB's.
 
-| Night | Calm, s | 0.1: median, worst | Now, by seed | Bound |
+| Night | Calm, s | 0.1: median, worst | `247266b`, by seed | Bound |
 |---|--:|--:|--:|---|
 | Tables in S3, 20 workers at 20 Mbit/s, 1 GB. One link slows both ways at 35% | 48 | 2.47, 2.55 | 1.03, 1.06, 1.05 | kept |
 | The same, slow from the start | 48 | | 1.05, 1.04, 1.05 | kept |
@@ -34,7 +34,7 @@ Two more nights are on record as past the bound, and neither is shown to be mend
 
 The scheduler of 0.1 could not see traffic with S3. [Its successor](one-model-of-resources.md) can, and was written before this round of fixes.
 
-**A join of 3 s** now pays 1.2 to 2.3 s for one slow link, and once 3.3 s, where in 0.1 it paid 4 to 8 s. A link is judged in rounds of at least 0.4 s, and a verdict takes at least two of them.
+**A join of 3 s** paid 1.2 to 2.3 s for one slow link, and once 3.3 s, where in 0.1 it paid 4 to 8 s. A link is judged in rounds of at least 0.4 s, and a verdict takes at least two of them.
 The work on that link must then be done again elsewhere. That cost does not shrink with the join.
 
 **With 40 small workers** the time goes after the verdict. Two runs were traced, with a debug build on a busy machine. Both slow links were found within 2.5 s, and the joins then went on for 16 and 20 s more, with
@@ -42,30 +42,41 @@ most links nearly idle. In both, a file had its two holders among the slow, and 
 In one of the traced runs, 5 s also passed between the last accepted segment and the commit. We infer that the commit waited for a slow holder to confirm its copies, and that wait protects the result.
 These times have not been shown to be the least that the slow links allow.
 
-## What was tried
+## The fix
 
-Rounds of 0.2 s in place of 0.4 s alternated with `7be2e74` on the idle machine. Times are over calm, for seeds 1 to 3.
+Rounds of 0.2 s for every join were tried first, and not kept. They halve the evidence behind every verdict, and false verdicts have [cost long joins the most](s3-speed.md#what-was-tried).
+Traces of the slowest projections then showed four separate waits.
 
-| Night | Rounds of 0.4 s | Rounds of 0.2 s |
-|---|--:|--:|
-| 6 MB each, `slow-in` | **1.55, 1.51, 1.61** | 1.25, 1.17, 1.44 |
-| 6 MB each, `late` | 1.42, **2.05, 1.69** | 1.43, 1.32, **1.66** |
-| 12 MB each, `slow-in` | 1.21, 1.29, 1.13 | 1.21, 1.23, 1.25 |
-| 12 MB each, `late` | 1.28, 1.27, 1.22 | 1.20, 1.31, 1.34 |
+| The join waited because | Now |
+|---|---|
+| A verdict took two rounds of 0.4 s. | Rounds begin at 0.2 s when the cluster gets work, and grow to 0.4 s within 6.4 s. So short rounds are used only while little work can be lost. |
+| A link was judged only with 2.5 flows waiting. One that slowed near the end, with two copies to receive, was never found. | One flow is enough if the link carries under a quarter of what its path allows, and its own queue delays every message by 20 ms. |
+| A worker that was known to crawl kept its last task unless that would take about three times as long as a new one. | Near the end, an idle worker races it as soon as that would be quicker. |
+| Files whose holders were all slow were all fetched from the first holder. | The holders share them, the largest first. |
 
-So the time to a verdict is a part of the cost. **The change was not kept.** It does not restore the bound, and it halves the evidence behind every verdict in a cluster of up to 100 workers.
-False verdicts have [cost long joins the most](s3-speed.md#what-was-tried), and neither the long nights nor the simulator's seeds were run with it. It is the first thing to try next.
+## Where it stands
 
-## The test
+It has yet to be measured with all four changes.
 
-`a_short_join_keeps_the_bound_when_a_link_slows_midway`, in the simulator's `models.rs`, is expected to fail. It runs the real leader on a virtual clock, so a machine's load does not change it.
-Its three seeds took 2.34, 2.82 and 1.13 times as long as their calm runs.
+## The tests
+
+These are in the simulator's `models.rs`. They run the real leader on a virtual clock, so a machine's load does not change them.
+
+| Test | Times calm, before |
+|---|--:|
+| `a_short_join_keeps_the_bound_when_a_link_slows_midway` | 2.82 |
+| `a_link_that_slows_with_few_transfers_left_is_found` | 2.58 |
+| `slow_holders_share_the_sending_of_the_files_that_only_they_have` | 1.88 |
+
+`a_join_of_about_a_second_keeps_the_bound_when_a_link_slows_midway` is expected to fail. Two of its 16 seeds pass the bound, at 1.56 and 1.71.
 `slow_links_cost_little_unless_placement_ignores_them` guards long joins.
 
 ## What it cost
 
-Nothing, since the engine has not changed.
+A verdict in the first seconds of a join rests on half as many heartbeats. No format or message changed.
+
+Our first rule for single flows did not ask what the path allowed. `a_join_spares_the_uplinks_only_where_they_are_scarce_and_that_pays` then failed, and passed again once it did.
 
 ## The attempt to break it
 
-None was made, since the bug is still open.
+Not yet made.

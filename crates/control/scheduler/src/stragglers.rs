@@ -266,9 +266,18 @@ impl Stragglers {
                 && join.shares.speed(view.fleet, worker, Direction::Outbound) < CRAWLING
         });
         let can_refetch = are_sources_ready && !is_source_slow;
+        let is_late = |open: &OpenTask| {
+            is_overdue(open.stage_since, open.cost) && self.is_worth_racing(open, join, view)
+        };
+        // A worker that is known to crawl need not first be waited for. A race throws nothing away.
+        let is_behind = |open: &OpenTask| {
+            join.shares.task_speed(view.fleet, open.worker) < CRAWLING
+                && join.tasks.rivals(open.task.id).is_empty()
+                && join.forecast.seconds_for(open.worker, join.backlog_of(open))
+                    > join.forecast.seconds_to_redo(open.cost)
+        };
         let tasks: Vec<OpenTask> = (join.tasks.counted().copied())
-            .filter(|open| can_refetch && is_overdue(open.stage_since, open.cost))
-            .filter(|open| self.is_worth_racing(open, join, view))
+            .filter(|open| can_refetch && (is_late(open) || is_behind(open)))
             .collect();
         let repairs: Vec<SegmentId> = (join.copies.attempts())
             .filter(|(id, _)| join.tasks.get(*id).is_none())

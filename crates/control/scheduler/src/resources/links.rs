@@ -65,6 +65,8 @@ pub(super) struct Sample {
     pub waited_seconds: f64,
     /// What would have arrived in that wait, had this end been sound.
     expected_bytes: f64,
+    /// The same, however little the flows at other ends got.
+    allowed_bytes: f64,
     /// The least queue delay that a message met, in seconds.
     pub delay: Option<f64>,
 }
@@ -231,12 +233,11 @@ fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
     // Near the end of a join no link has a backlog. But one flow is enough to fill a link that
     // crawls, and a sound link that carries so little has no queue.
     let is_long = |delay| delay > LONG_QUEUE_SECONDS + 4.0 * baseline.delay_noise;
-    if crawls
-        && sample.flows() >= MARGIN
-        && sample.delay.is_some_and(is_long)
-        && !is_short
-        && !is_saturated
-    {
+    let is_filled_by_few = crawls
+        && (MARGIN..baseline.backlog_flows).contains(&sample.flows())
+        && sample.bytes < sample.allowed_bytes * CRAWLING
+        && sample.delay.is_some_and(is_long);
+    if is_filled_by_few && !is_saturated {
         return Load::WaitedFor { evidence: 1.0 - sample.rate() / baseline.typical };
     }
     match (is_short, is_queued) {
@@ -253,7 +254,8 @@ impl Ends {
     /// `allowed` is what the rest of its path could have given the flow, in bytes a second.
     fn observe(&mut self, worker: WorkerId, flow: Sample, allowed: f64) {
         let expected_bytes = flow.waited_seconds * allowed.min(self.usual_flow_rate);
-        self.of[worker].current.add(Sample { expected_bytes, ..flow });
+        let allowed_bytes = flow.waited_seconds * allowed;
+        self.of[worker].current.add(Sample { expected_bytes, allowed_bytes, ..flow });
     }
 
     /// The value that `part` of this round's samples are below.
@@ -286,6 +288,7 @@ impl Sample {
         self.bytes += flow.bytes;
         self.waited_seconds += flow.waited_seconds;
         self.expected_bytes += flow.expected_bytes;
+        self.allowed_bytes += flow.allowed_bytes;
     }
 
     fn add_delay(&mut self, seconds: f64) {
