@@ -30,3 +30,7 @@ An independent review loaded a folder that mixes offsets, plain times, and escap
 value and the column spelled UTC differently. A partition value is now cast to its column's type, and `a_folder_whose_name_has_a_time_with_an_offset_is_streamed` shows it.
 
 `export` writes `seen%20at=x` as `seen at=x`, which reads back the same. DuckDB does not decode names, so only that spelling gives it the table's column, and `an_escaped_name_of_a_partition_column_is_exported_as_the_same_column` shows it for DuckDB and lazyjoin.
+
+A second review compared about 110 folders with DuckDB's reading of them, and found three siblings. A time with an offset and no seconds was converted to UTC, but kept the plain type. Times
+that differ in their nanoseconds, or by a leap second, became one value, and are now text. And `day=1/day=2` gave 2 where DuckDB gives 1, and is now refused. The tests are
+`folders_with_different_times_never_give_one_value` and `a_path_that_gives_a_column_two_values_is_refused`. Tables that are already attached keep their types.

@@ -40,3 +40,6 @@ links, dangling links to folders, and names with `%`, `#`, `?`, brackets and con
 One fault showed. For a `file://` input, the search for an empty `_delta_log` still used the third walker. It took a link back to the folder for an outage of
 the store, and the join failed after its stall timeout. That is fixed, and the test has the layout. A `file://` input still refuses a folder with a newline in a name,
 which the others take. The changes to existing tests only follow the new signature of a scan.
+
+A second review gave about 100 random folders, with escaped and odd names, and most with a glob, to a local join and to `attach` on disks and in S3, and those with no glob to `load`. It read them with `cat`, `head` and `export`.
+All commands took the same files, but [a glob could match half a letter](bug-new-a-glob-matches-half-a-letter.md).

@@ -36,3 +36,6 @@ An independent review ran 692 inner and outer joins between keys of pyarrow, fas
 result with pyarrow and Polars. No match was lost and no key was changed. On a cluster that lost a worker, an INT96 key with times before 1970 also gave DuckDB's rows.
 
 It found one sibling: [an INT96 lost its nanoseconds on its way into a Delta or Iceberg table](bug-new-int96-loses-nanoseconds.md). The fix changed no existing test.
+
+A second review joined over 10,000 random pairs of tables, with keys of every type from five writers, and compared each result with a model of the join. It found [one lost match](bug-new-a-widened-key-matches-nothing.md), which had another cause.
+The key of a full join between an INT96 and nanoseconds is an INT96, which DuckDB reads only to the microsecond. The file has every digit, as pyarrow and Polars show, and no other type also holds the year 9999, so that was left.

@@ -41,3 +41,10 @@ decided much, in plain Parquet, Delta and Iceberg. None differed. Another 143 we
 The fix had brought one wrong answer: [a folder with an offset no longer equalled its own text](bug-new-folder-with-an-offset.md).
 
 Two existing tests had changed. One was split into a helper, with the same checks. The other puts brackets round `id > 1`, so that it still reaches the limit that it is about. Neither is weaker.
+
+A second review compared the values of over 10,000 random expressions with DuckDB's, and 219 that were written to try the grammar. The random ones differed only in listed cases. The others showed two wrong answers,
+which are now refused. DuckDB casts a column of JSON by what it stands for, so that `"5"` gives 5. And it heeds the offset of text that is compared with a time of day which is adjusted to UTC.
+
+That review also took two entries off the list of differences, since DuckDB was not shown to be wrong in them. Letters now have the cases of Unicode 15, and text in a list with both a `TIMESTAMP_NS`
+and a `TIMESTAMPTZ` is refused. In the four entries that are left, DuckDB gives a value that is not the true one. The tests are `every_letter_has_the_cases_that_it_has_in_duckdb` and four more cases of
+`what_would_differ_from_duckdb_is_refused`. The cost is that such filters, and any comparison of a time of day with text that has an offset, must be written with a cast.

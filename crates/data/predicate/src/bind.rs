@@ -3,8 +3,10 @@
 
 use std::sync::atomic::AtomicBool;
 
+use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, new_null_array};
 use arrow_schema::DataType::{self, *};
+use arrow_schema::TimeUnit;
 use arrow_select::concat::concat;
 
 use crate::cost::Cost;
@@ -42,6 +44,8 @@ pub struct Expr {
     pub cost: Cost,
     /// Whether DuckDB may take it for a decimal that has no digits before the point.
     is_fraction: bool,
+    /// Whether DuckDB takes this text for JSON.
+    is_json: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -151,7 +155,8 @@ impl Binder<'_> {
             self.operands.len() - 1
         });
         let column = Expr::new(Node::Column(operand), types::widened(&data_type));
-        Ok(Expr { is_fraction: types::is_fraction(&data_type), ..column })
+        let (is_fraction, is_json) = (types::is_fraction(&data_type), data_type == types::JSON);
+        Ok(Expr { is_fraction, is_json, ..column })
     }
 
     /// Binds `x BETWEEN low AND high` as two comparisons.
@@ -234,6 +239,10 @@ fn typed(op: Op, operands: Vec<Expr>) -> Result<Expr> {
             return Err(PredicateError::Types(format!(
                 "a DECIMAL(p, p) cannot be cast to text; {advice}"
             )));
+        }
+        // DuckDB casts the value that the JSON stands for, so that `"5"` gives 5.
+        Op::Cast { to, .. } if operands[0].is_json && *to != Utf8 => {
+            return Err(PredicateError::Types("JSON can be cast only to VARCHAR".into()));
         }
         Op::Cast { to, .. } if types::is_castable(&operands[0].data_type, to) => operands,
         Op::Cast { to, .. } => {
@@ -319,8 +328,23 @@ fn unify(operands: Vec<Expr>) -> Result<Vec<Expr>> {
             })
         })?;
     }
-    if common == Null && operands.iter().any(Expr::is_string_literal) {
-        common = Utf8;
+    if operands.iter().any(Expr::is_string_literal) {
+        let has = |wanted: fn(&DataType) -> bool| operands.iter().any(|it| wanted(&it.data_type));
+        // DuckDB reads the text as either, depending on their order.
+        if has(|it| matches!(it, Timestamp(TimeUnit::Nanosecond, None)))
+            && has(|it| matches!(it, Timestamp(_, Some(_))))
+        {
+            let why = "text beside both a TIMESTAMP_NS and a TIMESTAMPTZ could be either; cast it";
+            return Err(PredicateError::Types(why.into()));
+        }
+        // DuckDB heeds the offset if the column is adjusted to UTC, and ignores it if not.
+        if matches!(common, Time64(_)) && operands.iter().any(Expr::is_text_with_offset) {
+            let why = "a time of day cannot be compared with text that has an offset";
+            return Err(PredicateError::Types(why.into()));
+        }
+        if common == Null {
+            common = Utf8;
+        }
     }
     operands.into_iter().map(|operand| convert(operand, &common)).collect()
 }
@@ -358,11 +382,12 @@ fn call(op: Op, operands: Vec<Expr>) -> Result<Expr> {
                 || (is_decimal && operands.iter().any(|it| it.is_fraction))
         }
     };
+    let is_json = matches!(op, Op::Case | Op::Coalesce) && operands.iter().any(|it| it.is_json);
     let expr = match operands.iter().all(is_constant) {
         true => literal(result),
         false => Expr::new(Node::Call(op, operands), result.data_type().clone()),
     };
-    Ok(Expr { is_fraction, ..expr })
+    Ok(Expr { is_fraction, is_json, ..expr })
 }
 
 fn literal(value: ArrayRef) -> Expr {
@@ -372,7 +397,14 @@ fn literal(value: ArrayRef) -> Expr {
 
 impl Expr {
     fn new(node: Node, data_type: DataType) -> Expr {
-        Expr { cost: Cost::of(&node, &data_type), node, data_type, is_fraction: false }
+        let cost = Cost::of(&node, &data_type);
+        Expr { cost, node, data_type, is_fraction: false, is_json: false }
+    }
+
+    fn is_text_with_offset(&self) -> bool {
+        let Node::Literal(value) = &self.node else { return false };
+        let text = value.as_string_opt::<i32>().and_then(|it| it.iter().next()?);
+        text.and_then(|it| it.split_once(':')).is_some_and(|(_, rest)| rest.contains(['+', '-']))
     }
 
     fn is_string_literal(&self) -> bool {

@@ -45,7 +45,7 @@ pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use prune::Bounds;
 pub use syntax::Syntax;
-pub use types::{UTC, UUID, decimal, instant, opaque};
+pub use types::{JSON, UTC, UUID, decimal, instant, opaque};
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]

@@ -16,6 +16,8 @@ pub const ELAPSED: DataType = Duration(Microsecond);
 /// The zone of every [`instant`].
 pub const UTC: &str = "+00:00";
 pub const UUID: DataType = FixedSizeBinary(16);
+/// The type to declare for a column of JSON, whose values are given as `Utf8`.
+pub const JSON: DataType = LargeUtf8;
 
 /// SQL's `TIMESTAMPTZ`.
 pub fn instant(unit: TimeUnit) -> DataType {
@@ -42,6 +44,7 @@ pub fn opaque() -> DataType {
 pub fn widened(narrow: &DataType) -> DataType {
     match narrow {
         UInt64 => decimal(0),
+        &JSON => Utf8,
         Decimal128(_, scale) => decimal(*scale),
         integer if integer.is_integer() => Int64,
         other => other.clone(),

@@ -9,6 +9,7 @@ use arrow_array::timezone::Tz;
 use arrow_array::types::{Date32Type, Decimal128Type};
 use arrow_cast::parse::{Parser, parse_decimal, string_to_datetime};
 use arrow_schema::DataType;
+use chrono::DateTime;
 use lazyjoin_model::{PartitionValues, Schema};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::Type;
@@ -54,8 +55,12 @@ pub fn add_partition_columns(
         }
     }
     let is_stored = |name: &str| fields.iter().any(|it| it.name().eq_ignore_ascii_case(name));
-    for own in &mut partition_values {
+    for (index, own) in partition_values.iter_mut().enumerate() {
         *own = own.iter().filter(|(name, _)| !is_stored(name)).collect();
+        // DuckDB would take the outer folder's value, and other readers the inner one's.
+        if let Some((name, _)) = own.iter().find(|&(name, value)| own.get(name) != Some(value)) {
+            return Err(([index, index], SchemaError::TwoFolders { column: name.to_owned() }));
+        }
     }
 
     let names: BTreeSet<_> =
@@ -90,9 +95,22 @@ fn of_path(path: &str) -> PartitionValues {
 /// Whether the text is a time whose offset makes it another time in UTC. A plain timestamp that is
 /// compared with the same text would not equal it, since the offset does not count there.
 fn has_offset(text: &str) -> bool {
+    let Some((_, time)) = text.split_at_checked("2027-01-01T".len()) else { return false };
+    let zone = time.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+    parse_time(text).is_some_and(|it| parse_time(&text[..text.len() - zone.len()]) != Some(it))
+}
+
+fn parse_time(text: &str) -> Option<DateTime<Tz>> {
     let utc: Tz = "+00:00".parse().expect("it is an offset");
-    let parse = |text| string_to_datetime(&utc, text).ok().map(|it| it.timestamp());
-    parse(text).is_some() && text.get(..19).is_some_and(|clock| parse(clock) != parse(text))
+    let parse = |text: &str| string_to_datetime(&utc, text).ok();
+    text.contains(':').then(|| parse(text).or_else(|| parse(&format!("{text}:00"))))?
+}
+
+/// Whether the text is a time with nanoseconds or a leap second, which a timestamp would turn into
+/// another time.
+fn is_inexact_time(text: &str) -> bool {
+    let nanos = parse_time(text).map_or(0, |it| it.timestamp_subsec_nanos());
+    !nanos.is_multiple_of(1000) || nanos >= 1_000_000_000
 }
 
 /// The name of each partition column, with its value as an Arrow array of one row. Returns `None`
@@ -165,7 +183,7 @@ impl ValueType {
     fn of(text: &str) -> ValueType {
         ValueType::TYPED
             .into_iter()
-            .find(|value_type| value_type.number(text).is_some())
+            .find(|value_type| value_type.number(text).is_some() && !is_inexact_time(text))
             .unwrap_or(ValueType::Text)
     }
 
@@ -180,11 +198,7 @@ impl ValueType {
                 Date32Type::parse(text).map(i64::from)
             }
             // Arrow's own parser for microseconds goes through nanoseconds, which end in 2262.
-            ValueType::Timestamp if has_time => {
-                let utc: Tz = "+00:00".parse().ok()?;
-                let parse = |text: &str| string_to_datetime(&utc, text).ok();
-                Some(parse(text).or_else(|| parse(&format!("{text}:00")))?.timestamp_micros())
-            }
+            ValueType::Timestamp => Some(parse_time(text)?.timestamp_micros()),
             _ => None,
         }
     }

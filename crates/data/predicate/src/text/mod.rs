@@ -64,13 +64,14 @@ pub fn read(texts: &StringArray, to: &DataType, is_lenient: bool) -> Result<Arra
 /// Unicode's simple case mapping, which always gives one character for one.
 pub fn lower(letter: char) -> char {
     // The one letter that has a longer mapping is `İ`, which gives `i` and a combining dot.
-    letter.to_lowercase().next().unwrap_or(letter)
+    letter.to_lowercase().next().filter(|_| !has_new_case(letter)).unwrap_or(letter)
 }
 
 pub fn upper(letter: char) -> char {
     let shifted = |by| char::from_u32(u32::from(letter) + by).unwrap_or(letter);
     let mut mapped = letter.to_uppercase();
     match letter {
+        _ if has_new_case(letter) => letter,
         _ if mapped.len() == 1 => mapped.next().unwrap_or(letter),
         'ß' => 'ẞ',
         // Greek vowels with an iota below.
@@ -78,6 +79,15 @@ pub fn upper(letter: char) -> char {
         'ᾳ' | 'ῃ' | 'ῳ' => shifted(9),
         _ => letter,
     }
+}
+
+/// Whether the letter was given another case after Unicode 15, which is DuckDB's version.
+fn has_new_case(letter: char) -> bool {
+    matches!(
+        u32::from(letter),
+        0x19B | 0x264 | 0x1C89..=0x1C8A | 0xA7CB..=0xA7CF | 0xA7D2..=0xA7D5 | 0xA7DA..=0xA7DC
+            | 0x10D50..=0x10D85 | 0x16EA0..=0x16ED3
+    )
 }
 
 /// What `trim` removes: Unicode's space separators, which leave out tabs and line breaks.

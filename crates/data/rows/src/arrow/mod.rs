@@ -130,7 +130,15 @@ impl ArrowFile {
         let values = leaves::repair(values, repairs).map_err(|reason| {
             ArrowError::CastError(format!("column `{}` {reason}", target.name()))
         })?;
-        self.table.cast(position, &values)
+        let cast = self.table.cast(position, &values)?;
+        // Arrow rounds an integer to a double without a word.
+        let may_be_rounded = values.data_type().is_integer() && cast.data_type().is_floating();
+        if may_be_rounded && *arrow_cast::cast(&cast, values.data_type())? != *values {
+            let reason =
+                format!("column `{}` has an integer that a double cannot hold", target.name());
+            return Err(ArrowError::CastError(reason));
+        }
+        Ok(cast)
     }
 }
 

@@ -4,14 +4,15 @@
 //! folders. As in Spark, a folder that matches is read whole. A path that exists as it is written is
 //! never taken for a glob; callers check that first.
 
-use globset::{GlobBuilder, GlobMatcher};
+use globset::GlobBuilder;
+use regex::Regex;
 
 /// The part of an input's path from its first name with a wildcard onwards. The default matches
 /// everything.
 #[derive(Default)]
 pub struct Glob {
     /// `None` stands for `**`.
-    names: Vec<Option<GlobMatcher>>,
+    names: Vec<Option<Regex>>,
 }
 
 /// How a path relates to a [`Glob`]. It tells a walk which folders it need not enter.
@@ -35,7 +36,10 @@ impl Glob {
         let name = |name| match name {
             "**" => Ok(None),
             _ => match GlobBuilder::new(name).empty_alternates(true).build() {
-                Ok(glob) => Ok(Some(glob.compile_matcher())),
+                Ok(glob) => match Regex::new(&over_letters(glob.regex())) {
+                    Ok(regex) => Ok(Some(regex)),
+                    Err(_) => Err(format!("`{name}` is too long for a glob")),
+                },
                 Err(error) => Err(format!("`{name}` is not a glob: {}", error.kind())),
             },
         };
@@ -68,6 +72,27 @@ impl Glob {
     }
 }
 
+/// `globset` writes an expression over bytes, in which `?` and `[åø]` match only half of such a letter.
+/// This gives the same one over characters.
+fn over_letters(over_bytes: &str) -> String {
+    let (mut text, mut rest) = (b"(?s)".to_vec(), over_bytes.trim_start_matches("(?-u)"));
+    while let Some((plain, escape)) = rest.split_once('\\') {
+        text.extend(plain.bytes());
+        let digits = escape.strip_prefix('x').and_then(|it| it.get(..2));
+        rest = match digits.and_then(|it| u8::from_str_radix(it, 16).ok()) {
+            Some(byte) => {
+                text.push(byte);
+                &escape[3..]
+            }
+            None => {
+                text.extend([b'\\', escape.as_bytes()[0]]);
+                &escape[1..]
+            }
+        };
+    }
+    String::from_utf8_lossy(&text).into_owned() + rest
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -82,6 +107,12 @@ mod tests {
             ("day=[12]/*/a?", "day=1", Partial),
             ("day=[12]/*/a?", "day=3", None),
             ("day=[12]/*/a?", "day=1/x/ab", Whole),
+            ("depot=?s", "depot=Ås", Whole),
+            ("depot=??s", "depot=Ås", None),
+            ("depot=[Å-Ø]s", "depot=Æs", Whole),
+            ("depot=[ÅØ]*", "depot=Évry", None),
+            ("depot=[!Å]*", "depot=Évry", Whole),
+            (r"{ø,\\x41}.*", "\\x41.\n", Whole),
             ("**/a", "a", Whole),
             ("**/a", "x/y", Partial),
             ("x/**/y/a", "x/y/y/z/y/a", Whole),

@@ -18,7 +18,7 @@ const DAY_NANOS: i128 = crate::schema::DAY_NANOS as i128;
 /// The conversion of one leaf.
 pub enum Conversion {
     FloatToDouble,
-    IntegerToDouble,
+    IntegerToDouble(Number),
     Exact(Box<Exact>),
 }
 
@@ -29,6 +29,8 @@ pub struct Exact {
     to: Number,
     rebase: Option<Rebase>,
     widening: Widening,
+    /// The form of its table's type, which a widened number may not fit.
+    table: Option<Number>,
     cast: Cast,
 }
 
@@ -48,9 +50,11 @@ pub enum Unfit {
 }
 
 impl Conversion {
-    /// `None` if the values can stay as they are.
+    /// `None` if the values can stay as they are. `table` is the leaf as its table has it, which
+    /// differs from `shipped` only for a key.
     pub fn between(
         stored: &Leaf,
+        table: &Leaf,
         shipped: &Leaf,
         rebase: Option<Rebase>,
         widening: Widening,
@@ -58,7 +62,7 @@ impl Conversion {
     ) -> Option<Conversion> {
         match widening {
             Widening::FloatToDouble => return Some(Conversion::FloatToDouble),
-            Widening::IntegerToDouble => return Some(Conversion::IntegerToDouble),
+            Widening::IntegerToDouble => return stored.number.map(Conversion::IntegerToDouble),
             _ => {}
         }
         let (from, to) = (stored.number?, shipped.number?);
@@ -69,7 +73,8 @@ impl Conversion {
         };
         let is_rescaled = widening != Widening::None || is_scaled(&cast);
         let is_needed = !alike || rebase.is_some() || is_rescaled || cast.bound.is_some();
-        is_needed.then(|| Conversion::Exact(Box::new(Exact { from, to, rebase, widening, cast })))
+        let exact = Exact { from, to, rebase, widening, table: table.number, cast };
+        is_needed.then(|| Conversion::Exact(Box::new(exact)))
     }
 
     /// Whether the value is so early that rebasing may change it.
@@ -85,12 +90,20 @@ impl Conversion {
     /// Appends the converted values to `out`. Returns the positions of those that do not fit and
     /// must become nulls, which happens only if the cast allows it.
     pub fn apply(&self, values: &Values, out: &mut Values) -> Result<Vec<usize>, Unfit> {
-        let to_double: fn(u64) -> f64 = match self {
+        match self {
             Conversion::Exact(exact) => return exact.apply(values, out),
-            Conversion::FloatToDouble => |word| f32::from_bits(word as u32).into(),
-            Conversion::IntegerToDouble => |word| (word as i32).into(),
-        };
-        out.words.extend(values.words.iter().map(|&word| to_double(word).to_bits()));
+            Conversion::FloatToDouble => {
+                let double = |&word: &u64| f64::from(f32::from_bits(word as u32)).to_bits();
+                out.words.extend(values.words.iter().map(double));
+            }
+            Conversion::IntegerToDouble(form) => {
+                for &word in &values.words {
+                    let integer = read(*form, values, word).ok_or(Unfit::Range)?.as_i128();
+                    let double = Some(integer as f64).filter(|&it| it as i128 == integer);
+                    out.words.push(double.ok_or(Unfit::Range)?.to_bits());
+                }
+            }
+        }
         Ok(Vec::new())
     }
 }
@@ -117,7 +130,11 @@ impl Exact {
                 _ => {}
             }
             if self.scale(number).and_then(|number| write(self.to, number, out)).is_none() {
-                self.cast.drops_unfit.then_some(()).ok_or(Unfit::Range)?;
+                // The key's type holds all that the two tables' types have in common. It says nothing
+                // of a number that is beyond its own table's type, which the other side may well have.
+                let may_drop =
+                    self.cast.drops_unfit && self.table.is_none_or(|it| holds(it, number));
+                may_drop.then_some(()).ok_or(Unfit::Range)?;
                 out.words.push(0);
                 dropped.push(position);
             }
@@ -136,6 +153,15 @@ impl Exact {
             number = (quotient * divisor == number).then_some(quotient)?;
         }
         bound.is_none_or(|bound| -bound < number && number < bound).then_some(number)
+    }
+}
+
+/// Whether a widened number is in the range of this form. Decimals are widened to types that hold them.
+fn holds(form: Number, number: i256) -> bool {
+    match form {
+        Number::Signed32 => number.to_i128().is_some_and(|it| i32::try_from(it).is_ok()),
+        Number::Signed64 => number.to_i128().is_some_and(|it| i64::try_from(it).is_ok()),
+        Number::Unsigned32 | Number::Unsigned64 | Number::Int96 | Number::BigEndian(_) => true,
     }
 }
 

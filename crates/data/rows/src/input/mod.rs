@@ -279,13 +279,14 @@ impl Input {
         let first_chunk =
             first_chunk.ok_or_else(|| corrupt(format!("column `{name}` is empty")))?;
         let normalised = self.fields[position].leaves();
-        let plan = |(LeafMapping { leaf, source }, shipped): (LeafMapping, &Leaf)| {
+        let plan = |((LeafMapping { leaf, source }, table), shipped): ((_, Leaf), &Leaf)| {
             let (chunk, path) = (first_chunk + leaf, normalised[leaf].path.clone());
             let stored = Leaf { path, ..Leaf::of(descriptor.column(chunk).self_type()) };
             let (conversion, absent) = match source {
                 ValueSource::Stored(widening) => {
                     let rebase = self.calendar.rebase(&stored);
-                    (Conversion::between(&stored, shipped, rebase, widening, column.cast), None)
+                    let cast = column.cast;
+                    (Conversion::between(&stored, &table, shipped, rebase, widening, cast), None)
                 }
                 ValueSource::Absent { shared_depth, default } => {
                     let default = default.map(|plain| shipped.physical.value(&plain));
@@ -295,7 +296,8 @@ impl Input {
             let (name, shipped) = (name.to_owned(), shipped.clone());
             LeafPlan { name, chunk, stored, shipped, conversion, absent }
         };
-        Ok(mappings.into_iter().skip(column.first_leaf).zip(&column.leaves).map(plan).collect())
+        let mappings = mappings.into_iter().zip(column.source.leaves());
+        Ok(mappings.skip(column.first_leaf).zip(&column.leaves).map(plan).collect())
     }
 }
 

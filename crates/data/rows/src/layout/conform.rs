@@ -128,7 +128,8 @@ impl Source {
     fn new(leaf: Leaf, mapping: LeafMapping, target: &Leaf) -> Source {
         let (conversion, shared_depth, has_values) = match mapping.source {
             ValueSource::Stored(widening) => {
-                let conversion = Conversion::between(&leaf, target, None, widening, Cast::NONE);
+                let conversion =
+                    Conversion::between(&leaf, target, target, None, widening, Cast::NONE);
                 (conversion, leaf.path.len(), true)
             }
             ValueSource::Absent { shared_depth, .. } => (None, shared_depth, false),

@@ -219,7 +219,8 @@ fn leaf_sources(
     let name = column.source.name();
     let as_shipped = |value| {
         let (stored, shipped) = (&column.source.leaves()[0], &column.leaves[0]);
-        let conversion = Conversion::between(stored, shipped, None, Widening::None, column.cast);
+        let conversion =
+            Conversion::between(stored, stored, shipped, None, Widening::None, column.cast);
         converted(value, conversion.as_ref(), shipped)
     };
     if let Some(text) = partition_values.get(name) {

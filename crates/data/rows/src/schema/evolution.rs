@@ -3,13 +3,16 @@
 
 use std::collections::HashMap;
 
-use arrow_schema::DataType::Timestamp;
+use arrow_schema::DataType::{Date32, Date64, Duration, Int64, Time32, Time64, Timestamp};
+use arrow_schema::{Field as Hint, TimeUnit};
 use lazyjoin_model::Schema;
 use parquet::basic::Repetition;
 use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 
-use super::{Field, SchemaError, decode, derive_hints, encode, hint, node, widening};
+use super::{
+    Field, Number, SchemaError, ValueSource, decode, derive_hints, encode, hint, node, widening,
+};
 
 /// How much a column of a table differs between the table's files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,13 +72,31 @@ impl Field {
     }
 
     /// Whether its Parquet node says all that its values mean, so that a type derived from that
-    /// node loses nothing. A duration, for one, is stored as a bare integer.
+    /// node loses nothing but the units of durations. A period, for one, is stored as a bare integer.
     fn is_ordinary(&self) -> bool {
         let derived = derive_hints(std::slice::from_ref(&self.node));
         let mut hints = hint::leaves(&self.hint).into_iter().chain([&self.hint]);
-        derived.is_ok_and(|derived| hint::unify(&self.hint, &derived[0]).is_some())
+        derived.is_ok_and(|it| hint::unify(&self.in_stored_units(&it[0]), &it[0]).is_some())
             && hints.all(|it| hint::descriptive_metadata(it) == *it.metadata())
             && self.metadata.type_text().is_none()
+    }
+
+    /// Its hint, with each date and time in the unit that its node states, as `derived` has it. A hint
+    /// names the unit that the writer had in memory, such as seconds, which Parquet cannot store.
+    fn in_stored_units(&self, derived: &Hint) -> Hint {
+        let mut stored = hint::leaves(derived).into_iter().zip(self.leaves());
+        hint::map_leaves(&self.hint, &mut |own| {
+            // An INT96 states no unit, and readers need that of its hint to hold distant years.
+            let stored = stored.next().filter(|(_, leaf)| leaf.number != Some(Number::Int96));
+            let Some(stored) = stored.map(|(it, _)| it.data_type()) else { return own.clone() };
+            own.clone().with_data_type(match (hint::value_type(own.data_type()), stored) {
+                (Timestamp(_, zone), Timestamp(unit, _)) => Timestamp(*unit, zone.clone()),
+                (Date64, Date32)
+                | (Duration(_), Int64)
+                | (Time32(_) | Time64(_), Time32(_) | Time64(_)) => stored.clone(),
+                _ => own.data_type().clone(),
+            })
+        })
     }
 }
 
@@ -101,8 +122,33 @@ fn widened(ours: &Field, theirs: &Field) -> Option<Field> {
         hint.set_data_type(Timestamp(*unit, zone.clone()));
     }
     let mut field = Field { node, hint, metadata: Default::default() }.described_like(ours, theirs);
+    let mut units = finest_duration_units(&field, [ours, theirs])?.into_iter();
+    field.hint = hint::map_leaves(&field.hint, &mut |leaf| match units.next().flatten() {
+        Some(unit) => leaf.clone().with_data_type(Duration(unit)),
+        None => leaf.clone(),
+    });
     field.metadata.evolution = Evolution::Widened;
     Some(field)
+}
+
+/// The unit for each leaf of `merged` that is a duration. Returns `None` if some leaf is a duration in
+/// one of the `parts`, and a plain number in the other.
+fn finest_duration_units(merged: &Field, parts: [&Field; 2]) -> Option<Vec<Option<TimeUnit>>> {
+    let mut stated = vec![Vec::new(); merged.leaves().len()];
+    for part in parts {
+        let units = part.duration_units();
+        let mapped = merged.map_to(std::slice::from_ref(part)).ok()?;
+        for (stated, mapping) in stated.iter_mut().zip(mapped.into_iter().flat_map(|it| it.1)) {
+            if let ValueSource::Stored(_) = mapping.source {
+                stated.push(*units.get(mapping.leaf)?);
+            }
+        }
+    }
+    let finest = |units: Vec<Option<TimeUnit>>| {
+        let finest = units.iter().max().copied().flatten();
+        units.iter().all(|it| it.is_some() == finest.is_some()).then_some(finest)
+    };
+    stated.into_iter().map(finest).collect()
 }
 
 /// The node that holds the values of both, with the members of both in each struct.

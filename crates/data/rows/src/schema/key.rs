@@ -343,7 +343,7 @@ pub fn classify(field: &Field) -> Result<Class, Unjoinable> {
     })
 }
 
-fn stored_nanos(unit: StoredUnit) -> i64 {
+pub fn stored_nanos(unit: StoredUnit) -> i64 {
     unit_nanos(match unit {
         StoredUnit::MILLIS => TimeUnit::Millisecond,
         StoredUnit::MICROS => TimeUnit::Microsecond,

@@ -8,13 +8,14 @@
 //! What a file lacks is null or has its default, what the table lacks is not read, and narrower
 //! types are widened.
 
+use arrow_schema::{DataType, Field as Hint, TimeUnit};
 use lazyjoin_model::Schema;
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 
 use super::metadata::{Documents, spark};
-use super::{Field, SchemaError, Widening, derive_hints, encode, leaf, node};
+use super::{Field, SchemaError, Widening, derive_hints, encode, hint, leaf, node, unit_nanos};
 
 /// How a table format identifies a column, or a part of one, in its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,7 +97,25 @@ impl Field {
         }
         let mut leaves = Vec::new();
         map_node(&self.node, stored_as, &file[position].node, 0, 1, &mut leaves)?;
+        let [own, stored] = [self, &file[position]].map(Field::duration_units);
+        for (mapping, to) in leaves.iter_mut().zip(own) {
+            if let (ValueSource::Stored(widening), Some(to), Some(&Some(from))) =
+                (&mut mapping.source, to, stored.get(mapping.leaf))
+            {
+                (from <= to).then_some(()).ok_or(Unmappable::Unlike)?;
+                *widening = Widening::multiply((unit_nanos(from) / unit_nanos(to)).into());
+            }
+        }
         Ok(Some((position, leaves)))
+    }
+
+    /// The unit of each leaf that is a duration, which only its hint tells.
+    pub(super) fn duration_units(&self) -> Vec<Option<TimeUnit>> {
+        let unit = |leaf: &Hint| match hint::value_type(leaf.data_type()) {
+            DataType::Duration(unit) => Some(*unit),
+            _ => None,
+        };
+        hint::leaves(&self.hint).into_iter().map(unit).collect()
     }
 }
 

@@ -73,6 +73,8 @@ pub enum SchemaError {
     TooLarge(String),
     #[error("column `{column}` is in some files but not in others; give all the same columns")]
     Missing { column: String },
+    #[error("two folders of one path give column `{column}` different values; rename one")]
+    TwoFolders { column: String },
     #[error("column `{ours}` is spelled `{theirs}` in some files; give it one name")]
     CaseDiffers { ours: String, theirs: String },
     #[error(

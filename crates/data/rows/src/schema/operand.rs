@@ -10,7 +10,7 @@ use arrow_array::{
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{UUID, decimal, instant, opaque};
+use lazyjoin_predicate::{JSON, UUID, decimal, instant, opaque};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
 use super::key::{Class, DAY_NANOS, Timescale, classify};
@@ -88,6 +88,7 @@ impl Operand {
                 Ok(Class::Decimal { precision: precision @ ..=38, scale }) => {
                     DataType::Decimal128(precision as u8, scale as i8)
                 }
+                _ if node::logical_type(&field.node) == Some(LogicalType::Json) => JSON,
                 _ => Operand::of(field).data_type,
             },
             fields => DataType::Struct(fields.into_iter().map(child).collect()),

@@ -4,6 +4,7 @@ use arrow_buffer::i256;
 use parquet::basic::{LogicalType, TimeUnit, Type as Storage};
 use parquet::schema::types::{Type, TypePtr};
 
+use super::key::stored_nanos;
 use super::{DAY_NANOS, node};
 
 /// The digits that a decimal needs before its point to hold an `INT32` and an `INT64`.
@@ -33,6 +34,7 @@ enum Family {
     Float,
     Double,
     Date,
+    Time { unit_nanos: i64 },
     Timestamp { unit_nanos: i64 },
     Bytes,
     Other,
@@ -76,13 +78,17 @@ impl Widening {
         }
     }
 
-    /// As [`Widening::between`], and for the types that a table format lacks but that its writers
-    /// leave in files. An unsigned value that is too large for the table's type fails the scan.
+    /// As [`Widening::between`], and for what [`wider`] adds, or the writers of a table format leave
+    /// in its files. An integer that the table's type cannot hold exactly fails the scan.
     pub fn for_reading(stored: &TypePtr, table: &TypePtr) -> Option<Widening> {
         use Family::*;
         let is_readable = match (Family::of(stored), Family::of(table)) {
             (Integer { bits: from, is_signed: false }, Integer { bits: to, is_signed: true }) => {
                 from < to || to >= 32
+            }
+            (Integer { .. }, Double) => return Some(Widening::IntegerToDouble),
+            (Time { unit_nanos: from }, Time { unit_nanos: to }) if from > to => {
+                return Some(Widening::multiply((from / to).into()));
             }
             (Other, Bytes) => match node::logical_type(stored) {
                 Some(logical) => matches!(logical, LogicalType::Json | LogicalType::Enum),
@@ -102,21 +108,32 @@ impl Widening {
         if let Widening::Truncate(unit) = self { Widening::Divide(unit) } else { self }
     }
 
-    fn multiply(factor: i256) -> Widening {
+    pub(super) fn multiply(factor: i256) -> Widening {
         if factor == i256::ONE { Widening::None } else { Widening::Multiply(factor) }
     }
 }
 
-/// The narrowest type that holds two different primitive types of plain files. No schema says what
-/// those files mean, so a type is widened only within its own family.
+/// The narrowest type that holds two different primitive types of plain files, or all but their
+/// largest values. No schema says what those files mean, so only numbers change their family.
 pub fn wider(ours: &TypePtr, theirs: &TypePtr) -> Option<TypePtr> {
     use Family::*;
     match (Family::of(ours), Family::of(theirs)) {
         (Integer { bits: a, is_signed }, Integer { bits: b, is_signed: also }) => {
-            (is_signed == also).then(|| if a < b { theirs } else { ours }.clone())
+            if is_signed == also {
+                return Some(if a < b { theirs } else { ours }.clone());
+            }
+            let (signed, unsigned) = if is_signed { (a, b) } else { (b, a) };
+            let bits = signed.max(2 * unsigned.min(32));
+            let storage = if bits == 64 { Storage::INT64 } else { Storage::INT32 };
+            let node = Type::primitive_type_builder("integer", storage)
+                .with_logical_type(Some(LogicalType::integer(bits, true)));
+            node.build().ok().map(TypePtr::new)
         }
-        (Float, Double) => Some(theirs.clone()),
-        (Double, Float) => Some(ours.clone()),
+        (Time { unit_nanos: a }, Time { unit_nanos: b }) => {
+            Some(if b < a { theirs } else { ours }.clone())
+        }
+        (Integer { .. } | Float, Double) => Some(theirs.clone()),
+        (Double, Integer { .. } | Float) => Some(ours.clone()),
         (Decimal { whole_digits: a, scale: x }, Decimal { whole_digits: b, scale: y }) => {
             let (precision, scale) = (a.max(b) + x.max(y), x.max(y));
             node::decimal(ours.name(), precision, scale).ok().filter(|_| precision <= 38)
@@ -153,13 +170,10 @@ impl Family {
             (None, Storage::DOUBLE) => Family::Double,
             (Some(LogicalType::Date), _) => Family::Date,
             (None, Storage::INT96) => Family::Timestamp { unit_nanos: 1 },
-            (Some(LogicalType::Timestamp(it)), _) => Family::Timestamp {
-                unit_nanos: match it.unit {
-                    TimeUnit::MILLIS => 1_000_000,
-                    TimeUnit::MICROS => 1_000,
-                    TimeUnit::NANOS => 1,
-                },
-            },
+            (Some(LogicalType::Timestamp(it)), _) => {
+                Family::Timestamp { unit_nanos: stored_nanos(it.unit) }
+            }
+            (Some(LogicalType::Time(it)), _) => Family::Time { unit_nanos: stored_nanos(it.unit) },
             (None | Some(LogicalType::String), Storage::BYTE_ARRAY) => Family::Bytes,
             _ => Family::Other,
         }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::cast::AsArray;
-use arrow_array::types::TimestampMicrosecondType;
+use arrow_array::types::{Int64Type, TimestampMicrosecondType};
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
-use arrow_schema::DataType::*;
+use arrow_schema::DataType::{self, *};
 use arrow_schema::TimeUnit::{self, *};
 use arrow_schema::{Field, Schema};
 use lazyjoin_model::JoinType;
 use parquet::arrow::add_encoded_arrow_schema_to_metadata;
+use parquet::column::writer::ColumnWriter;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
@@ -135,4 +136,83 @@ fn an_int96_beside_microseconds_keeps_its_value_or_fails() {
     assert_eq!(found, [7, 2_932_896 * (DAY_NANOS / 1000) + 1]);
     let error = beside(1001).unwrap_err().to_string();
     assert!(error.contains("beyond the range or precision"), "{error}");
+}
+
+/// A file with one key of this type, which is the number `ticks`.
+fn ticks(ticks: i64, data_type: DataType) -> Vec<u8> {
+    let bare = if data_type.primitive_width() == Some(8) { Int64 } else { Int32 };
+    let number = arrow_cast::cast(&Int64Array::from(vec![ticks]), &bare).unwrap();
+    described(arrow_cast::cast(&number, &data_type).unwrap(), &[])
+}
+
+#[test]
+fn a_key_that_its_own_table_cannot_hold_never_just_matches_nothing() {
+    let late = ticks(253_402_214_400_000, Timestamp(Millisecond, None));
+    let mixed = [late.clone(), ticks(1, Timestamp(Nanosecond, None))];
+    for how in JoinType::ALL {
+        for other in [&mixed[..1], &mixed] {
+            for (left, right) in [(&mixed[..], other), (other, &mixed[..])] {
+                let error = join(left, right, how).unwrap_err().to_string();
+                assert!(error.contains("beyond the range"), "{how}: {error}");
+            }
+        }
+    }
+    // Here no row of the other table can have that key.
+    assert_eq!(join(&[late], &mixed[1..], JoinType::Inner).unwrap().num_rows(), 0);
+}
+
+/// A file whose key is stored as `node`, though its writer had it as `held`, as pyarrow writes them.
+fn stored_as(node: &str, number: i32, held: DataType) -> Vec<u8> {
+    let schema = parse_message_type(&format!("message m {{ required {node}; }}")).unwrap();
+    let mut properties = WriterProperties::default();
+    let hints = Schema::new(vec![Field::new("key", held, false)]);
+    add_encoded_arrow_schema_to_metadata(&hints, &mut properties);
+    let mut writer = SerializedFileWriter::new(vec![], schema.into(), properties.into()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    match column.untyped() {
+        ColumnWriter::Int32ColumnWriter(it) => it.write_batch(&[number], None, None).unwrap(),
+        ColumnWriter::Int64ColumnWriter(it) => {
+            it.write_batch(&[number.into()], None, None).unwrap()
+        }
+        _ => unreachable!("{node} is no integer"),
+    };
+    column.close().unwrap();
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn files_that_differ_only_in_a_unit_or_a_sign_are_one_table() {
+    let millis = "int64 key (TIMESTAMP(MILLIS,false))";
+    let seconds = || stored_as(millis, 2000, Timestamp(Second, None));
+    let coerced = stored_as(millis, 2001, Timestamp(Nanosecond, None));
+    let clock = stored_as("int32 key (TIME(MILLIS,false))", 2000, Time32(Second));
+    let cases = [
+        (seconds(), Timestamp(Millisecond, None), Timestamp(Millisecond, None), 2000),
+        (seconds(), Timestamp(Microsecond, None), Timestamp(Microsecond, None), 2_000_000),
+        (coerced, Timestamp(Millisecond, None), Timestamp(Millisecond, None), 2001),
+        (stored_as("int32 key (DATE)", 9, Date64), Date32, Date32, 9),
+        (clock, Time64(Nanosecond), Time64(Nanosecond), 2_000_000_000),
+        (ticks(9, Time64(Microsecond)), Time64(Nanosecond), Time64(Nanosecond), 9000),
+        (stored_as("int32 key (UINT_32)", -1, UInt32), Int8, Int64, u32::MAX.into()),
+        (ticks(255, UInt8), Int8, Int16, 255),
+        (ticks(i64::MAX, UInt64), Int8, Int64, i64::MAX),
+        (ticks(2, Duration(Second)), Duration(Millisecond), Duration(Millisecond), 2000),
+    ];
+    for (file, other, table, value) in cases {
+        let other = ticks(1, other);
+        for files in [[file.clone(), other.clone()], [other, file]] {
+            let result = join(&files, &files, JoinType::Inner).unwrap();
+            assert_eq!(*result["key"].data_type(), table);
+            let found = arrow_cast::cast(&result["key"], &Int64).unwrap();
+            let mut found = found.as_primitive::<Int64Type>().values().to_vec();
+            found.sort();
+            assert_eq!(found, [1, value], "{table}");
+        }
+    }
+    let largest = stored_as("int64 key (UINT_64)", -1, UInt64);
+    for files in [[largest, ticks(-1, Int8)], [ticks(1, Duration(Second)), ticks(1, Int32)]] {
+        assert!(join(&files, &files, JoinType::Inner).is_err());
+    }
 }

@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, FixedSizeListArray, NullArray, StructArray};
+use arrow_array::{
+    ArrayRef, DurationNanosecondArray, DurationSecondArray, FixedSizeListArray, Float64Array,
+    NullArray, StructArray,
+};
 use arrow_ipc::reader::StreamReader;
 use arrow_schema::{DataType, Field};
 use parquet::arrow::ArrowWriter;
@@ -85,7 +88,9 @@ fn files_that_disagree_in_other_ways_are_refused() {
     write_files(&shell);
     std::fs::create_dir(shell.path("t/dropped=y")).unwrap();
     for (file, columns, why) in [
-        ("t/2.parquet", "1.5::DOUBLE AS id", "column `id` is"),
+        ("t/2.parquet", "1.5::DOUBLE AS id", "floats cannot be keys"),
+        ("t/2.parquet", "1.5::FLOAT AS id", "column `id` is"),
+        ("t/2.parquet", "1.5::DOUBLE AS price", "column `price` is"),
         ("t/2.parquet", "1 AS ID", "is spelled"),
         ("t/dropped=y/2.parquet", "1 AS id", "`dropped` is in some files but not in others"),
     ] {
@@ -195,8 +200,43 @@ fn signed_and_unsigned_integers_take_a_type_that_holds_both() {
     let shell = Shell::empty();
     std::fs::create_dir(shell.path("t")).unwrap();
     shell.sql("COPY (SELECT -1::INT AS id) TO 't/0.parquet'; COPY (SELECT 4000000000::UINTEGER AS id) TO 't/1.parquet'");
-    lazyjoin_testbed::known_issue("Mixed types", "cast it to one type", || {
-        shell.ok("join t t --on id --into out");
-        shell.check_sql("out", &format!("FROM {TABLE}"));
-    });
+    shell.ok("join t t --on id --into out");
+    shell.check_sql("out", &format!("FROM {TABLE}"));
+}
+
+/// pandas writes a column of integers as doubles whenever one of them is missing.
+#[test]
+fn integers_beside_doubles_and_durations_in_two_units_keep_their_values_or_fail() {
+    let (_cluster, mut shell) = crate::harness::cluster(2);
+    let write = |name: &str, id, kg: ArrayRef, wait: ArrayRef| {
+        let columns = [("id", numbers(id..id + 1)), ("kg", kg), ("wait", wait)];
+        samples::write(&shell.path(&format!("{name}.parquet")), columns);
+    };
+    let seconds = |count| Arc::new(DurationSecondArray::from(vec![count]));
+    for table in ["t", "inexact", "long"] {
+        let nanos = Arc::new(DurationNanosecondArray::from(vec![1]));
+        write(&format!("{table}/0"), 0, Arc::new(Float64Array::from(vec![0.5])), nanos);
+    }
+    write("t/1", 1, numbers(-1 << 60..(-1 << 60) + 1), seconds(-2));
+    write("inexact/1", 1, numbers((1 << 53) + 1..(1 << 53) + 2), seconds(2));
+    write("long/1", 1, numbers(1..2), seconds(1 << 40));
+    let all = "SELECT id::BIGINT AS id, kg::DOUBLE AS kg, wait::BIGINT AS wait
+               FROM (VALUES (0, 5e-1, 1), (1, -pow(2, 60), -2000000000)) t(id, kg, wait)";
+    shell.ok("load t t");
+    stream(&shell, "cat t");
+    shell.check_sql("streamed", all);
+    for (table, why) in [("inexact", "a double cannot hold"), ("long", "overflow")] {
+        shell.ok(&format!("load {table} {table}"));
+        shell.fails(&format!("head {table}"), 2, &[why]);
+        shell.fails(&format!("export {table} copy"), 2, &["beyond the range"]);
+    }
+
+    shell.env.clear();
+    let join = |table| format!("join {table} {table} --on id --how semi --into out --replace");
+    for filter in ["true", "kg<-1e18", "wait<-1000"] {
+        shell.ok(&format!("{} --left-where {filter}", join("t")));
+        shell.check_sql("out", &format!("{all} WHERE {filter}"));
+    }
+    shell.fails(&join("inexact"), 2, &["`kg`", "beyond the range"]);
+    shell.fails(&join("long"), 2, &["`wait`", "beyond the range"]);
 }

@@ -165,3 +165,36 @@ fn an_escaped_name_of_a_partition_column_is_exported_as_the_same_column() {
     shell.ok("load copy copy");
     assert_eq!(shell.ok("head copy").stdout, shell.ok("head t").stdout);
 }
+
+#[test]
+fn folders_with_different_times_never_give_one_value() {
+    let shell = Shell::empty();
+    samples::write(&shell.path("ids.parquet"), [("id", numbers(0..2))]);
+    let cases = [
+        (["2027-01-02T03:04:05.000000001", "2027-01-02T03:04:05.000000002"], "VARCHAR"),
+        (["2016-12-31T23:59:60", "2017-01-01T00:00:00"], "VARCHAR"),
+        (["2027-01-02T03:04:00+01:00", "2027-01-02T02:04:00.5"], "TIMESTAMPTZ"),
+        (["2027-01-02T03:04+01:00", "2027-01-02T02:05"], "TIMESTAMPTZ"),
+    ];
+    for (case, (times, kind)) in cases.into_iter().enumerate() {
+        let mut rows = Vec::new();
+        for (id, time) in (0..).zip(times) {
+            let path = shell.path(&format!("t{case}/seen={time}/0.parquet"));
+            samples::write(&path, [("id", numbers(id..id + 1))]);
+            let time = time.replace("T03:04+", "T03:04:00+");
+            rows.push(format!("SELECT {id}::BIGINT AS id, '{time}'::{kind} AS seen"));
+        }
+        shell.ok(&format!("join t{case} ids.parquet --on id --into out --replace"));
+        shell.check_sql("out", &rows.join(" UNION ALL "));
+    }
+}
+
+#[test]
+fn a_path_that_gives_a_column_two_values_is_refused() {
+    let shell = Shell::empty();
+    samples::write(&shell.path("t/day=1/day=1/0.parquet"), [("id", numbers(0..1))]);
+    let join = "join t t --on id --how semi --into out --replace";
+    shell.ok(join);
+    samples::write(&shell.path("t/day=1/day=2/0.parquet"), [("id", numbers(1..2))]);
+    shell.fails(join, 2, &["column `day` different values"]);
+}

@@ -42,7 +42,7 @@ const ODD_TEXTS: &str = "1530|235959|2027/01/01|20270101|2027-01-01 10:00|off|1e
     2020-01-02 3:04 UTC|2020-01-02 03:04:05+02|2020-01-02 03:04:05-02:|03:04:05 +02|03:04:05+16|\
     03:04:05 UTC|920210-01-02 3:04|inf|-infinity |a";
 
-const TYPED_COLUMNS: [&str; 10] = [
+const TYPED_COLUMNS: [&str; 12] = [
     "day DATE 2020-01-02|2020-01-31|2021-01-03|0001-01-01|280000-03-01|infinity|-infinity",
     "stamp TIMESTAMP 2020-01-02 03:04:05|2020-03-31|280000-01-31 01:02:03|infinity|-infinity",
     "instant TIMESTAMPTZ 2020-01-02 01:04:05|2020-03-01|2020-03-30 12:00:00|infinity",
@@ -53,6 +53,8 @@ const TYPED_COLUMNS: [&str; 10] = [
     "fraction DECIMAL(3,3) 0.5",
     "uuid UUID a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|00000000-0000-0000-0000-000000000017",
     "flag BOOLEAN true|false",
+    r#"document JSON 5|"5"|null"#,
+    "zoned TIMETZ 08:00:00+00|10:00:00+00",
 ];
 
 const TYPED_EXPRESSIONS: &str = "TRY_CAST(s AS TIMESTAMP);TRY_CAST(s AS TIMESTAMPTZ);TRY_CAST(s AS DATE)
@@ -68,14 +70,14 @@ stamp = TIMESTAMP '2020-01-02 03:04:05+02';stamp > TIMESTAMPTZ '2020-01-02 03:04
 n BETWEEN '0.4' AND 2.5;d BETWEEN '0.101' AND 2.5001;n BETWEEN 9007199254740993 AND 1e30
 day BETWEEN '2020-01-02 03:04:05' AND TIMESTAMP '2021-01-01';floor(n) = '1.4';ceil(n)
 uuid = 'A0EEBC999C0B4EF8BB6D6BB9BD380A11';uuid < '{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}'
-uuid::VARCHAR;fraction::DECIMAL(4, 3)::VARCHAR";
+uuid::VARCHAR;fraction::DECIMAL(4, 3)::VARCHAR
+document = '5';TRY_CAST(document::VARCHAR AS INT);TRY_CAST(trim(document) AS INT);zoned > '09:00:00'";
 
 #[test]
 fn every_cast_and_function_gives_the_value_that_duckdb_gives() {
     let operands = format!(
         r"CREATE TABLE texts AS SELECT unnest(string_split('{NUMBERS}|{TIMES}|{WORDS}', '|')) AS s
             UNION ALL SELECT chr(i::INT) FROM range(1, 12289) t(i)
-                WHERE i NOT IN (411, 612, 7305, 7306) -- They have had cases only since Unicode 16.
             UNION ALL SELECT ((i - 1000) * 0.005)::TEXT FROM range(2000) t(i);
         CREATE TABLE operands AS SELECT s, row_number() OVER () AS id, TRY_CAST(s AS DOUBLE) AS g,
             TRY_CAST(s AS FLOAT) AS f, TRY_CAST(s AS DECIMAL(12, 3)) AS d,
@@ -84,6 +86,14 @@ fn every_cast_and_function_gives_the_value_that_duckdb_gives() {
             ['\x00', '\x5Cx00', 'a\x5Cb', '\xFF'][id % 4 + 1]::BLOB AS b FROM texts"
     );
     assert_same_values(&operands, EXPRESSIONS);
+}
+
+#[test]
+fn every_letter_has_the_cases_that_it_has_in_duckdb() {
+    let operands = "CREATE TABLE operands AS
+        SELECT i // 64 AS id, string_agg(chr(i::INT), '' ORDER BY i) AS s FROM range(1, 131072) t(i)
+        WHERE i NOT BETWEEN 55296 AND 57343 GROUP BY ALL";
+    assert_same_values(operands, "lower(s);upper(s)");
 }
 
 #[test]
@@ -109,6 +119,10 @@ fn what_would_differ_from_duckdb_is_refused() {
         ("n < 170141183460469231731687303715884105727", "not supported"),
         ("s ILIKE 'ax%' ESCAPE 'X'", "not supported"),
         ("flag = flag IN (false)", "not supported"),
+        ("'2020-01-02 03:04:05+02' IN (instant, nanos)", "could be either"),
+        ("TRY_CAST(document AS INT) = 5", "only to VARCHAR"),
+        ("TRY_CAST(coalesce(document, '0') AS INT) = 5", "only to VARCHAR"),
+        ("zoned = '10:00:00+02'", "has an offset"),
     ];
     in_parallel(&cases, |(predicate, words)| {
         let join = "join all.parquet all.parquet --on id --how semi --into out";

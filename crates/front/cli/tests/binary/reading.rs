@@ -202,3 +202,13 @@ fn batches_stay_small_when_the_long_values_come_late() {
         assert_eq!(row, table.num_rows());
     }
 }
+
+/// The file is what `fastparquet.write(…, times="int96")` makes of three rows.
+#[test]
+fn an_int96_that_fastparquet_wrote_is_streamed() {
+    let (_cluster, shell) = cluster(2);
+    fs::write(shell.path("t.parquet"), include_bytes!("fastparquet-int96.parquet")).unwrap();
+    shell.ok("load t t.parquet");
+    let rows = json!([["1969-12-31T23:59:59"], [null], ["2027-01-02T03:04:05"]]);
+    assert_eq!(shell.json("head t")["head"], rows);
+}

@@ -204,6 +204,36 @@ impl MeasuredPages {
         }
     }
 
+    /// fastparquet ends each page with eight zeros. Arrow's reader refuses them after values of a
+    /// fixed length, as which it is given INT96.
+    fn without_padding(&self, mut page: Page) -> Page {
+        const PADDING: [u8; 8] = [0; 8];
+        let width = match self.column.physical_type() {
+            Type::INT96 => 12,
+            Type::FIXED_LEN_BYTE_ARRAY => self.column.type_length() as usize,
+            _ => return page,
+        };
+        if self.column.max_rep_level() == 0
+            && let Page::DataPage {
+                buf,
+                encoding: Encoding::PLAIN,
+                def_level_encoding: Encoding::RLE,
+                ..
+            } = &mut page
+            && let Some(unpadded) = buf.strip_suffix(&PADDING)
+        {
+            let levels = match (self.column.max_def_level(), unpadded.first_chunk()) {
+                (1.., Some(length)) => 4 + u32::from_le_bytes(*length) as usize,
+                _ => 0,
+            };
+            let is_whole = |end: usize| end >= levels && (end - levels).is_multiple_of(width);
+            if !is_whole(buf.len()) && is_whole(unpadded.len()) {
+                buf.truncate(unpadded.len());
+            }
+        }
+        page
+    }
+
     fn width(&self) -> Option<u64> {
         match self.column.physical_type() {
             Type::BYTE_ARRAY => None,
@@ -295,7 +325,7 @@ fn longest_entry(mut entries: &[u8]) -> u64 {
 
 impl PageReader for MeasuredPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        let page = self.pages.get_next_page()?;
+        let page = self.pages.get_next_page()?.map(|page| self.without_padding(page));
         match &page {
             Some(page) if page.is_dictionary_page() => {
                 self.entry_bytes_max = self.width().unwrap_or_else(|| longest_entry(page.buffer()));
