@@ -1,6 +1,8 @@
 //! Resolves a parsed expression against a table, as Spark's analyzer does: it looks up columns,
 //! gives every term a type, inserts the implicit casts, and folds constants.
 
+use std::collections::HashMap;
+use std::ptr;
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::cast::AsArray;
@@ -63,13 +65,16 @@ struct Binder<'a> {
     columns: &'a Columns,
     operands: Vec<usize>,
     field_paths: Vec<Vec<usize>>,
+    /// The names that have been looked up, by the address of their term. A look-up takes as long as
+    /// the name is, and an operand may be repeated thousands of times.
+    resolved: HashMap<*const Term, Expr>,
     calls: usize,
     value_bytes: usize,
 }
 
 pub fn bind(term: &Term, columns: &Columns) -> Result<Bound> {
-    let (operands, field_paths) = Default::default();
-    let mut binder = Binder { columns, operands, field_paths, calls: 0, value_bytes: 0 };
+    let (operands, field_paths, resolved) = Default::default();
+    let mut binder = Binder { columns, operands, field_paths, resolved, calls: 0, value_bytes: 0 };
     let root = binder.bind(term)?;
     let weight = 1 + binder.calls + binder.value_bytes / BYTES_PER_CALL;
     Ok(Bound { root, operands: binder.operands, field_paths: binder.field_paths, weight })
@@ -104,7 +109,10 @@ impl Bound {
 impl Binder<'_> {
     fn bind(&mut self, term: &Term) -> Result<Expr> {
         let expr = match term {
-            Term::Column(path) => self.column(path),
+            Term::Column(path) => match self.resolved.get(&ptr::from_ref(term)) {
+                Some(column) => Ok(column.clone()),
+                None => self.column(path).inspect(|it| _ = self.resolved.insert(term, it.clone())),
+            },
             Term::Literal(value) => Ok(literal(value.clone())),
             Term::Call(op, terms) => {
                 let operands = terms.iter().map(|term| self.bind(term)).collect::<Result<_>>()?;
