@@ -50,5 +50,20 @@ The audit's round `hanging_inputs` was played four times with seed 4711, with no
 The tests are `any_number_of_reads_that_hang_in_one_folder_hold_up_no_other_folder`, `a_worker_starts_while_its_input_hangs`,
 `a_suspect_whose_disk_hangs_in_its_child_process_holds_up_no_other_job` and the one in `folder_pool.rs`. No check of an existing test was loosened.
 
-Nothing tells a worker where a mount begins. So three dead folders at the top of one `--input` can still take all the threads between them, once each has had about 90 scans
-or 16 reads of exports hang. So can a dead mount more than four folders down, for its neighbours. The shares cost concurrency: a folder four levels down has 32 reads of scans at once, and 6 of exports.
+Those fixed shares left a gap: three dead top folders took all the threads between them, and a dead mount more than four folders down took those of its neighbours. The next section replaced them.
+
+## Any number of levels, and dozens of dead folders
+
+A path does not show where a mount begins, but it does show where it *forks* from the paths of all calls under way. All but the first call on a dead mount fork inside that mount.
+So `folder_pool.rs` now has 96 common threads for scans and 18 for exports, and beyond those 64 for the forks at each depth, of which one folder may have 32. A dead mount can take the common
+threads and those for the forks inside it, but only one of those above it. A sound folder therefore always has a call under way, and more while there is room.
+
+`reads_that_hang_in_three_folders_hold_up_no_other_folder` is now an ordinary test. Like its neighbour, it gives the sound export a minute, where the expected failure gave it 2 s. The tests in `folder_pool.rs`
+put a dead folder up to 26 levels down, and 24 side by side.
+
+A sibling was found by reading: every request for a `file://` URL resolved the other `--shared` folders too, so one dead mount stopped them all. The others are now resolved only when a link leads out of the folder
+that the URL names. The test is `a_shared_folder_that_hangs_holds_up_no_other`. Calls in shared folders still use the runtime's 512 blocking threads, with no shares, and no test has tried to exhaust those.
+
+Threads cannot be without limit, since each that hangs holds a stack and one buffer. A sound folder still waits once calls hang in 64 top folders, or in 32 of its own neighbours. So does the neighbour of a deep dead mount,
+if other dead mounts above that depth have taken the 64 threads for it. The cost is that a pool may have 576 threads beyond its common ones, where all had 304 together, and that a sound folder may be down to one call at a time while others hang.
+No independent review has tried to break this part yet.

@@ -56,7 +56,37 @@ DuckDB and Polars, and 20 more with `cat`. No value was wrong. On workers of 16 
 Their tests are in `memory_bound.rs`, `rows/src/schema/entries.rs` and `rows/src/output/footer.rs`.
 
 The build for tests still passed 80 MiB in some joins. It reached 93 with rows of 8 MiB in 500 columns on both sides, 90 with a partitioned result of 1,800 columns, 87 with a Delta result of 1,200 columns and 300,000 rows, and 82 with two values of 6 or 8 MiB
-in a row of a Delta table. Its code takes about 20 MiB more than an idle release build [once did](worker-memory.md), and no release build was measured. So this stays a known issue. A wide join beside another job was not tried.
+in a row of a Delta table. Its code takes about 20 MiB more than an idle release build [once did](worker-memory.md), and no release build was measured. [The last section](#what-was-heap-and-what-was-code) fixes that. A wide join beside another job was not tried.
 
 The fix gave two tests in `hostile_files.rs` smaller values, because the old ones are now refused before the sums that those tests are about. It also halved their allowance of memory, so they
 are stricter. The old workloads are back as two more tests, under the same allowance. No document promised a longer row or more columns than are now allowed.
+
+## What was heap, and what was code
+
+The workers' anonymous and file-backed memory were sampled apart, every 3 ms, in self-joins on two workers of 16 MiB and two threads. All are builds for tests, and the sizes are in MiB.
+
+| Join | Heap before | Peak before | Heap after | Peak after |
+|---|--:|--:|--:|--:|
+| Rows of 8 MiB in 500 columns | 59 | 86 | 51 | 68 |
+| Values of 8 MiB, into a partitioned Delta table | 71 | 101 | 32 | 57 |
+| 3,500 columns in the result | 46 | 75 | 45 | 63 |
+| 1,200 columns, into a Delta table | 41 | 71 | 41 | 65 |
+
+There were three causes.
+
+- **A long row of any partition but a task's first was held four times,** on its way through a buffer and a block to scratch. A release build would have passed the bound too. Its values are now written
+  to scratch as they are, with a checksum, and come back as a row group of their own (`rows/src/layout/long_rows.rs`).
+- **Two allocators each kept free memory that the other could not use.** A row of many values is in small buffers, and its run is in a large one. While the lock for oversized rows is held, the allocator of large buffers
+  keeps 32 MiB less, and the system's gives its free pages back before 4 MiB or more are mapped.
+- **Code took 29 to 42 MiB, and the bound had no hold on it.** The same binary took 7 MiB more after `cp` had written it, presumably since the kernel then cached it in larger pieces. A worker that is near its bound, or
+  that takes the lock with over 12 MiB beyond `--memory` resident, now unmaps its own code and constants (`cli/src/allocator/code.rs`). About 15 MiB come back as they are used. This lowers the resident memory, which is what is promised.
+  It does not lower the machine's use of memory by itself, since the pages stay in the kernel's cache until they are wanted for something else.
+
+The first two alone left the first join at 86 MiB. The tests still measure the whole peak, code included. `rows_of_8_mib_in_hundreds_of_columns_on_both_sides_are_joined_within_memory` is now an ordinary test,
+and `rows_of_8_mib_on_both_sides_are_written_to_partitions_within_memory` fails without the fix. Rows of 8 MiB in 30, 900 and 1,750 columns, some into partitioned tables, peaked at 64 MiB or less.
+
+The limits are unchanged. The widest join that is allowed has 45 to 48 MiB of heap, so perhaps a quarter more columns would fit, and the rest is the margin for a second job. The Delta result of 300,000 rows was
+run again with only 15,000, and no release build was measured.
+
+The cost is page faults around each turn of the lock, and a debugger's breakpoints are lost when the code is unmapped. Partitions with such a row are written as Parquet by their task, where small ones were blocks. No format changed.
+No independent review has tried to break this part yet.

@@ -29,13 +29,32 @@ batches of a file, from the mean size of a row.
 `the_catalog_does_not_grow_with_jobs_whose_names_nobody_chose`. All five cases of C8 hold, and the table of 150,000 files peaked at 68 MiB in a debug build.
 Only that case covers the memory of a join of many files, since it takes minutes.
 
+## The lists that the first fix left
+
+- **A Delta log.** `delta_kernel` keeps the name of every file that the commits since the last checkpoint add or remove. Whether a file is live depends only on the actions with its path, so a long log is now replayed once
+  for each slice of the paths' hashes, and the kernel sees only that slice (`storage/delta/bounded.rs`). The rules of the replay stay the kernel's. It also fetched a checkpoint's whole row group, so a large checkpoint is read a page at a time.
+  A batch has fewer actions if they are long, and a checkpoint that would not fit is not written.
+- **Iceberg.** A long manifest is fetched and decoded in parts. A metadata file, a manifest list or a list of delete files that cannot fit is refused by name.
+- **Links.** The paths behind links are kept compressed, and are judged in groups that have all the names of their files (`rows/folders/linked.rs`). Of the folders that a search has seen, only hashes are kept.
+- **A glob** lists a level of S3, Azure or Google's store a page at a time.
+- **Scanned files.** Beyond some thousands, a split whose rows have been spilled is kept in 24 bytes and its encoded report (`worker/runs/served.rs`). With 200,000 files scanned by one worker of 16 MiB,
+  the heap fell from 69 to 26 MiB, and the peak of a build for tests from 98 to 61.
+
+The new tests of a checkpoint, a manifest and links in `long_lists.rs` fail without this. The test of a glob and `splits_that_are_kept_cold_yield_the_same_blocks_and_reports` check only that the answers are right.
+The tests of Delta and Iceberg, with their trials against Spark, also passed in a build that was forced to replay every log in three slices, to read every checkpoint by pages, and to fetch manifests 1,500 bytes at a time.
+
+It costs time on small workers, which was not measured. By arithmetic, a million files since the last checkpoint are replayed about twenty times at 16MiB, and once at 8GiB. A large checkpoint takes two requests for each page. The parts of a long manifest
+are decoded one after another. A table whose log is larger than about half of `--memory` gets no checkpoint from lazyjoin. The new refusals are in [limits.md](../docs/limits.md). No format or message changed.
+No independent review has tried to break this part yet.
+
 ## What is still open
 
-These still grow on a worker, outside its budget. The first has a test that is expected to fail, `the_names_in_the_commits_since_a_checkpoint_are_read_within_memory`.
+These still grow on a worker, outside its budget. The first has a test that is expected to fail, `many_long_actions_of_a_checkpoint_are_read_within_memory`.
 
-- `delta_kernel` keeps the name of every file that the commits since the last checkpoint add or remove. Only a log replay of our own could spill those.
-- The 250 bytes for each scanned file, and 16 for each file of the join. By arithmetic, a million files fit on eight workers of the smallest size, and not on two.
-- Files that are reached through symbolic links, one level of a store that a glob lists, one Iceberg manifest, and an Iceberg table's delete files are each held whole.
+- A Delta checkpoint is decoded 128 actions at a time, and a page whole. The lengths of a commit's actions are measured beforehand, but nothing states those in a checkpoint. Reading it with lazyjoin's own reader would bound it.
+- About 80 bytes for each scanned file, and 16 or more for each file of the join. A worker that greets a new leader also builds the list of its scans whole, at about 150 bytes each. Less would need another protocol,
+  in which a worker is not told of every split.
+- One level that a glob lists in HDFS is held whole, since its client has no pages. So is an Iceberg manifest that `--replace-partitions` must write again.
 - So is the manifest of a result, in compressed form, and any manifest while `lazyjoin recover` reads it.
 
 ## The cost

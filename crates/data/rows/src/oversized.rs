@@ -27,13 +27,14 @@ const ROW_BYTES_ALWAYS_ALLOWED: usize = (8 << 20) + (512 << 10);
 /// About what a worker keeps for each column: its descriptions, its reader and its writer.
 pub const COLUMN_BYTES: usize = 4608;
 const COLUMNS_BYTES_ALWAYS_ALLOWED: usize = 20 << 20;
+const LIST_BYTES_ALWAYS_ALLOWED: usize = 12 << 20;
 /// This part of a worker's memory beyond the least is set aside for longer rows.
 const RESERVE_DIVISOR: usize = 16;
 const WORKER_MEMORY_BYTES_MIN: usize = 16 << 20;
 
 static BYTES_MAX: AtomicUsize = AtomicUsize::new(ROW_BYTES_MAX);
 static RESERVE_BYTES: AtomicUsize = AtomicUsize::new(COPIES_IN_PROCESS * ROW_BYTES_MAX);
-static RETURN_MEMORY: OnceLock<fn()> = OnceLock::new();
+static ON_TURN: OnceLock<fn(OversizedTurn)> = OnceLock::new();
 
 /// The lock that scans and joins share.
 pub static SCANS_AND_JOINS: Mutex<()> = Mutex::new(());
@@ -48,10 +49,10 @@ thread_local! {
     /// it.
     static SCOPE: Cell<Option<(&'static Mutex<()>, usize)>> = const { Cell::new(None) };
     /// That lock's guard, once this thread has met an oversized row.
-    static GUARD: RefCell<Option<MutexGuard<'static, ()>>> = const { RefCell::new(None) };
+    static GUARD: RefCell<Option<Guard>> = const { RefCell::new(None) };
     /// Whether a very long row makes this thread keep merges out, and the guard while it does.
     static EXCLUDES_MERGES: Cell<bool> = const { Cell::new(false) };
-    static MERGES_GUARD: RefCell<Option<MutexGuard<'static, ()>>> = const { RefCell::new(None) };
+    static MERGES_GUARD: RefCell<Option<Guard>> = const { RefCell::new(None) };
     /// Whether this thread reads back what a join has written.
     static READS_RESULT: Cell<bool> = const { Cell::new(false) };
 }
@@ -87,7 +88,7 @@ impl Drop for OversizedScope {
         EXCLUDES_MERGES.set(false);
         READS_RESULT.set(false);
         admit_merges();
-        release(GUARD.take());
+        drop(GUARD.take());
     }
 }
 
@@ -114,27 +115,44 @@ fn take_turn_for(row_bytes: usize) -> bool {
     scope.is_some()
 }
 
-fn acquire(lock: &'static Mutex<()>) -> MutexGuard<'static, ()> {
+/// What happens to one of the locks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OversizedTurn {
+    Begins,
+    Ends,
+}
+
+struct Guard {
+    _held: MutexGuard<'static, ()>,
+}
+
+fn acquire(lock: &'static Mutex<()>) -> Guard {
+    let _held = lock_fairly(lock);
+    ON_TURN.get().inspect(|tell| tell(OversizedTurn::Begins));
+    Guard { _held }
+}
+
+fn lock_fairly(lock: &'static Mutex<()>) -> MutexGuard<'static, ()> {
     let _next = std::ptr::eq(lock, &MERGES).then(|| NEXT_FOR_MERGES.lock());
     lock.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn release(guard: Option<MutexGuard<'static, ()>>) {
-    if let (Some(_guard), Some(return_memory)) = (guard, RETURN_MEMORY.get()) {
-        return_memory();
+impl Drop for Guard {
+    fn drop(&mut self) {
+        ON_TURN.get().inspect(|tell| tell(OversizedTurn::Ends));
     }
 }
 
 /// Call this between rows, when the fewest copies are held.
 pub fn admit_merges() {
-    release(MERGES_GUARD.take());
+    drop(MERGES_GUARD.take());
 }
 
 /// Keeps merges from loading an oversized row for as long as the result lives. It is for the short
 /// step in which a join has the most copies. No merge waits for a scan or a join, so this cannot
 /// deadlock.
 pub fn exclude_merges() -> Option<MutexGuard<'static, ()>> {
-    MERGES_GUARD.with_borrow(Option::is_none).then(|| acquire(&MERGES))
+    MERGES_GUARD.with_borrow(Option::is_none).then(|| lock_fairly(&MERGES))
 }
 
 /// As [`load`], for something of which there will be only one copy, such as a footer.
@@ -148,10 +166,10 @@ pub fn hold_columns(bytes: usize) {
     hold(bytes + bytes / 2);
 }
 
-/// Has `return_memory` called before a lock is given up. An allocator may keep freed
-/// memory for the thread that freed it, and the next holder would then add its own to that.
-pub fn on_oversized_release(return_memory: fn()) {
-    RETURN_MEMORY.get_or_init(|| return_memory);
+/// Has `tell` called after a lock is taken, and before it is given up. An allocator may keep freed
+/// memory, and the holder would then add its own to that.
+pub fn on_oversized_turn(tell: fn(OversizedTurn)) {
+    ON_TURN.get_or_init(|| tell);
 }
 
 /// What a worker with this `--memory` sets aside for oversized rows, footers and pages.
@@ -199,6 +217,11 @@ pub fn columns_bytes_max() -> usize {
         true => usize::MAX,
         false => COLUMNS_BYTES_ALWAYS_ALLOWED + 10 * oversized_reserve(),
     }
+}
+
+/// What one listing of a table may hold of its metadata at a time. A join has two of them.
+pub fn list_bytes_max() -> usize {
+    LIST_BYTES_ALWAYS_ALLOWED + oversized_reserve()
 }
 
 /// From now on, this process refuses any one thing that takes more than this in memory, whatever is

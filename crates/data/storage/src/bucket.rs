@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{ICEBERG_PREFIX, Object, StoreKind, Url, is_named_parquet};
 use lazyjoin_protocol::Fault;
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     Attribute, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
@@ -35,6 +36,7 @@ pub struct Buckets {
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
+    pages: Option<Arc<dyn PaginatedListStore>>,
     root: Url,
     pub(crate) environment: Arc<Environment>,
 }
@@ -72,8 +74,8 @@ impl Buckets {
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let store = stores::connect(&root, &self.environment)?;
-        let bucket = Bucket { store, root, environment: self.environment.clone() };
+        let stores::Client { store, pages } = stores::connect(&root, &self.environment)?;
+        let bucket = Bucket { store, pages, root, environment: self.environment.clone() };
         Ok(slot.insert(bucket).clone())
     }
 }
@@ -82,7 +84,7 @@ impl Bucket {
     /// A client with connections of its own, for a library that makes requests on another runtime.
     /// It blocks.
     pub(crate) fn connect_again(&self) -> Result<Arc<dyn ObjectStore>> {
-        stores::connect(&self.root, &self.environment)
+        Ok(stores::connect(&self.root, &self.environment)?.store)
     }
 
     /// Streams a range of an object of `size` bytes. Fails with [`Fault::Changed`] if its ETag or
@@ -172,6 +174,26 @@ impl Bucket {
                 Ok((!bucket.is_marker(&meta).await?).then_some(Entry { relative, meta }))
             }
         }))
+    }
+
+    /// One page of what is directly in a folder. A folder may be named on several pages.
+    pub(crate) async fn level(
+        &self,
+        folder: &Url,
+        page_token: Option<String>,
+    ) -> Result<PaginatedListResult> {
+        let folder = path(folder)?;
+        let page = match &self.pages {
+            Some(pages) => {
+                let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
+                let delimiter = Some("/".into());
+                let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+                pages.list_paginated(prefix.as_deref(), options).await
+            }
+            None => (self.store.list_with_delimiter(Some(&folder)).await)
+                .map(|result| PaginatedListResult { result, page_token: None }),
+        };
+        page.inspect(|_| step()).map_err(fault)
     }
 
     /// Whether an object is one of the empty ones that tools make as a flag, or to stand for a folder.

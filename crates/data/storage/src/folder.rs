@@ -1,6 +1,7 @@
 //! Lists the files of an input in a store.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -14,6 +15,7 @@ use lazyjoin_protocol::objects::{Listed, ListedObject};
 use lazyjoin_rows::{Glob, GlobMatch, PathError, PathFault, Roots};
 use object_store::{Error, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bucket::{Entry, path};
 use crate::fault::fault;
@@ -115,15 +117,16 @@ impl Bucket {
         glob: &Glob,
         found: &mut Candidates<'_>,
     ) -> Result<()> {
-        let mut unvisited = vec![base.clone()];
+        // Each folder has the token of its next page.
+        let (mut unvisited, mut met) = (vec![(base.clone(), None)], BTreeSet::new());
         let test = |url: &Url| match url.relative_to(base).filter(|it| is_visible(it)) {
             Some(relative) => glob.test(relative),
             None => GlobMatch::None,
         };
-        while let Some(folder) = unvisited.pop() {
-            let level =
-                self.store.list_with_delimiter(Some(&path(&folder)?)).await.map_err(fault)?;
-            step();
+        while let Some((folder, token)) = unvisited.pop() {
+            let page = self.level(&folder, token).await?;
+            let (level, token) = (page.result, page.page_token.filter(|it| !it.is_empty()));
+            unvisited.extend(token.map(|it| (folder.clone(), Some(it))));
             for inner in level.common_prefixes {
                 let name = inner.filename().unwrap_or_default();
                 let inner = folder.join(name);
@@ -131,12 +134,13 @@ impl Bucket {
                     self.check_folder(inner.clone()).await?;
                 }
                 match test(&inner) {
+                    GlobMatch::None => {}
+                    _ if !met.insert(xxh3_128(inner.as_str().as_bytes())) => {}
                     GlobMatch::Whole => {
                         check_names(&inner)?;
                         self.find_under(&inner, found).await?
                     }
-                    GlobMatch::Partial => unvisited.push(inner),
-                    GlobMatch::None => {}
+                    GlobMatch::Partial => unvisited.push((inner, None)),
                 }
             }
             for meta in level.objects {
@@ -205,7 +209,8 @@ impl Bucket {
 
 /// A shared folder has links, and so is searched as any other disk is. Blocks.
 fn list_on_disk(shared: &[PathBuf], folder: &Url, mut found: Found) -> Result<()> {
-    let (roots, failure) = (Roots::of(shared), OnceCell::new());
+    let start = Path::new("/").join(folder.key());
+    let (roots, failure) = (Roots::around(&start, shared), OnceCell::new());
     let mut add = |file: PathBuf| {
         let about = roots.metadata(&file);
         let about = about.map_err(|fault| disk_fault(PathError { path: file.clone(), fault }))?;
@@ -219,7 +224,7 @@ fn list_on_disk(shared: &[PathBuf], folder: &Url, mut found: Found) -> Result<()
         failure.get().is_none()
     };
     let mut visit = |file| drop(add(file).map_err(|fault| failure.set(fault)));
-    let searched = roots.visit(&Path::new("/").join(folder.key()), &go_on, &mut visit);
+    let searched = roots.visit(&start, &go_on, &mut visit);
     failure.into_inner().map_or(searched.map_err(disk_fault), Err)
 }
 

@@ -5,12 +5,14 @@
 //! would shut those users out, so the input is read anyway, and the user is told which folder could
 //! not be checked.
 
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use lazyjoin_model::{Failure, StoreKind, TableFormat, Url};
 use lazyjoin_protocol::Fault;
+use lazyjoin_rows::Roots;
 
 use crate::fault::is_denial;
 use crate::stores::shared_folders::{OUTSIDE, real_path};
@@ -68,7 +70,11 @@ impl Bucket {
         folders: impl Iterator<Item = Url>,
         refusal: impl Fn(FoundTable) -> Fault,
     ) -> Result<Option<Url>> {
-        let mut unseen = None;
+        let (mut unseen, mut folders) = (None, Vec::from_iter(folders));
+        if folders.first().is_some_and(|it| it.store() == StoreKind::SharedFolder) {
+            let shared = self.environment.shared.clone();
+            folders = blocking(move || Ok(within_shared(folders, &shared))).await?;
+        }
         for folder in folders {
             let checks = TableFormat::METADATA_NAMES.map(|name| self.find_table(folder.join(name)));
             for outcome in join_all(checks).await {
@@ -97,13 +103,27 @@ impl Bucket {
     }
 }
 
+/// Leaves out those of a path's `folders`, innermost first, that lie above its shared folder. To refuse a
+/// request for one of them, every other shared folder would be resolved, and one may hang. It blocks.
+fn within_shared(mut folders: Vec<Url>, shared: &[PathBuf]) -> Vec<Url> {
+    let path = |url: &Url| Path::new("/").join(url.key());
+    let roots = Roots::around(&path(&folders[0]), shared);
+    folders.retain(|folder| {
+        let (path, real) = (path(folder), real_path(&path(folder)));
+        let is_shared = |it: &Path| shared.iter().any(|root| it.starts_with(root));
+        TableFormat::METADATA_NAMES.iter().any(|name| is_shared(&path.join(name)))
+            || real.is_none_or(|real| roots.contains(&real))
+    });
+    folders
+}
+
 pub(crate) fn check_names(url: &Url) -> Result<()> {
     recognise(url).map_or(Ok(()), |table| Err(not_plain(table)))
 }
 
 /// The same place with its symbolic links resolved, if it is in a file system. It blocks.
 pub(crate) fn without_links(url: &Url) -> Url {
-    let path = std::path::Path::new("/").join(url.key());
+    let path = Path::new("/").join(url.key());
     let real = (url.store() == StoreKind::SharedFolder).then(|| real_path(&path)).flatten();
     real.and_then(|real| Url::local(&real).ok()).unwrap_or_else(|| url.clone())
 }

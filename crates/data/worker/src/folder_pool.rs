@@ -1,105 +1,217 @@
-//! A pool of threads of which no one folder can have all.
+//! A pool of threads in which calls that hang in some folders leave room for those of any other.
 //!
 //! A call on a dead mount keeps its thread, and every job, dry run and export that meets the mount
-//! adds more. Nothing says where a mount begins, so each of the first few folders of a path has a
-//! share, and a deeper one has a smaller share than the folder around it.
+//! adds more. A path does not show where a mount begins. So beyond the *common* threads, which go to
+//! whoever comes first, a call gets a thread where its path *forks* from those of all calls under
+//! way, and each depth has threads of its own for that. All but the first call on a dead mount fork
+//! inside it, and so cannot take the threads for the forks above it.
 
-use std::collections::HashMap;
-use std::path::{Component, Path, PathBuf};
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+use std::path::{Component, Path};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::oneshot;
 
 use crate::pool::{Lane, Pool, lock};
 
-/// How many sixteenths of the threads a folder may have, by its depth.
-const SIXTEENTHS: [usize; 4] = [6, 4, 3, 2];
+/// Only so many names of a path count.
+const DEPTH_MAX: usize = 32;
+/// The threads for the forks at one depth. One folder may have half, unless it is the top one.
+const FORKS_AT_DEPTH_MAX: usize = 64;
+/// The threads for the forks at all depths below the top.
+const DEEP_FORKS_MAX: usize = 512;
 
 pub struct FolderPool {
     pool: Pool,
-    threads_max: usize,
-    shares: Mutex<HashMap<PathBuf, Weak<Semaphore>>>,
+    calls: Arc<Mutex<Calls>>,
+    hasher: RandomState,
 }
 
 /// The threads that calls on one path may use.
 #[derive(Clone)]
 pub struct Threads {
     pool: Pool,
-    /// The deepest comes first, so that a call that waits for it takes nothing from its neighbours.
-    shares: Vec<Arc<Semaphore>>,
+    place: Option<Place>,
+}
+
+#[derive(Clone)]
+struct Place {
+    calls: Arc<Mutex<Calls>>,
+    /// A hash of each leading part of the path, from the empty one to the whole.
+    trail: Arc<[u64]>,
+}
+
+#[derive(Default)]
+struct Calls {
+    common_free: usize,
+    /// Every folder and file that has a call under way.
+    busy: HashMap<u64, Busy>,
+    forks_at_depth: [usize; DEPTH_MAX],
+    waiting: VecDeque<(Place, oneshot::Sender<Turn>)>,
+}
+
+#[derive(Default)]
+struct Busy {
+    calls: usize,
+    forks: usize,
+}
+
+/// The right to a thread.
+struct Turn {
+    place: Place,
+    /// The depth of the folder in which the call forks, unless it has a common thread.
+    fork: Option<usize>,
 }
 
 impl FolderPool {
-    pub fn new(name: &'static str, threads_max: usize) -> FolderPool {
-        FolderPool { pool: Pool::new(name, threads_max, 0), threads_max, shares: Mutex::default() }
+    pub fn new(name: &'static str, common_threads: usize) -> FolderPool {
+        let pool = Pool::new(name, common_threads + FORKS_AT_DEPTH_MAX + DEEP_FORKS_MAX, 0);
+        let calls = Mutex::new(Calls { common_free: common_threads, ..Calls::default() });
+        FolderPool { pool, calls: calls.into(), hasher: RandomState::new() }
     }
 
     pub fn at(&self, path: impl AsRef<Path>) -> Threads {
-        let mut names = path.as_ref().components().filter(|it| matches!(it, Component::Normal(_)));
-        let names = [names.next().unwrap_or(Component::CurDir)].into_iter().chain(names);
-        let (mut known, mut folder, mut shares) = (lock(&self.shares), PathBuf::new(), Vec::new());
-        known.retain(|_, share| share.strong_count() > 0);
-        for (name, sixteenths) in names.zip(SIXTEENTHS) {
-            folder.push(name);
-            let entry = known.entry(folder.clone()).or_default();
-            let unused = || Semaphore::new(self.threads_max * sixteenths / 16).into();
-            let share = entry.upgrade().unwrap_or_else(unused);
-            *entry = Arc::downgrade(&share);
-            shares.insert(0, share);
+        let names = path.as_ref().components().filter(|it| matches!(it, Component::Normal(_)));
+        // With this last name, the listing of a folder forks from the calls on its files.
+        let names = names.chain([Component::CurDir]);
+        let mut trail = vec![0];
+        for (depth, name) in names.take(DEPTH_MAX).enumerate() {
+            trail.push(self.hasher.hash_one((trail[depth], name)));
         }
-        Threads { pool: self.pool.clone(), shares }
+        let place = Place { calls: self.calls.clone(), trail: trail.into() };
+        Threads { pool: self.pool.clone(), place: Some(place) }
     }
 }
 
 impl From<Pool> for Threads {
     fn from(pool: Pool) -> Threads {
-        Threads { pool, shares: Vec::new() }
+        Threads { pool, place: None }
     }
 }
 
 impl Threads {
-    /// As [`Pool::run_in`], once each folder on the path has room.
+    /// As [`Pool::run_in`], once there is a thread for this path.
     pub fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Arc<AtomicBool>) -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
-        let Threads { pool, shares } = self.clone();
-        let queue = move |turns: Vec<OwnedSemaphorePermit>| {
-            pool.run_in(Lane::InOrder, move |cancelled| (work(cancelled), turns).0)
+        let pool = self.pool.clone();
+        let queue = move |turn: Option<Turn>| {
+            pool.run_in(Lane::InOrder, move |cancelled| (work(cancelled), turn).0)
         };
-        if let Ok(turns) = shares.iter().map(|it| it.clone().try_acquire_owned()).collect() {
-            return queue(turns).boxed();
+        let Some(place) = &self.place else { return queue(None).boxed() };
+        let mut calls = lock(&place.calls);
+        if let Some(turn) = calls.admit(place) {
+            drop(calls);
+            return queue(Some(turn)).boxed();
         }
-        Box::pin(async move {
-            let mut turns = Vec::new();
-            for share in shares {
-                turns.extend(share.acquire_owned().await);
+        let (sender, turn) = oneshot::channel();
+        calls.waiting.retain(|(_, sender)| !sender.is_closed());
+        calls.waiting.push_back((place.clone(), sender));
+        Box::pin(async { queue(Some(turn.await.expect("only its owner withdraws it"))).await })
+    }
+}
+
+impl Calls {
+    fn admit(&mut self, place: &Place) -> Option<Turn> {
+        let fork = if self.common_free > 0 { None } else { Some(self.free_fork(&place.trail)?) };
+        place.trail.iter().for_each(|&it| self.busy.entry(it).or_default().calls += 1);
+        match fork {
+            None => self.common_free -= 1,
+            Some(depth) => {
+                self.forks_at_depth[depth] += 1;
+                self.busy.entry(place.trail[depth]).or_default().forks += 1;
             }
-            queue(turns).await
-        })
+        }
+        Some(Turn { place: place.clone(), fork })
+    }
+
+    /// The depth at which the path forks, if it does and there is a thread for that.
+    fn free_fork(&self, trail: &[u64]) -> Option<usize> {
+        let depth = trail[1..].iter().position(|it| !self.busy.contains_key(it))?;
+        let has_room = self.forks_at_depth[depth] < FORKS_AT_DEPTH_MAX
+            && (depth == 0
+                || (self.busy[&trail[depth]].forks < FORKS_AT_DEPTH_MAX / 2
+                    && self.forks_at_depth[1..].iter().sum::<usize>() < DEEP_FORKS_MAX));
+        has_room.then_some(depth)
+    }
+
+    fn end(&mut self, Turn { place, fork }: &Turn) {
+        match *fork {
+            None => self.common_free += 1,
+            Some(depth) => self.forks_at_depth[depth] -= 1,
+        }
+        for (depth, step) in place.trail.iter().enumerate() {
+            let busy = self.busy.get_mut(step).expect("the call is under way");
+            busy.calls -= 1;
+            busy.forks -= usize::from(*fork == Some(depth));
+            if busy.calls == 0 {
+                self.busy.remove(step);
+            }
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let (mut calls, mut admitted) = (lock(&self.place.calls), Vec::new());
+        calls.end(self);
+        for (place, sender) in std::mem::take(&mut calls.waiting) {
+            if !sender.is_closed() {
+                match calls.admit(&place) {
+                    Some(turn) => admitted.push((sender, turn)),
+                    None => calls.waiting.push_back((place, sender)),
+                }
+            }
+        }
+        // A turn that nobody takes is dropped here, which needs the lock.
+        drop(calls);
+        admitted.into_iter().for_each(|(sender, turn)| drop(sender.send(turn)));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::executor::block_on;
+    use futures::future::join_all;
+
     use super::*;
+
+    /// Calls hang on many files in many folders of each of the `dead` ones.
+    fn assert_served_beside(dead: &[String], sound: &str) {
+        let (pool, gate) = (FolderPool::new("test", 16), Arc::new(Mutex::new(())));
+        let closed = lock(&gate);
+        let files =
+            dead.iter().flat_map(|it| (0..100).map(move |n| format!("./{it}/{}/{n}", n % 40)));
+        let mut hung = Vec::from_iter(files.map(|file| {
+            let gate = gate.clone();
+            pool.at(file).run(move |_| drop(lock(&gate)))
+        }));
+        hung.retain_mut(|call| call.now_or_never().is_none());
+        block_on(join_all((0..10).map(|file| pool.at(format!("{sound}/{file}")).run(|_| ()))));
+        drop(closed);
+        assert_eq!(block_on(join_all(hung)).len(), 100 * dead.len());
+        let calls = lock(&pool.calls);
+        assert!(calls.busy.is_empty() && calls.waiting.is_empty());
+        assert_eq!((calls.common_free, calls.forks_at_depth), (16, [0; DEPTH_MAX]));
+    }
 
     #[test]
     fn a_folder_that_hangs_leaves_threads_for_every_other_at_any_depth() {
-        for dead in ["dead", "a/dead", "a/b/dead", "a/b/c/dead"] {
-            let (pool, gate) = (FolderPool::new("test", 16), Arc::new(Mutex::new(())));
-            let closed = lock(&gate);
-            let mut hung = Vec::from_iter((0..100).map(|file| {
-                let gate = gate.clone();
-                pool.at(format!("./{dead}/{file}")).run(move |_| drop(lock(&gate)))
-            }));
-            hung.retain_mut(|call| call.now_or_never().is_none());
-            futures::executor::block_on(pool.at(dead.replace("dead", "sound/0")).run(|_| ()));
-            drop(closed);
-            assert_eq!(futures::executor::block_on(futures::future::join_all(hung)).len(), 100);
+        for above in [0, 1, 2, 3, 4, 10, 25].map(|depth| "a/".repeat(depth)) {
+            assert_served_beside(&[format!("{above}dead")], &format!("{above}sound"));
+        }
+    }
+
+    #[test]
+    fn so_do_dozens_of_folders() {
+        for above in ["", "a/b/c/d/e/"] {
+            let dead = Vec::from_iter((0..24).map(|it| format!("{above}dead{it}")));
+            assert_served_beside(&dead, &format!("{above}sound"));
         }
     }
 }

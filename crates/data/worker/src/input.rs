@@ -32,7 +32,7 @@ pub struct InputThreads {
 
 impl Default for InputThreads {
     fn default() -> InputThreads {
-        InputThreads { calls: FolderPool::new("input", 256), streams: FolderPool::new("input", 48) }
+        InputThreads { calls: FolderPool::new("input", 96), streams: FolderPool::new("input", 18) }
     }
 }
 

@@ -17,6 +17,9 @@ use super::{
     PathError, PathFault, Roots, at, none_if_missing, open_real_file, without_parent_steps,
 };
 
+/// A table may have a folder for each of a million files.
+const CHECKED_MAX: usize = 4096;
+
 /// Checks paths. It remembers the folders that it has found to be plain, so use one for all the
 /// files of an input.
 pub struct FormatCheck<'a> {
@@ -39,6 +42,9 @@ impl FormatCheck<'_> {
     /// The path need not exist, because one worker may have a table's log and another its data
     /// files.
     pub fn check(&mut self, path: &Path) -> Result<(), PathError> {
+        if self.checked.len() > CHECKED_MAX {
+            self.checked.clear();
+        }
         let absolute = without_parent_steps(path).map_err(at(path))?;
         for step in absolute.ancestors() {
             if self.checked.contains(step) {

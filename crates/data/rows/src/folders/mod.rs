@@ -5,6 +5,7 @@
 
 mod formats;
 mod glob;
+mod linked;
 mod mounts;
 mod roots;
 mod search;

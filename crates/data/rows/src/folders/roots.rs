@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use rustix::fs::{Dir, Mode, OFlags, fcntl_setfl, open, openat};
 
@@ -23,31 +24,57 @@ const NAME_ONLY: OFlags = OFlags::NONBLOCK;
 
 /// The real paths of the only folders in which anything may be read.
 #[derive(Clone, Debug)]
-pub struct Roots(Vec<PathBuf>);
+pub struct Roots {
+    near: Vec<PathBuf>,
+    /// As they were given. They are resolved only once a link leads out of the near ones.
+    far: Vec<PathBuf>,
+    real_far: OnceLock<Vec<PathBuf>>,
+}
 
 impl Roots {
     /// For a program that reads on behalf of the user who runs it.
     pub fn everywhere() -> Roots {
-        Roots(vec!["/".into()])
+        Roots::of(&["/"])
     }
 
     /// A folder that cannot be resolved is left out, so everything in it counts as outside.
     pub fn of(folders: &[impl AsRef<Path>]) -> Roots {
-        Roots(folders.iter().filter_map(|folder| folder.as_ref().canonicalize().ok()).collect())
+        Roots { near: real_folders(folders), far: Vec::new(), real_far: OnceLock::new() }
     }
 
+    /// As [`Roots::of`], for work under `path`. It touches no other folder without need, since that
+    /// may be on a mount that hangs.
+    pub fn around(path: &Path, folders: &[PathBuf]) -> Roots {
+        let is_near = |it: &PathBuf| std::path::absolute(it).is_ok_and(|it| path.starts_with(it));
+        match folders.iter().cloned().partition::<Vec<_>, _>(is_near) {
+            (near, _) if near.is_empty() => Roots::of(folders),
+            (near, far) => Roots { far, ..Roots::of(&near) },
+        }
+    }
+
+    /// Whether anything may be read at a path that has no links.
+    pub fn allows(&self, real: &Path) -> bool {
+        let far = || self.real_far.get_or_init(|| real_folders(&self.far));
+        self.contains(real) || far().iter().any(|root| real.starts_with(root))
+    }
+
+    /// As [`Roots::allows`], among the folders that the work has led to so far.
     pub fn contains(&self, real: &Path) -> bool {
-        self.0.iter().any(|root| real.starts_with(root))
+        self.known().any(|root| real.starts_with(root))
     }
 
     pub(super) fn lie_under(&self, real: &Path) -> bool {
-        self.0.iter().any(|root| root.starts_with(real))
+        self.known().any(|root| root.starts_with(real))
+    }
+
+    fn known(&self) -> impl Iterator<Item = &PathBuf> {
+        self.near.iter().chain(self.real_far.get().into_iter().flatten())
     }
 
     /// Follows every link. Open the result only with [`open_real_file`].
     pub fn resolve(&self, path: &Path) -> Result<PathBuf, PathFault> {
         let real = path.canonicalize()?;
-        if self.contains(&real) { Ok(real) } else { Err(PathFault::Outside) }
+        if self.allows(&real) { Ok(real) } else { Err(PathFault::Outside) }
     }
 
     pub fn open(&self, path: &Path) -> Result<File, PathFault> {
@@ -69,6 +96,10 @@ impl Roots {
         let mut names = real_names(&self.resolve(folder)?)?;
         Ok(names.find(|it| it.as_deref().map_or(true, is_meant)).transpose()?.is_some())
     }
+}
+
+fn real_folders(folders: &[impl AsRef<Path>]) -> Vec<PathBuf> {
+    folders.iter().filter_map(|folder| folder.as_ref().canonicalize().ok()).collect()
 }
 
 /// Opens a regular file by an absolute path. Anything else counts as missing, and a symbolic link

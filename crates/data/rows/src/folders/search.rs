@@ -9,7 +9,7 @@
 //! - Links to one file that lies outside the table are so many files, as git-annex and DVC mean them.
 //! - Anything else is refused, since the rows may be meant once or twice.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
@@ -21,13 +21,18 @@ use lazyjoin_model::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::linked::{Found, PackedFiles};
 use super::roots::{open_real_file, real_metadata, real_names};
 use super::{FormatCheck, Glob, GlobMatch, PathError, PathFault, Roots, at, none_if_missing};
+use crate::list_bytes_max;
 
 /// How many names may be met again by way of links. A few dozen links can make billions of paths.
 const REPEATED_NAMES_MAX: usize = 200_000;
 /// A search that hands its files over reads so many names of a folder at a time.
 const NAMES_AT_ONCE: usize = 4096;
+/// The files behind links are judged in groups whose paths take about so much memory.
+const GROUP_BYTES: usize = 1 << 20;
+const GROUPS_MAX: usize = 256;
 
 /// A search for the files of one table.
 pub struct Search<'a> {
@@ -37,14 +42,16 @@ pub struct Search<'a> {
     base: &'a Path,
     real_base: PathBuf,
     glob: Glob,
-    found: Vec<Found>,
-    /// The real paths of the folders that have been listed.
-    listed: HashSet<PathBuf>,
+    found: PackedFiles,
+    /// Hashes of the real paths of the folders that have been listed.
+    listed: BTreeSet<u64>,
     repeated_names: usize,
     go_on: &'a dyn Fn() -> bool,
     /// Takes each file that has no link in its name. Only a hash of its path is then kept.
     visit: Option<&'a mut dyn FnMut(PathBuf)>,
     visited: Vec<u128>,
+    /// Hashes of the files that are no links themselves, but were reached through one.
+    behind_links: Vec<u128>,
 }
 
 /// A folder that is being searched.
@@ -54,15 +61,6 @@ struct Folder {
     unread: Option<Box<dyn Iterator<Item = io::Result<OsString>>>>,
     /// The next name is the last.
     unvisited: Vec<String>,
-}
-
-struct Found {
-    /// The path by which the search came to the file, relative to its base.
-    below: String,
-    /// The real path of its folder, with its own name.
-    entry: PathBuf,
-    /// Differs from `entry` if that is a link.
-    real: PathBuf,
 }
 
 impl Roots {
@@ -95,8 +93,7 @@ impl Roots {
         let mut search =
             Search { glob, go_on, visit: Some(&mut *visit), ..Search::below(self, base)? };
         search.add("")?;
-        search.finish()?.iter().for_each(|below| visit(join(base, below)));
-        Ok(())
+        search.finish_in_groups()
     }
 
     /// The longest leading part of an absolute path that exists. A link that leads nowhere is an
@@ -133,12 +130,13 @@ impl<'a> Search<'a> {
             go_on: &|| true,
             visit: None,
             visited: Vec::new(),
+            behind_links: Vec::new(),
         })
     }
 
     /// Adds a file or folder that the user has named, and returns how many files that is.
     pub fn add(&mut self, start: &str) -> Result<usize, PathError> {
-        let (before, path) = (self.found.len(), join(self.base, start));
+        let (before, path) = (self.found.count, join(self.base, start));
         let folder = path.parent().unwrap_or(&path).canonicalize().map_err(at(&path))?;
         // The real paths of the folders above the name that is being looked at.
         let mut trail = vec![folder];
@@ -162,7 +160,7 @@ impl<'a> Search<'a> {
                 // A link back to a folder that is being searched leads to nothing new.
                 if !trail[1..].contains(&real) {
                     let unread = Some(Box::new(real_names(&real).map_err(at(&path))?) as _);
-                    let is_repeated = !self.listed.insert(real.clone());
+                    let is_repeated = !self.listed.insert(hash(&real) as u64);
                     trail.push(real);
                     folders.push(Folder { below, is_repeated, unread, unvisited: Vec::new() });
                 }
@@ -176,31 +174,79 @@ impl<'a> Search<'a> {
                             self.visited.push(hash(&real));
                             visit(path);
                         }
-                        _ => self.found.push(Found { below, entry, real }),
+                        _ => {
+                            self.behind_links.extend((entry == real).then(|| hash(&real)));
+                            self.found.push(&Found { below, entry, real });
+                        }
+                    }
+                    if self.found.packed_bytes > 3 * list_bytes_max() {
+                        return Err(self.too_many_links());
                     }
                 }
             }
         }
-        Ok(self.found.len() - before)
+        Ok(self.found.count - before)
     }
 
     /// The files' paths relative to the base, in the order in which they were found.
     pub fn finish(mut self) -> Result<Vec<String>, PathError> {
-        // Links are judged together with the files that they lead to.
         self.visited.sort_unstable();
+        let found = std::mem::take(&mut self.found);
+        self.judge(found.unpack().collect())
+    }
+
+    /// Hands over the files that links lead to. Only names of the same file bear on each other, so
+    /// they are judged in groups that fit in memory.
+    fn finish_in_groups(mut self) -> Result<(), PathError> {
+        self.visited.sort_unstable();
+        self.behind_links.sort_unstable();
+        let (found, behind_links) =
+            (std::mem::take(&mut self.found), std::mem::take(&mut self.behind_links));
+        let count = (found.unpacked_bytes / GROUP_BYTES + 1).min(GROUPS_MAX);
+        let mut groups = Vec::from_iter((0..count).map(|_| PackedFiles::default()));
+        for file in found.unpack() {
+            let real = hash(&file.real);
+            let is_in_table =
+                [&self.visited, &behind_links].iter().any(|it| it.binary_search(&real).is_ok());
+            let identity = if is_in_table { real } else { hash(&file.entry) };
+            groups[identity as usize % count].push(&file);
+        }
+        drop(behind_links);
+        for group in groups {
+            if group.unpacked_bytes > list_bytes_max() {
+                return Err(self.too_many_links());
+            }
+            if !(self.go_on)() {
+                return Err(at(self.base)(io::Error::from(io::ErrorKind::Interrupted)));
+            }
+            let (files, base) = (self.judge(group.unpack().collect())?, self.base);
+            let visit = self.visit.as_mut().expect("the search hands its files over");
+            files.iter().for_each(|below| visit(join(base, below)));
+        }
+        Ok(())
+    }
+
+    fn too_many_links(&self) -> PathError {
+        let why = "its symbolic links need more memory than --memory allows";
+        at(self.base)(PathFault::Unclear(why.into()))
+    }
+
+    /// `found` has all the names that each of its files has, except those that were handed over.
+    fn judge(&self, mut found: Vec<Found>) -> Result<Vec<String>, PathError> {
+        // Links are judged together with the files that they lead to.
         let was_visited = |real: &&PathBuf| self.visited.binary_search(&hash(real)).is_ok();
-        let targets = self.found.iter().flat_map(|it| [&it.entry, &it.real]).filter(was_visited);
+        let targets = found.iter().flat_map(|it| [&it.entry, &it.real]).filter(was_visited);
         let targets = Vec::from_iter(targets.filter_map(|real| {
             let below = real.strip_prefix(&self.real_base).ok()?.to_str()?.to_owned();
             Some(Found { below, entry: real.clone(), real: real.clone() })
         }));
         let visited: HashSet<_> = targets.iter().map(|it| it.below.clone()).collect();
-        self.found.splice(..0, targets);
+        found.splice(..0, targets);
 
         let mut paths = HashSet::new();
-        self.found.retain(|file| paths.insert(file.below.clone()));
+        found.retain(|file| paths.insert(file.below.clone()));
         let is_direct = |file: &&Found| file.entry == join(&self.real_base, &file.below);
-        let direct = self.found.iter().filter(is_direct).map(|file| (&file.entry, file));
+        let direct = found.iter().filter(is_direct).map(|file| (&file.entry, file));
         let direct: HashMap<_, _> = direct.collect();
         let adds_nothing = |file: &Found| {
             direct.get(&file.entry).filter(|own| own.below != file.below).is_some_and(|own| {
@@ -208,7 +254,7 @@ impl<'a> Search<'a> {
                 file.values().iter().all(|(column, value)| own.get(column) == Some(value))
             })
         };
-        let kept = Vec::from_iter(self.found.iter().filter(|file| !adds_nothing(file)));
+        let kept = Vec::from_iter(found.iter().filter(|file| !adds_nothing(file)));
 
         let entries: HashSet<_> = kept.iter().map(|file| &file.entry).collect();
         let mut by_file: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -354,6 +400,16 @@ mod tests {
             Ok(files) => Ok(Vec::from_iter(files.iter().map(short)).join(" ")),
             Err(error) => Err(short(&error.path)),
         }
+    }
+
+    #[test]
+    fn the_names_of_one_file_are_judged_together_among_megabytes_of_others() {
+        let deep = vec!["d".repeat(250); 10].join("/");
+        let files = Vec::from_iter((0..300).map(|it| format!("t/m/{deep}/{it}#"))).join(" ");
+        let count =
+            |links: &str| list(&format!("{files} {links}"), "t").map(|it| it.split(' ').count());
+        assert_eq!(count("t/first>m t/newest>m"), Ok(300));
+        assert!(count(&format!("t/first>m t/link#>m/{deep}/7#")).is_err());
     }
 
     #[test]

@@ -13,6 +13,7 @@
 //! be published as it is, and otherwise a sequence of blocks, which cost no footer.
 
 mod conform;
+mod long_rows;
 mod merge;
 mod partitioner;
 mod pieces;

@@ -17,12 +17,12 @@ use std::ops::Range;
 
 use lazyjoin_model::{FileStats, PartitionTuple};
 
-use super::ResolvedLayout;
 use super::conform::{Conformed, Conformer};
 use super::partitioner::Partitioner;
 use super::pieces::{
     BlockBuilder, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, damaged, decode_block,
 };
+use super::{ResolvedLayout, long_rows};
 use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
 use crate::column::{Batch, Kind, reserve};
 use crate::output::{SegmentWriter, Selection};
@@ -30,6 +30,8 @@ use crate::schema::Field;
 use crate::{Checksummer, ExecContext, JoinError};
 
 const LINK_BYTES: usize = 16;
+/// A row that is longer than this, and than the buffer, is spilled by itself.
+const LONG_ROW_BYTES: usize = 1 << 20;
 
 pub(crate) struct LayoutWriter<'a> {
     layout: &'a ResolvedLayout,
@@ -61,6 +63,8 @@ struct Buffered {
     spilled_bytes: u64,
     /// Its latest record in the spill, or an empty range.
     last_record: Range<u64>,
+    /// Where its [`long_rows`] are in the spill. They are not among its records.
+    long_rows: Vec<Range<u64>>,
 }
 
 impl<'a> LayoutWriter<'a> {
@@ -137,12 +141,21 @@ impl<'a> LayoutWriter<'a> {
         let (in_memory, mut builder) = (others.sorted_rows(), BlockBuilder::new(others.kinds));
         for (partition, number) in self.partitioner.into_sorted() {
             let Buffered { rows, spilled_bytes, .. } = *others.partition(number);
+            let long_rows = others.partition(number).long_rows.clone();
             let mut piece = if number == 0 {
                 first.clone().into_piece(partition, 0)
-            } else if may_stand_alone(rows, spilled_bytes) {
+            } else if may_stand_alone(rows, spilled_bytes) || !long_rows.is_empty() {
                 let mut writer = SegmentWriter::new(layout.file_format(), writer_bytes, out)?;
                 others
                     .read(number, &in_memory, context, |it, rows| writer.append_rows(it, rows))?;
+                for range in long_rows {
+                    if context.is_cancelled() {
+                        return Err(JoinError::Cancelled);
+                    }
+                    let row = long_rows::read(others.kinds, range, others.spill)?;
+                    let select = |column| Some(Selection { column, has_nulls: true, rows: &[0] });
+                    writer.append_group(row.columns.iter().map(select))?;
+                }
                 let file;
                 (file, out) = writer.finish_file()?;
                 file.into_piece(partition, end)
@@ -182,6 +195,16 @@ impl crate::output::WrittenFile {
     }
 }
 
+fn value(leaf: Option<Selection<'_>>, at: usize) -> long_rows::Value<'_> {
+    let Some(Selection { column, rows, .. }) = leaf else { return (true, 0, &[]) };
+    let (row, values) = (rows[at] as usize, &column.values);
+    match values.kind {
+        _ if column.nulls[row] => (true, 0, &[]),
+        Kind::Bytes => (false, values.words[row], values.bytes(values.words[row])),
+        _ => (false, values.words[row], &[]),
+    }
+}
+
 impl Buffer<'_> {
     /// Adds the rows at the positions `picked`. `numbers` has the partition of every row.
     fn push(
@@ -191,6 +214,18 @@ impl Buffer<'_> {
         picked: &[usize],
         numbers: &[u32],
     ) -> Result<(), JoinError> {
+        // Rows that may be so long come one at a time.
+        if let [at] = *picked {
+            let row = Vec::from_iter(stored_leaves.iter().map(|&it| value(rows.leaf(it), at)));
+            if row.iter().map(|it| it.2.len()).sum::<usize>() > LONG_ROW_BYTES.max(self.bytes_max) {
+                let start = self.spilled_bytes;
+                self.spilled_bytes += long_rows::write(&row, self.spill)?;
+                let (range, partition) = (start..self.spilled_bytes, self.partition(numbers[at]));
+                partition.long_rows.push(range);
+                partition.rows += 1;
+                return Ok(());
+            }
+        }
         for (column, &index) in self.batch.columns.iter_mut().zip(stored_leaves) {
             reserve(&mut column.values.words, picked.len());
             reserve(&mut column.nulls, picked.len());
@@ -245,7 +280,7 @@ impl Buffer<'_> {
         spill.flush().map_err(JoinError::Write)
     }
 
-    /// Passes all the rows of a partition to `visit`. `in_memory` is from [`Buffer::sorted_rows`].
+    /// Passes a partition's rows to `visit`, except the long ones. `in_memory` is from [`Buffer::sorted_rows`].
     fn read(
         &self,
         number: u32,
@@ -256,7 +291,8 @@ impl Buffer<'_> {
         let start = |number| in_memory.partition_point(|&row| self.numbers[row as usize] < number);
         let (partition, rows) =
             (&self.partitions[number as usize], start(number)..start(number + 1));
-        let (mut record, mut rows_read) = (partition.last_record.clone(), rows.len());
+        let mut record = partition.last_record.clone();
+        let mut rows_read = rows.len() + partition.long_rows.len();
         visit(&self.batch, &in_memory[rows])?;
         let mut decoder = None;
         while !record.is_empty() {

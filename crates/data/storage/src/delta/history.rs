@@ -72,14 +72,10 @@ impl Log {
 
     /// Visits each live file, as one of the kernel's scan rows.
     pub fn visit_files(&self, mut visit: impl FnMut(Value) -> Result<()>) -> Result<()> {
-        let scan =
-            guarded(|| self.snapshot.clone().scan_builder().without_row_transforms().build())?;
-        let mut batches = guarded(|| scan.scan_metadata(&*self.engine))?;
-        while let Some(batch) = guarded(|| batches.next().transpose())? {
+        self.visit_live(|batch| {
             let rows = guarded(|| batch.scan_files.apply_selection_vector())?;
-            json_rows(rows)?.into_iter().try_for_each(&mut visit)?;
-        }
-        Ok(())
+            json_rows(rows)?.into_iter().try_for_each(&mut visit)
+        })
     }
 
     /// The versions from `first` to this one that change rows of the `replaced` files. A compaction

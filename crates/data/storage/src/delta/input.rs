@@ -64,10 +64,10 @@ pub async fn list_delta(
     let Some((table, version)) = bucket.find_version(name).await? else { return Ok(None) };
     let is_latest = table == *name;
     let open = async |version| {
-        bucket.check_commit_sizes(&table, version).await?;
+        let action_bytes = bucket.check_commit_sizes(&table, version).await?;
         let (bucket, table) = (bucket.clone(), table.clone());
         blocking(move || {
-            let log = Log::in_bucket(&bucket, &table, version)?;
+            let log = Log::in_bucket(&bucket, &table, version, action_bytes)?;
             Ok((Origin { table: log.identity(&table), version }, log))
         })
         .await
@@ -234,9 +234,10 @@ impl Bucket {
     }
 
     /// The kernel has no limit on its memory, so any commit that it will replay for `version`, and
-    /// that is large enough to matter, is sized up first.
-    pub(super) async fn check_commit_sizes(&self, table: &Url, version: u64) -> Result<()> {
-        let bytes_max = lazyjoin_rows::oversized_bytes_max();
+    /// that is large enough to matter, is sized up first. Returns the length of the longest action in those.
+    pub(super) async fn check_commit_sizes(&self, table: &Url, version: u64) -> Result<usize> {
+        let bytes_max =
+            lazyjoin_rows::oversized_bytes_max().min(3 * lazyjoin_rows::list_bytes_max());
         let (mut entries, mut large) =
             (pin!(self.entries(&table.join(DELTA_LOG_FOLDER))?), Vec::new());
         let mut checkpoint = None;
@@ -253,33 +254,35 @@ impl Bucket {
                 _ => {}
             }
         }
+        let mut longest = 0;
         for version in large.into_iter().filter(|&it| Some(it) > checkpoint) {
-            self.check_commit(table, version, bytes_max).await?;
+            longest = longest.max(self.check_commit(table, version, bytes_max).await?);
         }
-        Ok(())
+        Ok(longest)
     }
 
     /// A commit may be of any length, so only a few of its actions are in memory at a time.
-    async fn check_commit(&self, table: &Url, version: u64, bytes_max: usize) -> Result<()> {
+    async fn check_commit(&self, table: &Url, version: u64, bytes_max: usize) -> Result<usize> {
         let mut pieces = match self.store.get(&path(&version_url(table, version))?).await {
             Err(Error::NotFound { .. }) => stream::empty().boxed(),
             outcome => outcome.map_err(fault)?.into_stream(),
         };
         let check = async |actions: Vec<u8>| {
-            let is_too_large = move || {
+            let longest = move || {
                 let mut actions = actions.split(|&byte| byte == b'\n');
-                Ok(actions.any(|it| {
-                    it.len() > bytes_max || lazyjoin_rows::json_memory_bytes(it) > bytes_max
+                Ok(actions.try_fold(0, |longest, it| {
+                    let fits =
+                        it.len() <= bytes_max && lazyjoin_rows::json_memory_bytes(it) <= bytes_max;
+                    fits.then_some(it.len().max(longest))
                 }))
             };
-            match blocking(is_too_large).await? {
-                true => Err(Fault::Unreadable(format!(
+            blocking(longest).await?.ok_or_else(|| {
+                Fault::Unreadable(format!(
                     "in version {version} of its Delta log, an action needs more memory than --memory allows"
-                ))),
-                false => Ok(()),
-            }
+                ))
+            })
         };
-        let (mut unchecked, mut is_empty) = (Vec::new(), true);
+        let (mut unchecked, mut is_empty, mut longest) = (Vec::new(), true, 0);
         while let Some(piece) = pieces.try_next().await.map_err(fault)? {
             step();
             is_empty &= piece.is_empty();
@@ -287,13 +290,14 @@ impl Bucket {
             let (ended, begun) = piece.split_at(ends.unwrap_or(piece.len()));
             unchecked.extend_from_slice(ended);
             if ends.is_some() || unchecked.len() > bytes_max {
-                check(std::mem::replace(&mut unchecked, begun.to_vec())).await?;
+                longest =
+                    longest.max(check(std::mem::replace(&mut unchecked, begun.to_vec())).await?);
             }
         }
         // The kernel would read it as a commit that changes nothing.
         if is_empty {
             return Err(unreadable(format!("version {version} of its log is empty")));
         }
-        check(unchecked).await
+        Ok(longest.max(check(unchecked).await?))
     }
 }

@@ -7,19 +7,24 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
-use delta_kernel::arrow::array::{Array, AsArray, StructArray};
+use delta_kernel::actions::{ADD_NAME, REMOVE_NAME, get_commit_schema};
+use delta_kernel::arrow::array::{Array, AsArray, RecordBatch, StructArray};
+use delta_kernel::arrow::compute::filter_record_batch;
 use delta_kernel::arrow::datatypes::{Int32Type, Int64Type};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
+use delta_kernel::scan::ScanMetadata;
 use delta_kernel::scan::state::ScanFile;
-use delta_kernel::{Engine, KernelError, SnapshotRef};
+use delta_kernel::{Engine, FilteredEngineData, KernelError, SnapshotRef};
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
 use lazyjoin_model::{StoreKind, TableIdentity, Url};
 use lazyjoin_protocol::Fault;
+use lazyjoin_rows::list_bytes_max;
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::bounded::{self, BoundedEngine, Slice};
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
 use crate::formats::without_links;
@@ -28,11 +33,17 @@ use crate::{Bucket, Result};
 /// Each file of the log that the kernel reads ahead holds a connection and its buffers.
 const OPEN_FILES_MAX: NonZero<usize> = NonZero::new(16).unwrap();
 /// The statistics of a wide table make one action tens of kilobytes long.
-const BATCH_ACTIONS: NonZero<usize> = NonZero::new(128).unwrap();
+pub(super) const BATCH_ACTIONS: NonZero<usize> = NonZero::new(128).unwrap();
+/// A batch of actions is in memory so many times while it is read.
+const BATCH_COPIES: usize = 6;
+/// The kernel keeps at most so many times the length of an action.
+const NAME_EXPANSION_MAX: u64 = 8;
+/// A checkpoint takes about so many times its size while it is written again.
+const CHECKPOINT_EXPANSION: u64 = 4;
 
 /// A Delta table as of one version.
 pub(super) struct Log {
-    pub engine: Arc<dyn Engine>,
+    pub engine: Arc<BoundedEngine>,
     pub snapshot: SnapshotRef,
 }
 
@@ -53,6 +64,13 @@ pub(super) fn write_checkpoint(bucket: &Bucket, table: &Url, version: u64) -> Re
         .with_batch_size(BATCH_ACTIONS)
         .with_task_executor(Arc::new(executor));
     let log = Log::open(Arc::new(engine.build()), url, Some(version))?;
+    // The kernel holds all of a checkpoint while it writes it. The worker's join is over by now.
+    let files = &log.snapshot.log_segment().listed;
+    let earlier: u64 = files.checkpoint_parts.iter().map(|it| it.location.size).sum();
+    let bytes_max = list_bytes_max() + 7 * lazyjoin_rows::oversized_reserve();
+    if CHECKPOINT_EXPANSION * earlier + log.commits_bytes() > bytes_max as u64 {
+        return Err(Fault::Unreadable("its checkpoint needs more memory than --memory".into()));
+    }
     guarded(|| log.snapshot.checkpoint(&*log.engine, None)).map(drop)
 }
 
@@ -83,20 +101,28 @@ impl Root {
         Root::new(VerifiedStore::new(bucket.connect_again()?), url)
     }
 
-    fn open(self, version: Option<u64>) -> Result<Log> {
+    fn open(self, version: Option<u64>, action_bytes: usize) -> Result<Log> {
+        let fitting = NonZero::new(list_bytes_max() / BATCH_COPIES / action_bytes.max(1));
         let engine = DefaultEngineBuilder::new(self.store)
             .with_buffer_size(OPEN_FILES_MAX)
-            .with_batch_size(BATCH_ACTIONS);
+            .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS));
         Log::open(Arc::new(engine.build()), self.url, version)
     }
 }
 
 impl Log {
-    pub fn in_bucket(bucket: &Bucket, table: &Url, version: u64) -> Result<Log> {
-        Root::in_bucket(bucket, table)?.open(Some(version))
+    /// `action_bytes` is the length of the longest action in the commits since the checkpoint.
+    pub fn in_bucket(
+        bucket: &Bucket,
+        table: &Url,
+        version: u64,
+        action_bytes: usize,
+    ) -> Result<Log> {
+        Root::in_bucket(bucket, table)?.open(Some(version), action_bytes)
     }
 
     fn open(engine: Arc<dyn Engine>, root: url::Url, version: Option<u64>) -> Result<Log> {
+        let engine = Arc::new(BoundedEngine::new(engine));
         let mut builder = delta_kernel::Snapshot::builder_for(root);
         if let Some(version) = version {
             builder = builder.at_version(version);
@@ -114,11 +140,53 @@ impl Log {
         TableIdentity(xxh3_64(text.as_bytes()))
     }
 
+    /// The size of the commits since the checkpoint.
+    fn commits_bytes(&self) -> u64 {
+        let commits = &self.snapshot.log_segment().listed.ascending_commit_files;
+        commits.iter().map(|it| it.location.size).sum()
+    }
+
+    /// What the kernel would keep of those commits, or zero if that is surely little.
+    fn names_bytes(&self) -> Result<usize> {
+        if NAME_EXPANSION_MAX * self.commits_bytes() <= list_bytes_max() as u64 {
+            return Ok(0);
+        }
+        let schema = guarded(|| get_commit_schema().project(&[ADD_NAME, REMOVE_NAME]))?;
+        let actions = guarded(|| self.snapshot.log_segment().read_actions(&*self.engine, schema));
+        let (mut batches, mut bytes) = (actions?, 0);
+        while let Some(batch) = guarded(|| batches.next().transpose())?.filter(|it| it.is_log_batch)
+        {
+            let actions = guarded(|| ArrowEngineData::try_from_engine_data(batch.actions))?;
+            let (actions, rows) = (actions.record_batch(), actions.record_batch().num_rows());
+            bytes +=
+                (0..rows).filter_map(|row| Some(bounded::name(actions, row)?.1)).sum::<usize>();
+        }
+        Ok(bytes)
+    }
+
+    /// Visits the kernel's scan rows for the live files, a batch at a time.
+    pub fn visit_live(&self, mut visit: impl FnMut(ScanMetadata) -> Result<()>) -> Result<()> {
+        for slice in Slice::all(self.names_bytes()?) {
+            let engine = self.engine.showing(slice.clone());
+            let scan =
+                guarded(|| self.snapshot.clone().scan_builder().without_row_transforms().build())?;
+            let mut batches = guarded(|| scan.scan_metadata(&engine))?;
+            while let Some(batch) = guarded(|| batches.next().transpose())? {
+                visit(guarded(|| {
+                    let rows = batch.scan_files.apply_selection_vector()?;
+                    let rows = RecordBatch::from(*ArrowEngineData::try_from_engine_data(rows)?);
+                    let rows =
+                        ArrowEngineData::new(filter_record_batch(&rows, &slice.selects(&rows)?)?);
+                    let scan_files = FilteredEngineData::with_all_rows_selected(Box::new(rows));
+                    Ok(ScanMetadata { scan_files, scan_file_transforms: Vec::new() })
+                })?)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn visit_adds(&self, mut visit: impl FnMut(Add) -> Result<()>) -> Result<()> {
-        let scan =
-            guarded(|| self.snapshot.clone().scan_builder().without_row_transforms().build())?;
-        let mut batches = guarded(|| scan.scan_metadata(&*self.engine))?;
-        while let Some(batch) = guarded(|| batches.next().transpose())? {
+        self.visit_live(|batch| {
             let files = guarded(|| batch.visit_scan_files(Vec::new(), Vec::push))?;
             // A `ScanFile` shows neither its statistics nor where its deletion vector is, but the rows behind it do.
             let rows = guarded(|| {
@@ -139,8 +207,8 @@ impl Log {
                 let stats = stats.filter(|it| it.is_valid(row)).map(|it| it.value(row));
                 visit(Add { file, deletion_vector: vector.transpose()?, stats })?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// The bitmap of a deletion vector that lies in the log itself.

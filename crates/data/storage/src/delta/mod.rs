@@ -4,6 +4,7 @@
 //! `delta_kernel` reads logs and writes checkpoints. Commits are built here, because any worker must
 //! be able to repeat one from the job's logged intent.
 
+mod bounded;
 pub(crate) mod columns;
 mod commit;
 mod definition;

@@ -235,17 +235,18 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     let Some(latest) = bucket.latest_version(&write.table).await? else {
         return Ok(Some(Named::default()));
     };
-    bucket.check_commit_sizes(&write.table, latest).await?;
+    let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
     let (bucket, write) = (bucket.clone(), write.clone());
     blocking(move || {
-        let receipt = Log::in_bucket(&bucket, &write.table, latest)?.receipt(&write.job_name)?;
+        let receipt = Log::in_bucket(&bucket, &write.table, latest, action_bytes)?
+            .receipt(&write.job_name)?;
         let mut named = Named::default();
         named.is_final = receipt.is_some();
         let Some(Receipt { commit, .. }) = receipt.filter(|it| it.job == write.job) else {
             return Ok(Some(named));
         };
         let folder = format!("{JOB_FOLDER_PREFIX}{}/", write.job);
-        Log::in_bucket(&bucket, &write.table, commit.version)?.visit_adds(|add| {
+        Log::in_bucket(&bucket, &write.table, commit.version, action_bytes)?.visit_adds(|add| {
             if add.file.path.contains(&folder) {
                 named.add(&add.file.path);
             }
@@ -310,12 +311,15 @@ async fn read<T: Send + 'static>(
     version: Option<u64>,
     work: impl FnOnce(&TableWrite, Option<&Log>) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    if let Some(version) = version {
-        bucket.check_commit_sizes(&write.table, version).await?;
-    }
+    let action_bytes = match version {
+        Some(version) => bucket.check_commit_sizes(&write.table, version).await?,
+        None => 0,
+    };
     let (bucket, write) = (bucket.clone(), write.clone());
     blocking(move || {
-        let log = version.map(|it| Log::in_bucket(&bucket, &write.table, it)).transpose()?;
+        let log = version
+            .map(|it| Log::in_bucket(&bucket, &write.table, it, action_bytes))
+            .transpose()?;
         work(&write, log.as_ref())
     })
     .await

@@ -28,6 +28,8 @@ use crate::Result;
 
 /// A scan's order names every delete file that applies to it, so there must be a limit.
 const DELETE_FILES_PER_FILE_MAX: usize = 20_000;
+/// What the index takes for one delete file, besides its paths.
+const DELETE_FILE_BYTES: usize = 300;
 
 /// Add every delete file first, and then ask about each data file.
 pub(super) struct DeleteIndex<'a> {
@@ -44,6 +46,8 @@ pub(super) struct DeleteIndex<'a> {
     /// The index of each list, and its columns, by their field ids.
     keys: BTreeMap<Vec<i32>, u32>,
     key_columns: Vec<Vec<Column>>,
+    /// About what all of this takes, with the lists once they are in a message.
+    memory_bytes: usize,
 }
 
 /// The data files that a delete file may apply to.
@@ -71,8 +75,18 @@ impl<'a> DeleteIndex<'a> {
         schema: &'a Schema,
         columns: &'a Columns,
     ) -> DeleteIndex<'a> {
-        let (vectors, files, lists, keys, key_columns) = Default::default();
-        DeleteIndex { metadata, schema, columns, vectors, files, lists, keys, key_columns }
+        let (vectors, files, lists, keys, key_columns, memory_bytes) = Default::default();
+        DeleteIndex {
+            metadata,
+            schema,
+            columns,
+            vectors,
+            files,
+            lists,
+            keys,
+            key_columns,
+            memory_bytes,
+        }
     }
 
     /// The columns whose statistics [`DeleteIndex::deletes_of`] can use.
@@ -84,7 +98,17 @@ impl<'a> DeleteIndex<'a> {
         let (file, sequence_number) =
             (entry.data_file(), entry.sequence_number.unwrap_or_default());
         let is_equality = file.content_type() == DataContentType::EqualityDeletes;
-        if file.file_format() == DataFileFormat::Puffin && !is_equality {
+        let is_vector = file.file_format() == DataFileFormat::Puffin && !is_equality;
+        let (copies, ranges) =
+            (if is_vector { 2 } else { 4 }, file.equality_ids().map_or(0, |it| it.len()));
+        self.memory_bytes +=
+            DELETE_FILE_BYTES + copies * file.file_path().len() + ranges * size_of::<Range>();
+        if self.memory_bytes > 5 * lazyjoin_rows::list_bytes_max() / 2 {
+            return Err(unreadable(
+                "the list of its delete files needs more memory than --memory allows; compact the table",
+            ));
+        }
+        if is_vector {
             return self.add_vector(file, sequence_number);
         }
         check_format(file)?;
@@ -116,7 +140,7 @@ impl<'a> DeleteIndex<'a> {
         }
         let object = Object::immutable(url(file.file_path())?);
         let file = DeleteFile { object, bytes: file.file_size_in_bytes() };
-        self.files.entry(scope).or_default().push(Candidate {
+        self.files.entry(scope).or_insert_with(|| Vec::with_capacity(1)).push(Candidate {
             file,
             newest,
             ranges,

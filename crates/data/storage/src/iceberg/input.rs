@@ -65,7 +65,7 @@ pub async fn list_iceberg(
 
     let mut deletes = DeleteIndex::new(&metadata, &iceberg_schema, &columns);
     let types = manifest::all_columns(&metadata);
-    let mut manifests = pin!(manifest::read_each(buckets, &metadata, of_deletes, &types));
+    let mut manifests = pin!(manifest::read_in_parts(buckets, &metadata, of_deletes, &types));
     while let Some((manifest, entries)) = manifests.try_next().await? {
         let spec = metadata.spec(manifest.partition_spec_id)?;
         entries.iter().filter(|it| it.is_alive()).try_for_each(|it| deletes.add(it, spec))?;
@@ -73,7 +73,7 @@ pub async fn list_iceberg(
 
     let used = pruning.iter().flat_map(Pruning::columns).chain(deletes.data_file_columns());
     let types = ColumnTypes::from_iter(used.map(|it| (it.id, it.kind.clone())));
-    let mut manifests = pin!(manifest::read_each(buckets, &metadata, of_data, &types));
+    let mut manifests = pin!(manifest::read_in_parts(buckets, &metadata, of_data, &types));
     while let Some((manifest, entries)) = manifests.try_next().await? {
         let spec = metadata.spec(manifest.partition_spec_id)?;
         for entry in entries.iter().filter(|it| it.is_alive()) {

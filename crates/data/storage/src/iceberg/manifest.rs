@@ -5,25 +5,35 @@
 //! fails for a name that Avro had to escape, and for some types, whereas their order is always right.
 
 use std::collections::HashMap;
+use std::fmt::Display;
+use std::io::{self, BufRead, Cursor, Read};
+use std::sync::{Arc, OnceLock};
 
 use apache_avro::Reader;
 use apache_avro::types::Value;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH;
 use iceberg::spec::{
     DataFileBuilder, Datum, FormatVersion, Literal, ManifestEntry, ManifestFile, ManifestList,
     ManifestStatus, PrimitiveType, Snapshot, Struct, Type,
 };
+use lazyjoin_protocol::Fault;
+use object_store::path::Path;
+use object_store::{Error, ObjectStoreExt};
+use tokio::runtime::Handle;
 
 use super::metadata::Metadata;
 use super::ranges::Range;
-use super::{parse, read, unreadable, unsupported};
-use crate::{Buckets, Result};
+use super::{parse, read, unreadable, unsupported, url};
+use crate::bucket::path;
+use crate::fault::fault;
+use crate::steps::step;
+use crate::{Bucket, Buckets, Result};
 
 const CONCURRENT_MANIFESTS_MAX: usize = 8;
-/// The entries of a manifest, with the statistics of a few columns, take about this many times its
-/// compressed size.
-const MANIFEST_EXPANSION: usize = 8;
+/// About what an entry takes in memory, and what the statistics of one column add.
+const ENTRY_BYTES: usize = 1024;
+const STATISTICS_BYTES: usize = 400;
 const SYNC_MARKER_BYTES: usize = 16;
 
 /// The types of the columns whose statistics are wanted, by their field ids.
@@ -56,28 +66,208 @@ pub(super) async fn read_list(
     .await
 }
 
-/// Yields each manifest with its entries, in order, reading as many ahead as memory allows. The
-/// entries have all that they inherit from the list.
+/// Yields each manifest with its entries, in order. The entries have all that they inherit from the
+/// list.
 pub(super) fn read_each<'a>(
     buckets: &'a Buckets,
     metadata: &'a Metadata,
     manifests: Vec<ManifestFile>,
     columns: &'a ColumnTypes,
 ) -> impl Stream<Item = Result<(ManifestFile, Vec<ManifestEntry>)>> + Send + 'a {
-    let largest = manifests.iter().map(|it| it.manifest_length.max(1) as usize).max().unwrap_or(1);
-    let fitting = lazyjoin_rows::oversized_bytes_max() / largest.saturating_mul(MANIFEST_EXPANSION);
-    let read_one = move |manifest: ManifestFile| async move {
+    open_each(buckets, metadata, manifests, columns).and_then(|opened| async {
+        let manifest = opened.manifest.clone();
+        Ok((manifest, opened.batches().try_concat().await?))
+    })
+}
+
+/// As [`read_each`], but yields a long manifest in parts. They count only if the stream ends well.
+pub(super) fn read_in_parts<'a>(
+    buckets: &'a Buckets,
+    metadata: &'a Metadata,
+    manifests: Vec<ManifestFile>,
+    columns: &'a ColumnTypes,
+) -> impl Stream<Item = Result<(ManifestFile, Vec<ManifestEntry>)>> + Send + 'a {
+    let parts = |opened: Opened| {
+        let manifest = opened.manifest.clone();
+        opened.batches().map_ok(move |entries| (manifest.clone(), entries))
+    };
+    open_each(buckets, metadata, manifests, columns).map_ok(parts).try_flatten()
+}
+
+fn open_each<'a>(
+    buckets: &'a Buckets,
+    metadata: &'a Metadata,
+    manifests: Vec<ManifestFile>,
+    columns: &'a ColumnTypes,
+) -> impl Stream<Item = Result<Opened>> + Send + 'a {
+    let open = move |manifest: ManifestFile| async move {
         if manifest.key_metadata.is_some() {
             return Err(unsupported("encryption"));
         }
         let partition = partition_types(metadata, manifest.partition_spec_id)?;
-        let bytes = read(buckets, &manifest.manifest_path).await?;
-        let decoder = Decoder { manifest, partition, columns: columns.clone() };
-        parse(move || Ok((decoder.entries(bytes.into())?, decoder.manifest)))
-            .await
-            .map(|(entries, manifest)| (manifest, entries))
+        let mut file = Source::open(buckets, &manifest).await?;
+        let decoder = Decoder { manifest: manifest.clone(), partition, columns: columns.clone() };
+        parse(move || {
+            file.hide_logical_types()?;
+            let failure = file.failure.clone();
+            let records = Reader::new(file).map_err(|why| decoder.fault(&failure, &why))?;
+            let next_row_id = manifest.first_row_id.map(|it| it as i64);
+            let (first, rest) =
+                Entries { decoder, records, failure, next_row_id, alive: 0 }.next()?;
+            Ok(Opened { manifest, first, rest })
+        })
+        .await
     };
-    stream::iter(manifests).map(read_one).buffered(fitting.clamp(1, CONCURRENT_MANIFESTS_MAX))
+    stream::iter(manifests).map(open).buffered(CONCURRENT_MANIFESTS_MAX)
+}
+
+/// What one open manifest may hold of its bytes, and again of its entries.
+fn held_bytes_max() -> usize {
+    lazyjoin_rows::list_bytes_max() / CONCURRENT_MANIFESTS_MAX / 2
+}
+
+struct Opened {
+    manifest: ManifestFile,
+    first: Vec<ManifestEntry>,
+    rest: Option<Box<Entries>>,
+}
+
+/// The entries of a manifest that have yet to be decoded.
+struct Entries {
+    decoder: Decoder,
+    records: Reader<'static, Source>,
+    failure: Arc<OnceLock<Fault>>,
+    next_row_id: Option<i64>,
+    alive: u64,
+}
+
+/// The bytes of a manifest. Those of a long one are fetched as they are read, which blocks.
+struct Source {
+    fetched: Cursor<Vec<u8>>,
+    unfetched: Option<(Bucket, Path, std::ops::Range<u64>)>,
+    /// The store's fault, which the Avro reader would take for one of the file.
+    failure: Arc<OnceLock<Fault>>,
+}
+
+impl Opened {
+    fn batches(self) -> impl Stream<Item = Result<Vec<ManifestEntry>>> + Send {
+        let later = stream::try_unfold(self.rest, |rest| async {
+            let Some(rest) = rest else { return Ok(None) };
+            parse(move || rest.next()).await.map(Some)
+        });
+        stream::iter([Ok(self.first)]).chain(later)
+    }
+}
+
+impl Entries {
+    /// Decodes a batch, and returns the rest unless there is none.
+    fn next(mut self) -> Result<(Vec<ManifestEntry>, Option<Box<Entries>>)> {
+        let fault = |why: &dyn Display| self.decoder.fault(&self.failure, why);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while let Some(record) = self.records.next() {
+            let entry =
+                self.decoder.entry(&record.map_err(|it| fault(&it))?, &mut self.next_row_id);
+            let entry = entry.ok_or_else(|| fault(&"an entry is malformed"))?;
+            self.alive += u64::from(entry.is_alive());
+            let file = entry.data_file();
+            let columns = file.value_counts().len().max(file.lower_bounds().len());
+            bytes += ENTRY_BYTES + file.file_path().len() + STATISTICS_BYTES * columns;
+            entries.push(entry);
+            if bytes >= held_bytes_max() {
+                return Ok((entries, Some(self.into())));
+            }
+        }
+        // Avro has no end marker, so a manifest that was cut between two blocks looks whole.
+        let ManifestFile { added_files_count: added, existing_files_count: existing, .. } =
+            self.decoder.manifest;
+        let stated = added.zip(existing).map_or(0, |(a, b)| u64::from(a) + u64::from(b));
+        match stated > self.alive || self.failure.get().is_some() {
+            true => Err(fault(&"it is cut short")),
+            false => Ok((entries, None)),
+        }
+    }
+}
+
+impl Source {
+    async fn open(buckets: &Buckets, manifest: &ManifestFile) -> Result<Source> {
+        let (location, failure) = (&manifest.manifest_path, Arc::default());
+        if manifest.manifest_length > held_bytes_max() as i64 {
+            let url = url(location)?;
+            let (bucket, path) = (buckets.of(&url)?, path(&url)?);
+            let size = match bucket.store.head(&path).await {
+                Err(Error::NotFound { .. }) => Err(unreadable(format!("`{url}` is not there"))),
+                found => found.map(|it| it.size).map_err(fault),
+            };
+            let unfetched = Some((bucket, path, 0..size?));
+            return Ok(Source { fetched: Cursor::default(), unfetched, failure });
+        }
+        let fetched = Cursor::new(read(buckets, location).await?.into());
+        Ok(Source { fetched, unfetched: None, failure })
+    }
+
+    fn get(&self, range: std::ops::Range<u64>) -> Result<Vec<u8>> {
+        let Some((bucket, path, _)) = self.unfetched.as_ref().filter(|_| !range.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let bytes = Handle::current().block_on(bucket.store.get_range(path, range.clone()));
+        let bytes = bytes.inspect(|_| step()).map_err(fault)?;
+        match bytes.len() as u64 == range.end - range.start {
+            true => Ok(bytes.into()),
+            false => Err(Fault::StorageUnavailable("a read of a manifest broke off".into())),
+        }
+    }
+
+    /// The next bytes, which are none at the end.
+    fn fetch(&mut self) -> Result<Vec<u8>> {
+        let Some((.., unfetched)) = &mut self.unfetched else { return Ok(Vec::new()) };
+        let range = unfetched.start..unfetched.end.min(unfetched.start + held_bytes_max() as u64);
+        unfetched.start = range.end;
+        self.get(range)
+    }
+
+    /// Renames the attribute `logicalType` in the file's own schema, so that every value is decoded as
+    /// it is stored. The table's schema says what it means, and `apache_avro` misreads Iceberg's UUIDs.
+    fn hide_logical_types(&mut self) -> Result<()> {
+        const ATTRIBUTE: &[u8] = b"\"logicalType\"";
+        let mut file = std::mem::take(self.fetched.get_mut());
+        // The header ends with the same marker as the file.
+        let marker = match &self.unfetched {
+            Some((.., all)) => {
+                self.get(all.end.saturating_sub(SYNC_MARKER_BYTES as u64)..all.end)?
+            }
+            None => file[file.len().saturating_sub(SYNC_MARKER_BYTES)..].to_vec(),
+        };
+        let header_bytes = loop {
+            if let Some(at) = file.windows(SYNC_MARKER_BYTES).position(|it| it == marker) {
+                break at;
+            }
+            match self.fetch()? {
+                more if more.is_empty() => break 0,
+                _ if file.len() > lazyjoin_rows::list_bytes_max() => {
+                    return Err(unreadable("a manifest is cut short, or has too long a header"));
+                }
+                more => file.extend(more),
+            }
+        };
+        for at in 0..header_bytes {
+            if file[at..].starts_with(ATTRIBUTE) {
+                file[at + 1] = b'_';
+            }
+        }
+        self.fetched = Cursor::new(file);
+        Ok(())
+    }
+}
+
+impl Read for Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.fetched.fill_buf()?.is_empty() {
+            let more = self.fetch();
+            let failed = |fault| io::Error::other(self.failure.get_or_init(|| fault).to_string());
+            self.fetched = Cursor::new(more.map_err(failed)?);
+        }
+        self.fetched.read(buffer)
+    }
 }
 
 /// The range of each partition value over a manifest's files, if the list states them.
@@ -111,27 +301,9 @@ struct Decoder {
 }
 
 impl Decoder {
-    fn entries(&self, mut bytes: Vec<u8>) -> Result<Vec<ManifestEntry>> {
-        let malformed = |why: &dyn std::fmt::Display| {
-            unreadable(format!("`{}`: {why}", self.manifest.manifest_path))
-        };
-        hide_logical_types(&mut bytes);
-        let (mut entries, mut next_row_id) =
-            (Vec::new(), self.manifest.first_row_id.map(|it| it as i64));
-        for record in Reader::new(&bytes[..]).map_err(|it| malformed(&it))? {
-            let entry = self.entry(&record.map_err(|it| malformed(&it))?, &mut next_row_id);
-            entries.push(entry.ok_or_else(|| malformed(&"an entry is malformed"))?);
-        }
-        // Avro has no end marker, so a manifest that was cut between two blocks looks whole.
-        let ManifestFile { added_files_count: added, existing_files_count: existing, .. } =
-            self.manifest;
-        let alive = entries.iter().filter(|it| it.is_alive()).count() as u64;
-        match added.zip(existing) {
-            Some((a, b)) if u64::from(a) + u64::from(b) > alive => {
-                Err(malformed(&"it is cut short"))
-            }
-            _ => Ok(entries),
-        }
+    fn fault(&self, failure: &OnceLock<Fault>, why: &dyn Display) -> Fault {
+        let malformed = || unreadable(format!("`{}`: {why}", self.manifest.manifest_path));
+        failure.get().cloned().unwrap_or_else(malformed)
     }
 
     fn entry(&self, record: &Value, next_row_id: &mut Option<i64>) -> Option<ManifestEntry> {
@@ -235,20 +407,6 @@ impl Decoder {
         };
         let pairs = member(file, name).filter(|_| !self.columns.is_empty());
         pairs.map_or(&[][..], items).iter().filter_map(pair).collect()
-    }
-}
-
-/// Renames the attribute `logicalType` in the file's own schema, so that every value is decoded as
-/// it is stored. The table's schema says what it means, and `apache_avro` misreads Iceberg's UUIDs.
-fn hide_logical_types(file: &mut [u8]) {
-    const ATTRIBUTE: &[u8] = b"\"logicalType\"";
-    // The header ends with the same marker as the file.
-    let marker = &file[file.len().saturating_sub(SYNC_MARKER_BYTES)..];
-    let header_bytes = file.windows(SYNC_MARKER_BYTES).position(|it| it == marker).unwrap_or(0);
-    for at in 0..header_bytes {
-        if file[at..].starts_with(ATTRIBUTE) {
-            file[at + 1] = b'_';
-        }
     }
 }
 

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FILE_BYTES_MAX, unreadable, unsupported};
+use super::{file_bytes_max, unreadable, unsupported};
 use crate::Result;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -29,9 +29,18 @@ pub(super) struct Metadata {
     pub refs: HashMap<String, SnapshotReference>,
 }
 
+fn too_large() -> Fault {
+    unreadable("it needs more memory than --memory allows; expire some of its snapshots")
+}
+
 impl Metadata {
     pub fn of_file(bytes: &[u8], location: String) -> Result<Metadata> {
-        let json = serde_json::from_slice(&Metadata::decompressed(bytes)?).map_err(unreadable)?;
+        let text = Metadata::decompressed(bytes)?;
+        if lazyjoin_rows::json_memory_bytes(&text) > 4 * lazyjoin_rows::list_bytes_max() {
+            return Err(too_large());
+        }
+        let json = serde_json::from_slice(&text).map_err(unreadable)?;
+        drop(text);
         Metadata::of_json(json, location)
     }
 
@@ -41,10 +50,10 @@ impl Metadata {
         }
         let mut text = Vec::new();
         MultiGzDecoder::new(bytes)
-            .take(FILE_BYTES_MAX as u64)
+            .take(file_bytes_max() as u64 + 1)
             .read_to_end(&mut text)
             .map_err(unreadable)?;
-        Ok(text.into())
+        if text.len() > file_bytes_max() { Err(too_large()) } else { Ok(text.into()) }
     }
 
     /// The crate says only that it could not parse the metadata, so what it is known to refuse is

@@ -37,13 +37,15 @@ pub use self::table::find_local_iceberg;
 pub(crate) use self::write::{data_folder_of, intend, named_files, prepare, publish};
 use crate::{Buckets, Result};
 
-/// The limit on a metadata file, a manifest list or a manifest. Writers aim at 8 MiB.
-const FILE_BYTES_MAX: usize = 256 << 20;
+/// The limit on a file that is held whole, which is a metadata file or a manifest list.
+fn file_bytes_max() -> usize {
+    (2 * lazyjoin_rows::list_bytes_max()).min(256 << 20)
+}
 
 /// Reads a whole file that the table's metadata names.
 async fn read(buckets: &Buckets, location: &str) -> Result<Bytes> {
     let url = url(location)?;
-    let found = buckets.of(&url)?.get(&url, FILE_BYTES_MAX).await?;
+    let found = buckets.of(&url)?.get(&url, file_bytes_max()).await?;
     found.ok_or_else(|| unreadable(format!("`{url}` is not there")))
 }
 

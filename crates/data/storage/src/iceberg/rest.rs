@@ -17,8 +17,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use url::form_urlencoded::Serializer;
 
-use super::FILE_BYTES_MAX;
 use super::config::{self, Properties};
+use super::file_bytes_max;
 use crate::Result;
 use crate::fault::fault;
 
@@ -188,7 +188,7 @@ impl RestCatalog {
         let mut pieces = response.into_body().bytes_stream();
         while let Some(piece) = pieces.try_next().await.map_err(unreachable)? {
             body.extend_from_slice(&piece);
-            if body.len() > FILE_BYTES_MAX {
+            if body.len() > file_bytes_max() {
                 return Err(super::unreadable("the catalog's answer is too large"));
             }
         }

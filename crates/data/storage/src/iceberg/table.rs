@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::metadata::Metadata;
 use super::rest::RestCatalog;
-use super::{FILE_BYTES_MAX, parse, unreadable};
+use super::{file_bytes_max, parse, unreadable};
 use crate::{Buckets, Result};
 
 /// In a table's folder, this file has the number of a recent metadata file.
@@ -106,7 +106,7 @@ impl Table {
 }
 
 pub(super) async fn load_file(buckets: &Buckets, url: &Url) -> Result<Option<Metadata>> {
-    let Some(bytes) = buckets.of(url)?.get(url, FILE_BYTES_MAX).await? else { return Ok(None) };
+    let Some(bytes) = buckets.of(url)?.get(url, file_bytes_max()).await? else { return Ok(None) };
     let location = url.to_string();
     parse(move || Metadata::of_file(&bytes, location)).await.map(Some)
 }

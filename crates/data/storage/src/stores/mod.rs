@@ -28,6 +28,7 @@ use std::time::Duration;
 use hdfs_native_object_store::HdfsObjectStoreBuilder;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::Fault;
+use object_store::list::PaginatedListStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
 
@@ -52,20 +53,34 @@ pub(crate) struct Environment {
     pub runtime: Option<Handle>,
 }
 
+pub(crate) struct Client {
+    pub store: Arc<dyn ObjectStore>,
+    /// The same client, if it can list one level a page at a time.
+    pub pages: Option<Arc<dyn PaginatedListStore>>,
+}
+
+impl Client {
+    fn plain(store: impl ObjectStore) -> Client {
+        Client { store: Arc::new(store), pages: None }
+    }
+
+    fn paged(store: impl ObjectStore + PaginatedListStore) -> Client {
+        let store = Arc::new(store);
+        Client { store: store.clone(), pages: Some(store) }
+    }
+}
+
 /// A client for the bucket of `url`. It blocks while it reads certificates and configuration files,
 /// but makes no request.
-pub(crate) fn connect(
-    url: &Url,
-    Environment { shared, runtime }: &Environment,
-) -> Result<Arc<dyn ObjectStore>> {
+pub(crate) fn connect(url: &Url, Environment { shared, runtime }: &Environment) -> Result<Client> {
     let variables: Variables = std::env::vars_os()
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
         .filter(|(_, value)| !value.is_empty())
         .collect();
     Ok(match url.store() {
-        StoreKind::S3 => Arc::new(s3::connect(url.bucket(), variables)?),
-        StoreKind::Gcs => Arc::new(gcs::connect(url.bucket(), &variables)?),
-        StoreKind::Azure => Arc::new(azure::connect(url.bucket(), variables)?),
+        StoreKind::S3 => Client::paged(s3::connect(url.bucket(), variables)?),
+        StoreKind::Gcs => Client::paged(gcs::connect(url.bucket(), &variables)?),
+        StoreKind::Azure => Client::paged(azure::connect(url.bucket(), variables)?),
         StoreKind::Hdfs => {
             // The client reads `HADOOP_CONF_DIR`, `HADOOP_USER_NAME` and the Kerberos cache itself.
             let _context = runtime.as_ref().map(Handle::enter);
@@ -73,9 +88,9 @@ pub(crate) fn connect(
                 "" => HdfsObjectStoreBuilder::new(),
                 name_node => HdfsObjectStoreBuilder::new().with_url(format!("hdfs://{name_node}")),
             };
-            Arc::new(builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?)
+            Client::plain(builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?)
         }
-        StoreKind::SharedFolder => Arc::new(SharedFolders::new(shared)),
+        StoreKind::SharedFolder => Client::plain(SharedFolders::new(shared)),
     })
 }
 

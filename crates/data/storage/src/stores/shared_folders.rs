@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lazyjoin_model::JOB_FOLDER_PREFIX;
-use lazyjoin_rows::{open_real_file, open_real_folder};
+use lazyjoin_rows::{Roots, open_real_file, open_real_folder};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -65,9 +65,7 @@ impl SharedFolders {
         let path = PathBuf::from(format!("/{location}"));
         // `Path` allows no `..`, so the part that does not exist cannot lead anywhere else.
         let real = real_path(&path);
-        let is_allowed = |real: &PathBuf| {
-            self.allowed.iter().any(|it| it.canonicalize().is_ok_and(|it| real.starts_with(it)))
-        };
+        let is_allowed = |real: &PathBuf| Roots::around(&path, &self.allowed).allows(real);
         real.filter(is_allowed).ok_or_else(|| refusal(format!("`{}` {OUTSIDE}", path.display())))
     }
 

@@ -89,9 +89,9 @@ impl Encoder {
         for side in Side::BOTH {
             for (content, wanted) in [(Content::Rows, &pull.rows), (Content::Keys, &pull.keys)] {
                 let find = |&index| {
-                    let found = served.get(&(pull.job, SplitId { side, index }))?;
+                    let found = served.get(pull.job, SplitId { side, index })?;
                     let has_content = content == Content::Keys || !found.keys_only;
-                    (has_content && found.pass.encloses(partitions)).then(|| (index, found.clone()))
+                    (has_content && found.pass.encloses(partitions)).then_some((index, found))
                 };
                 let splits: Option<Vec<_>> = wanted[side].iter().map(find).collect();
                 let mut splits = splits.ok_or(Fault::Missing)?;

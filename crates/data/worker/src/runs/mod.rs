@@ -17,29 +17,28 @@ mod cache;
 mod encoder;
 mod outgoing;
 mod read_ahead;
+mod served;
 mod slabs;
 #[cfg(test)]
 mod tests;
 mod write_buffer;
 
-use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use lazyjoin_model::{JobId, KIB, Side, Span, SplitId};
+use lazyjoin_model::{JobId, KIB, Side, Span};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::Scanned;
 use lazyjoin_rows::{ResolvedJoin, Run};
 use smallvec::SmallVec;
 
 use crate::budget::Budget;
 use crate::disk::Disk;
-use crate::pool::lock;
 use crate::quota::Quota;
 use crate::scratch::{Extent, Scratch};
 use crate::traffic::Counters;
 pub use encoder::Encoder;
 use read_ahead::ReadAhead;
+pub use served::Served;
 pub use write_buffer::RunSlot;
 use write_buffer::WriteBuffer;
 
@@ -61,7 +60,7 @@ pub struct Runs {
     is_serving: AtomicBool,
     /// The part of their workspaces that running scans have lent to the write buffer.
     lent: Quota,
-    served: Mutex<HashMap<(JobId, SplitId), Arc<SplitRuns>>>,
+    served: Mutex<served::Splits>,
 }
 
 /// What one scan of a split left.
@@ -89,14 +88,6 @@ pub struct RunGroup {
     pub job: JobId,
     pub side: Side,
     pub counters: Counters,
-}
-
-/// Keeps the runs of one job's splits on offer to pulls, until it is dropped.
-pub struct Served {
-    runs: Arc<Runs>,
-    job: JobId,
-    /// What each scan told the leader. They are encoded, since a table may have a million splits.
-    reports: BTreeMap<SplitId, Box<[u8]>>,
 }
 
 impl Runs {
@@ -205,48 +196,5 @@ impl RunSink {
             self.runs.is_serving.store(true, Ordering::Relaxed);
         }
         self.kept
-    }
-}
-
-impl Served {
-    pub fn new(runs: Arc<Runs>, job: JobId) -> Served {
-        Served { runs, job, reports: BTreeMap::new() }
-    }
-
-    pub fn add(&mut self, report: &Scanned, mut runs: SplitRuns) {
-        let (job, split) = (self.job, report.split);
-        runs.runs.shrink_to_fit();
-        let earlier = lock(&self.runs.served).insert((job, split), Arc::new(runs));
-        assert!(earlier.is_none(), "{split} of job {job} is served twice");
-        let report = postcard::to_stdvec(report).expect("it is plain data");
-        self.reports.insert(split, report[..].into());
-    }
-
-    pub fn remove(&mut self, split: SplitId) {
-        if self.reports.remove(&split).is_some() {
-            // Bound to a name, so that the runs are dropped after the lock is released.
-            let _runs = lock(&self.runs.served).remove(&(self.job, split));
-        }
-    }
-
-    /// The number of the scan whose runs are served.
-    pub fn scan(&self, split: SplitId) -> Option<u64> {
-        lock(&self.runs.served).get(&(self.job, split)).map(|runs| runs.scan)
-    }
-
-    pub fn report(&self, split: SplitId) -> Option<Scanned> {
-        Some(postcard::from_bytes(self.reports.get(&split)?).expect("it was encoded here"))
-    }
-
-    pub fn reports(&self) -> impl Iterator<Item = Scanned> {
-        self.reports.keys().filter_map(|&split| self.report(split))
-    }
-}
-
-impl Drop for Served {
-    fn drop(&mut self) {
-        while let Some(&split) = self.reports.keys().next() {
-            self.remove(split);
-        }
     }
 }

@@ -11,6 +11,7 @@ use lazyjoin_model::{
     SplitId,
 };
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::Scanned;
 use lazyjoin_rows::{
     Block, Content, Description, ExecContext, Keep, Origin, ResolvedJoin, ScanError, Split,
     combine_runs,
@@ -22,9 +23,10 @@ use rand::{Rng, SeedableRng};
 
 use super::encoder::Section;
 use super::write_buffer::RunPlace;
-use super::{RunGroup, RunSlot, Runs, SplitRuns};
+use super::{RunGroup, RunSlot, Runs, Served, SplitRuns};
 use crate::budget::{Budget, Space};
 use crate::disk::Disk;
+use crate::pool::lock;
 use crate::traffic::Counters;
 
 /// One sender. Each of its splits is a scan of the same file, with another seed for the partitions.
@@ -196,6 +198,39 @@ struct Cost {
     reads_per_mb: f64,
     read: f64,
     written: f64,
+}
+
+#[test]
+fn splits_that_are_kept_cold_yield_the_same_blocks_and_reports() {
+    let mut sender = Sender::new(budget(MIB / 4, GIB), 8, 10);
+    sender.scan(1000).unwrap();
+    let (job, all, is_kept) = (JobId(1), Span::new(0, 8), |index| index % 7 != 0);
+    let id = |index| SplitId { side: Side::Left, index };
+    let report = |index| Scanned {
+        split: id(index),
+        pass: all,
+        keys_only: false,
+        totals: Default::default(),
+        run_bytes: index.into(),
+        local_hot_run_bytes: 0,
+        heavy: Vec::new(),
+    };
+    let (blocks, mut served) = (sender.pull(all, is_kept), Served::new(sender.runs.clone(), job));
+    for (index, runs) in sender.splits.drain(..).rev() {
+        served.add(&report(index), Arc::into_inner(runs).unwrap());
+    }
+    (0..1000).filter(|&it| !is_kept(it)).for_each(|index| served.remove(id(index)));
+    assert!(served.reports().eq((0..1000).filter(|&it| is_kept(it)).map(report)));
+
+    let runs = sender.runs.clone();
+    let find = |index| Some((index, lock(&runs.served).get(job, id(index))?));
+    sender.splits.extend((0..1000).filter_map(find));
+    assert!(sender.splits.iter().all(|(index, runs)| runs.scan == u64::from(*index)));
+    let warm = sender.splits.iter().filter(|(_, runs)| Arc::strong_count(runs) > 1);
+    assert!(warm.count() < 200);
+    assert!(sender.pull(all, |_| true) == blocks);
+    drop(served);
+    assert!((0..1000).all(|index| find(index).is_none()));
 }
 
 #[test]

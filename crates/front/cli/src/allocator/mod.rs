@@ -5,14 +5,17 @@
 //! which has one, and everything else from the system's allocator. `journal/allocator.md` has the
 //! measurements, including those of jemalloc and mimalloc.
 
+mod code;
 mod pages;
 
 use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use lazyjoin_model::MIB;
+use lazyjoin_rows::OversizedTurn;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -26,6 +29,13 @@ const IDLE_RESIDENT_BYTES: u64 = 20 * MIB;
 /// A busy process returns its free memory once it exceeds `--memory` by this much, of the 64 MiB
 /// that it is allowed.
 const EXCESS_BYTES_MAX: u64 = 40 * MIB;
+/// So much less is kept for large buffers while something oversized is in memory.
+const TURN_BYTES: isize = 32 << 20;
+/// Such a turn may need most of the 64 MiB. So it begins with no more than this beyond `--memory`
+/// resident, if unmapping code can achieve that.
+const TURN_EXCESS_BYTES_MAX: u64 = 12 * MIB;
+
+static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// Sets the allocator up for a worker with this `--memory` and `--threads`, and runs `work`. Call
 /// it before any other thread has started.
@@ -34,7 +44,8 @@ const EXCESS_BYTES_MAX: u64 = 40 * MIB;
 /// bound. Returning it at other times would only cost page faults.
 pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
     glibc::tune(threads);
-    lazyjoin_rows::on_oversized_release(return_free_pages);
+    MEMORY_BYTES.store(memory_bytes, Relaxed);
+    lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
     ALLOCATOR.keep_up_to((memory_bytes / 4 * 3 + 16 * MIB) as usize);
     let (alive, ended) = mpsc::channel::<()>();
@@ -47,6 +58,7 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
                 let near_bound = memory_bytes.saturating_add(EXCESS_BYTES_MAX);
                 if resident_bytes() > Some(if idle { IDLE_RESIDENT_BYTES } else { near_bound }) {
                     return_free_pages();
+                    unmap_code_beyond(EXCESS_BYTES_MAX);
                 }
             }
         });
@@ -62,6 +74,27 @@ pub fn machine_bytes() -> u64 {
     let physical = (pages as u64).saturating_mul(rustix::param::page_size() as u64);
     let limit = fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
     limit.trim().parse().map_or(physical, |limit: u64| limit.min(physical))
+}
+
+/// An oversized row may be in many small buffers, or in a few large ones. Neither allocator can use
+/// the other's free memory, so little of that is kept during such a turn.
+fn note_turn(turn: OversizedTurn) {
+    ALLOCATOR.set_aside(match turn {
+        OversizedTurn::Begins => TURN_BYTES,
+        OversizedTurn::Ends => -TURN_BYTES,
+    });
+    return_free_pages();
+    if turn == OversizedTurn::Begins {
+        unmap_code_beyond(TURN_EXCESS_BYTES_MAX);
+    }
+}
+
+/// Code counts as resident once it, or code near it, has run. How near depends on how the kernel has
+/// cached the binary, and can add tens of megabytes that the work in hand never uses.
+fn unmap_code_beyond(excess_bytes: u64) {
+    if resident_bytes() > Some(MEMORY_BYTES.load(Relaxed).saturating_add(excess_bytes)) {
+        code::unmap();
+    }
 }
 
 fn return_free_pages() {

@@ -18,6 +18,8 @@ const ALIGN_MAX: usize = 4 << 10;
 /// Free pages that are kept even beyond the bound, so that a process at its bound does not fault in
 /// every buffer afresh.
 const FREE_BYTES_MIN: usize = 2 << 20;
+/// While memory is set aside, the system's allocator gives back what it keeps before so much is mapped.
+const TRIM_BYTES_MIN: usize = 4 << 20;
 /// The bound in a process that runs no worker.
 const BYTES_MAX_DEFAULT: usize = 32 << 20;
 /// From this size, a buffer that has no free range to move to is remapped, and never held twice.
@@ -38,6 +40,8 @@ struct Pages {
     used_bytes_peak: usize,
     /// The bound on used and free pages together.
     bytes_max: usize,
+    /// What comes off that bound for now.
+    set_aside_bytes: usize,
 }
 
 impl PageRecycler {
@@ -49,12 +53,19 @@ impl PageRecycler {
             used_bytes: 0,
             used_bytes_peak: 0,
             bytes_max: BYTES_MAX_DEFAULT,
+            set_aside_bytes: 0,
         }))
     }
 
     /// Free pages are kept while they and the used ones come to no more than this.
     pub fn keep_up_to(&self, bytes: usize) {
         self.pages().bytes_max = bytes;
+    }
+
+    /// Lowers that bound by `bytes`, or raises it again if they are negative.
+    pub fn set_aside(&self, bytes: isize) {
+        let mut pages = self.pages();
+        pages.set_aside_bytes = pages.set_aside_bytes.saturating_add_signed(bytes);
     }
 
     pub fn return_free_pages(&self) {
@@ -74,7 +85,11 @@ impl PageRecycler {
             return (ptr::with_exposed_provenance_mut(start), false);
         }
         pages.note_used(bytes);
+        let is_short = pages.set_aside_bytes > 0;
         drop(pages);
+        if is_short && bytes >= TRIM_BYTES_MIN {
+            super::glibc::return_free_pages();
+        }
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the system chooses an address that is not in use.
         let mapped =
@@ -214,7 +229,8 @@ impl Pages {
     /// Unmaps free pages beyond the bound. The total is also held to a quarter above the peak use,
     /// because any more free pages than that are fragments that fit no request.
     fn keep_bound(&mut self) {
-        let bytes_max = self.bytes_max.min(self.used_bytes_peak + self.used_bytes_peak / 4);
+        let bytes_max = self.bytes_max.saturating_sub(self.set_aside_bytes);
+        let bytes_max = bytes_max.min(self.used_bytes_peak + self.used_bytes_peak / 4);
         self.unmap_down_to(bytes_max.saturating_sub(self.used_bytes).max(FREE_BYTES_MIN));
     }
 

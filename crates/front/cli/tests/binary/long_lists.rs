@@ -1,6 +1,7 @@
 //! A worker never holds the whole list of a table's files. Long names stand in for many files here.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use lazyjoin_testbed::s3::S3;
 use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
@@ -8,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Shell, assert_within_memory, cluster_from, spec};
 use crate::samples::{self, numbers};
+use crate::table_formats::ICEBERG_TABLES;
 
 fn small_workers() -> ClusterSpec {
     ClusterSpec { memory_bytes: 16 << 20, ..spec(2) }
@@ -70,9 +72,159 @@ fn a_delta_commit_that_is_larger_than_the_memory_is_read_within_it() {
 }
 
 #[test]
+fn many_long_actions_of_a_delta_commit_are_read_within_memory() {
+    let file =
+        |number| (format!("{number}.parquet"), "x".repeat(if number < 130 { 500_000 } else { 0 }));
+    let (files, cluster) = attach_delta((1..1100).map(file).collect(), false);
+    assert_eq!(files, 1100);
+    assert_within_memory(&cluster);
+}
+
+#[test]
 fn the_names_in_the_commits_since_a_checkpoint_are_read_within_memory() {
     let file = |number| (format!("{}/{number}.parquet", "d".repeat(10_000)), String::new());
     let (files, cluster) = attach_delta((1..8000).map(file).collect(), true);
     assert_eq!(files, 1);
+    assert_within_memory(&cluster);
+}
+
+/// Runs Python in a folder that small workers share. Returns the folder's URL too.
+fn after_python(code: &str) -> (Cluster, Shell, String) {
+    let (s3, shell) = (S3::start().unwrap(), Shell::empty());
+    let folder = shell.path("").canonicalize().unwrap();
+    s3.run_python(&folder, code).unwrap();
+    let worker_args = vec!["--shared".into(), folder.display().to_string()];
+    let cluster = Cluster::start(ClusterSpec { worker_args, ..small_workers() }).unwrap();
+    let shell = shell.on(&cluster);
+    (cluster, shell, format!("file://{}", folder.display()))
+}
+
+/// File `n` claims `n` rows. The commits that follow remove files of the checkpoint and of each
+/// other, bring some back, and are long enough to be replayed in several slices.
+#[test]
+fn a_large_checkpoint_and_long_commits_give_each_live_file_once_within_memory() {
+    let code = r#"
+import json, os, random, pyarrow as pa, pyarrow.parquet as pq
+from deltalake import DeltaTable, write_deltalake
+write_deltalake("t", pa.table({"id": [1]}))
+def add(n, padding=""):
+    stats = json.dumps({"numRecords": n, "padding": padding})
+    return {"add": dict(path=f"{n}.parquet", size=1000, stats=stats, partitionValues={}, modificationTime=0, dataChange=True)}
+def remove(n):
+    return {"remove": dict(path=f"{n}.parquet", dataChange=True)}
+def commit(version, *lists):
+    with open(f"t/_delta_log/{version:020}.json", "w") as file:
+        file.writelines(json.dumps(it) + "\n" for actions in lists for it in actions)
+commit(1, (add(n, random.randbytes(6000).hex()) for n in range(6000)))
+DeltaTable("t").create_checkpoint()
+checkpoint = f"t/_delta_log/{1:020}.checkpoint.parquet"
+pq.write_table(pq.read_table(checkpoint), checkpoint, use_dictionary=False, write_batch_size=16)
+os.remove(f"t/_delta_log/{0:020}.json")
+os.remove(f"t/_delta_log/{1:020}.json")
+commit(2, map(add, range(6000, 7000)), (remove(f"{'d' * 10000}/{n}") for n in range(2000)))
+commit(3, map(remove, range(0, 7000, 2)))
+commit(4, map(add, range(0, 7000, 3)))
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let live = Vec::from_iter((0..7000).filter(|n| n % 2 == 1 || n % 3 == 0));
+    let attached = shell.json(&format!("attach t {url}/t"));
+    assert_eq!(attached["files"], 1 + live.len());
+    assert_eq!(attached["rows"], 1 + live.iter().sum::<u64>());
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn an_iceberg_manifest_that_is_larger_than_the_memory_is_read_within_it() {
+    let code = r#"
+import random
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+table = imported("t")
+with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+    for n in range(6000):
+        is_wanted = n % 100 == 99
+        name = n if is_wanted else "d" * 10000 + random.randbytes(200).hex()
+        bound = {1: (1 if is_wanted else 9).to_bytes(8, "little")}
+        if is_wanted:
+            pq.write_table(pa.table({"id": [1]}), f"{n}.parquet")
+        append.append_data_file(DataFile.from_args(
+            content=DataFileContent.DATA, file_path=f"file://{here}/{name}.parquet", file_format=FileFormat.PARQUET,
+            partition=Record(), record_count=1, file_size_in_bytes=os.path.getsize("99.parquet") if is_wanted else 9,
+            lower_bounds=bound, upper_bounds=bound))
+publish(table, "t")
+"#;
+    let (cluster, shell, url) = after_python(&format!("{ICEBERG_TABLES}{code}"));
+    let join = format!("join {url}/t.metadata.json {url}/ids.parquet --on id --into out");
+    assert_eq!(shell.json(&format!("{join} --left-where id<5"))["rows"], 62);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn iceberg_metadata_that_would_not_fit_is_refused() {
+    let code = r#"
+import json
+publish(imported("t"), "t")
+metadata = json.load(open("t.metadata.json"))
+json.dump(metadata | {"notes": [{"a": 1}] * 200_000}, open("t.metadata.json", "w"))
+"#;
+    let (cluster, shell, url) = after_python(&format!("{ICEBERG_TABLES}{code}"));
+    shell.fails(&format!("attach t {url}/t.metadata.json"), 2, &["t.metadata.json", "--memory"]);
+    assert_within_memory(&cluster);
+}
+
+/// Pages are small here. It is the batch of 128 actions that is too large.
+#[test]
+fn many_long_actions_of_a_checkpoint_are_read_within_memory() {
+    let code = r#"
+import json, pyarrow as pa, pyarrow.parquet as pq
+from deltalake import DeltaTable, write_deltalake
+write_deltalake("t", pa.table({"id": [1]}))
+with open(f"t/_delta_log/{1:020}.json", "w") as file:
+    for n in range(1100):
+        stats = json.dumps({"numRecords": 1, "padding": "x" * 500000 * (n < 130)})
+        add = dict(path=f"{n}.parquet", size=1000, stats=stats, partitionValues={}, modificationTime=0, dataChange=True)
+        print(json.dumps({"add": add}), file=file)
+DeltaTable("t").create_checkpoint()
+checkpoint = f"t/_delta_log/{1:020}.checkpoint.parquet"
+import pyarrow.compute
+actions = pq.read_table(checkpoint)
+actions = actions.take(pa.compute.sort_indices(actions.flatten()["add.stats"]))
+pq.write_table(actions, checkpoint, use_dictionary=False, write_batch_size=1)
+"#;
+    let (cluster, shell, url) = after_python(code);
+    assert_eq!(shell.json(&format!("attach t {url}/t"))["files"], 1101);
     known_issue("C8", "peak_memory_bytes", || assert_within_memory(&cluster));
+}
+
+#[test]
+fn megabytes_of_names_behind_links_are_attached_within_memory() {
+    const FILES: usize = 3000;
+    let (cluster, shell) = cluster_from(small_workers());
+    let (input, deep) = (cluster.input_dir(0), vec!["d".repeat(250); 14].join("/"));
+    let file = |number| input.join(format!("elsewhere/{deep}/{number}.parquet"));
+    samples::write(&file(0), [("id", numbers(0..1))]);
+    (1..FILES).for_each(|number| fs::hard_link(file(0), file(number)).unwrap());
+    fs::create_dir(input.join("t")).unwrap();
+    for day in ["t/day=1", "t/day=2"] {
+        symlink("../elsewhere", input.join(day)).unwrap();
+    }
+    assert_eq!(shell.json("attach t t")["files"], 2 * FILES);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_glob_finds_the_files_and_folders_on_every_page_of_a_level() {
+    let (s3, shell) = (S3::start().unwrap(), Shell::empty());
+    samples::write(&shell.path("one.parquet"), [("id", numbers(0..1))]);
+    for number in 0..1100 {
+        let inner = if number % 200 == 50 { "/inner" } else { "" };
+        let file = shell.path(&format!("t/{number:04}{inner}.parquet"));
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::hard_link(shell.path("one.parquet"), file).unwrap();
+    }
+    s3.put(&shell.path("t"), "t").unwrap();
+    let cluster = Cluster::start(ClusterSpec { env: s3.env(), ..small_workers() }).unwrap();
+    let shell = shell.on(&cluster);
+    assert_eq!(shell.json("attach t s3://lake/t/??5[01]*")["files"], 22);
+    assert_eq!(shell.json("attach u s3://lake/t/*/inner.parquet")["files"], 6);
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, BinaryArray, Decimal128Array, ListArray, RecordBatch, UInt8Array};
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::Field;
-use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
@@ -146,7 +146,33 @@ fn rows_of_8_mib_in_hundreds_of_columns_on_both_sides_are_joined_within_memory()
     put(&cluster, vec![blobs([16 << 10; 4]); 500], plain());
     shell.ok("attach l l");
     assert_eq!(shell.json("join l l --on k --suffixes _a,_b --into out")["rows"], 4);
-    known_issue("C7", "peak_memory_bytes", || assert_within_memory(&cluster));
+    assert_within_memory(&cluster);
+}
+
+/// Every key has rows in both partitions, so each task must put some of its rows aside.
+#[test]
+fn rows_of_8_mib_on_both_sides_are_written_to_partitions_within_memory() {
+    let shell = Shell::empty();
+    let folder = shell.path("").canonicalize().unwrap().display().to_string();
+    let worker_args = vec!["--shared".into(), folder.clone()];
+    let spec = ClusterSpec { memory_bytes: 16 << 20, worker_args, ..spec(2) };
+    let cluster = Cluster::start(spec).unwrap();
+    let shell = shell.on(&cluster);
+    let lengths = [8 * MIB, 8 * MIB - 1, 5];
+    let columns = [("k", numbers([0; 3].into_iter())), ("p", numbers([0, 1, 1].into_iter()))];
+    let batch = RecordBatch::try_from_iter(columns.into_iter().chain([("v", blobs(lengths))]));
+    let properties = plain().set_max_row_group_row_count(Some(1)).build();
+    samples::write_batch(&shell.path("l/0.parquet"), &batch.unwrap(), properties);
+    let (l, into) = (format!("file://{folder}/l"), format!("--into file://{folder}/out"));
+    shell.ok(&format!(
+        "join {l} {l} --on k --suffixes _a,_b {into} --format delta --partition-by p_a"
+    ));
+    assert_within_memory(&cluster);
+    let found = "SELECT p_a::INT, p_b::INT, md5(v_a), md5(v_b) \
+        FROM read_parquet('out/**/*.parquet', hive_partitioning = true) ORDER BY ALL";
+    let wanted = "SELECT a.p::INT, b.p::INT, md5(a.v), md5(b.v) \
+        FROM 'l/0.parquet' a, 'l/0.parquet' b ORDER BY ALL";
+    assert_eq!(shell.sql(found), shell.sql(wanted));
 }
 
 #[test]

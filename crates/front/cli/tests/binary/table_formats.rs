@@ -242,7 +242,7 @@ fn a_csv_file_is_reported_as_not_parquet_rather_than_as_damaged() {
     check(&shell, "join t.csv parcels --on id --into out");
 }
 
-const ICEBERG_TABLES: &str = r#"
+pub const ICEBERG_TABLES: &str = r#"
 import os, shutil, pyarrow as pa, pyarrow.parquet as pq
 from pyiceberg.catalog.sql import SqlCatalog
 here = os.getcwd()

@@ -146,7 +146,8 @@ impl<'a> Replaced<'a> {
             let id = snapshot.snapshot_id();
             let mut manifests = manifest::read_list(buckets, Some(snapshot)).await?;
             manifests.retain(|it| it.added_snapshot_id == id);
-            let mut manifests = pin!(manifest::read_each(buckets, metadata, manifests, &columns));
+            let mut manifests =
+                pin!(manifest::read_in_parts(buckets, metadata, manifests, &columns));
             while let Some((manifest, entries)) = manifests.try_next().await? {
                 let spec = metadata.spec(manifest.partition_spec_id)?;
                 let mut changes = entries.iter().filter(|it| {

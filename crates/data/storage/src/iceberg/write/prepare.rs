@@ -14,7 +14,7 @@ use super::{Base, Existing, JOB_NAME, committed_earlier, definition, encode, ref
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, parse_loaded, version_hint};
-use crate::iceberg::{FILE_BYTES_MAX, parse, url};
+use crate::iceberg::{file_bytes_max, parse, url};
 use crate::output::{Found, read_version};
 use crate::{Buckets, Result};
 
@@ -75,7 +75,7 @@ async fn find_earlier_run(
         table.metadata_log().iter().rev().take(EARLIER_FILES_MAX)
     {
         let (url, name) = (url(metadata_file)?, name.clone());
-        let Some(bytes) = buckets.of(&url)?.get(&url, FILE_BYTES_MAX).await? else { break };
+        let Some(bytes) = buckets.of(&url)?.get(&url, file_bytes_max()).await? else { break };
         // Searching a file is far quicker than parsing it.
         let parse_if_named = move || {
             let text = Metadata::decompressed(&bytes)?;

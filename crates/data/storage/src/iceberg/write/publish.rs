@@ -182,7 +182,8 @@ impl Proposal {
         let manifests =
             manifest::read_list(buckets, metadata.table.current_snapshot().map(|it| &**it)).await?;
         let no_columns = ColumnTypes::new();
-        let mut manifests = pin!(manifest::read_each(buckets, metadata, manifests, &no_columns));
+        let mut manifests =
+            pin!(manifest::read_in_parts(buckets, metadata, manifests, &no_columns));
         while let Some((_, entries)) = manifests.try_next().await? {
             if entries.iter().any(|it| it.file_path().starts_with(job_folder.as_str())) {
                 return Ok(true);
