@@ -57,7 +57,10 @@ impl Senders {
                 let away = |&w: &WorkerId| f64::from(state.owner != Some(w));
                 let best =
                     cheapest(able, |w| self.relative_load(*w, state.bytes) * fresh(w) * away(w));
-                let last_resort = || state.holders(view).find(|&w| view.fleet.is_live(w));
+                // A holder that is leaving comes before one that keeps failing.
+                let live = || state.holders(view).filter(|&w| view.fleet.is_live(w));
+                let last_resort =
+                    || live().find(|&w| view.fleet.is_fit(w)).or_else(|| live().next());
                 self.assign(at, best.or_else(last_resort));
             }
         }
