@@ -55,6 +55,8 @@ Each script fails without its fix. The cost is that such a holder's segments may
 
 One check of the oracle was corrected (803008268). It took a ledger that does not change for a join that does not advance, unless some host had been slowed. But a split that is scanned again after a power loss
 adds no entry, since its totals are known. One such scan of each split, after each disturbance, now counts as its first scan did.
+Another (606000949) took it that the leader knows of every sound worker when an attach finds no file. The holders had never enrolled, since they were following a leader that was cut off before it logged anything.
+That is [A2](bug-a2-a-worker-that-never-started.md), and the oracle already allowed for it when an attach finds only some of the files.
 
 ## The attempt to break it
 

@@ -56,18 +56,13 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
         }
         (Failure::NoFiles(_), Work::Attach { folder, .. }) => {
             let mut working = world.hosts.iter().filter(|host| shortages::is_working(world, host));
-            !working.any(|host| has_input_in(host, folder))
+            !working.any(|host| has_input_in(host, folder) && !has_never_enrolled(world, host))
         }
         // A copy of an input file is missing only if it was lost, or if its worker has never
         // enrolled. An input that was emptied cannot show that it had none.
         (Failure::IncompleteInput(_), Work::Attach { folder, .. }) => {
-            let is_unknown = |host: &Host| {
-                let (roster, address) =
-                    (world.quorum.catalog.roster(), address(host.hardware.spec.number));
-                roster.find(&address).is_none()
-                    && roster.retired(&address).is_none()
-                    && has_input_in(host, folder)
-            };
+            let is_unknown =
+                |host: &Host| has_never_enrolled(world, host) && has_input_in(host, folder);
             history.lost_inputs.iter().any(|path| path.starts_with(folder))
                 || world.hosts.iter().any(|host| is_unknown(host) || is_emptied(world, host))
         }
@@ -79,6 +74,11 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
     if !is_true {
         world.env.violate(Promise::Justified, format!("`{name}` failed: {failure}"));
     }
+}
+
+fn has_never_enrolled(world: &World, host: &Host) -> bool {
+    let (roster, address) = (world.quorum.catalog.roster(), address(host.hardware.spec.number));
+    roster.find(&address).is_none() && roster.retired(&address).is_none()
 }
 
 fn has_input_in(host: &Host, folder: &str) -> bool {
