@@ -61,6 +61,7 @@ The cost is that work which shows no steps, such as a library's decoding of one 
 A join still does what it can first, with each piece of that work counted at most four times, in these cases:
 
 - No peer can reach the only holder of a file, while two other workers can reach each other. `a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout` is expected to fail: that join fails after 188 s.
+- The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784).
 - A disk takes 4 KiB, but no segment.
 - The result goes to object storage, where a disk may be full only until an upload has ended.
 - Every cell of a lost split is with a task that has yet to fetch it.

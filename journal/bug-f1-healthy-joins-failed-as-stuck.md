@@ -41,7 +41,7 @@ The script `three-joins-share-short-scratch` had met its bound on time only beca
 Each transfer in a heartbeat carries a count of bytes, which changes the protocol. A join whose long piece of work is lost again and again, on workers that report no fault, fails up to three of those attempts later than before.
 The guarantees used to say that bytes which are sent again are never progress. With a stall timeout under a minute, work is moved sooner, and may be done twice for nothing.
 
-## Three more causes
+## Four more causes
 
 The first two were found by seeds that the review below left open.
 
@@ -50,6 +50,7 @@ The first two were found by seeds that the review below left open.
 | The only holder of a segment sent heartbeats but heard nothing, so it never confirmed its copy. It counted as live, so the segment was not joined again (603023231). | A holder that is overdue, and has read nothing for 15 s or a quarter of the stall timeout, counts as gone. | `only-holder-hears-nothing` |
 | After a cut between its only two workers, each was taken to serve nobody. No transfer was tried for 10 s, and only a transfer could have cleared them (3025548). | While a join stands still and has too few other workers, that verdict lapses after an eighth of the stall timeout. | `cut-heals-while-both-workers-are-shunned` |
 | One holder of a file had a full disk, and the other was retiring. The split always went to whichever was listed first (506003862). | If no holder takes work, one that is only leaving comes before one that has just failed. | `retiring-holder-beside-a-full-disk` |
+| No peer could reach the last holder of a segment. Its copy went back and forth between two targets, and it takes three to give a copy up (707000638). | While a join stands still, two are enough, and the segment is joined again. | `last-holder-of-a-segment-is-unreachable` |
 
 Each script fails without its fix. The cost is that such a holder's segments may be joined again for nothing. No attempt has yet been made to break these fixes.
 
@@ -88,7 +89,7 @@ The reworded guarantee lets lost work count four times, which F1 demands. It set
 | 1003004693 | The modelled worker reported no queue at the instant between two tasks, where the real one does. | It calls the real worker's function. |
 
 **Seeds that still fail.** The review ran over 160,000 fresh seeds of all seven families while it made these changes, so only the last of them ran on the final engine.
-The one broken promise of safety was that of seed 503003334 above. Six of the thirteen that failed [now pass](#three-more-causes), and these are left.
+The one broken promise of safety was that of seed 503003334 above. Six of the thirteen that failed [now pass](#four-more-causes), and these are left.
 
 | Seeds | What happens |
 |---|---|

@@ -91,7 +91,9 @@ impl AcceptedSegments {
                 _ => false,
             };
             let is_lost = accepted.holders().next().is_none();
-            if is_lost || (can_redo && (is_better_redone || join.copies.is_hopeless(segment.id))) {
+            let is_hopeless = join.copies.is_hopeless(segment.id)
+                || (view.stands_still() && join.copies.keeps_failing(segment.id));
+            if is_lost || (can_redo && (is_better_redone || is_hopeless)) {
                 join.copies.end(segment.id, None, out);
                 for holder in accepted.holders().filter(|&holder| is_mute(holder)) {
                     join.back_off(holder, "it does not confirm its copies", view, out);

@@ -377,6 +377,11 @@ impl Copies {
         self.wants.contains_key(&id)
     }
 
+    /// Whether the copy has failed more than once, which a small cluster may never count further.
+    pub(crate) fn keeps_failing(&self, id: SegmentId) -> bool {
+        self.wants.get(&id).is_some_and(|want| want.failed.len() > 1)
+    }
+
     /// Whether nobody seems able to fetch the segment from its holders.
     pub fn is_hopeless(&self, id: SegmentId) -> bool {
         self.wants.get(&id).is_some_and(|want| want.failed.len() >= FAILURES_MAX)
