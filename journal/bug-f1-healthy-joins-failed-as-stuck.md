@@ -58,6 +58,7 @@ One check of the oracle was corrected (803008268). It took a ledger that does no
 adds no entry, since its totals are known. One such scan of each split, after each disturbance, now counts as its first scan did.
 Another (606000949) took it that the leader knows of every sound worker when an attach finds no file. The holders had never enrolled, since they were following a leader that was cut off before it logged anything.
 That is [A2](bug-a2-a-worker-that-never-started.md), and the oracle already allowed for it when an attach finds only some of the files.
+In a third (7001449), an attach with `--min-copies 2` left out a file, with a warning. One of its holders was down, and the other had been lost before it ever enrolled. So the flag was untrue, and nothing could show that.
 
 ## The attempt to break it
 

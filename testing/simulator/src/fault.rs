@@ -181,6 +181,11 @@ fn inject(world: &mut World, fault: InjectedFault) -> bool {
             disk.empty(env.now);
             env.history.has_lost_input |= kind == EmptyMachine;
             env.history.emptied_hosts.extend((!disk.inputs.is_empty()).then_some(number));
+            env.history
+                .lost_inputs_of
+                .entry(number)
+                .or_default()
+                .extend(disk.inputs.keys().cloned());
             env.history.lost_inputs.extend(std::mem::take(&mut disk.inputs).into_keys());
             host.hardware.is_lost |= kind == LostForGood;
         }

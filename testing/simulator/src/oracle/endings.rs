@@ -76,7 +76,7 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
     }
 }
 
-fn has_never_enrolled(world: &World, host: &Host) -> bool {
+pub(super) fn has_never_enrolled(world: &World, host: &Host) -> bool {
     let (roster, address) = (world.quorum.catalog.roster(), address(host.hardware.spec.number));
     roster.find(&address).is_none() && roster.retired(&address).is_none()
 }

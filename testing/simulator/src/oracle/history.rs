@@ -50,6 +50,8 @@ pub struct History {
     pub has_lost_input: bool,
     /// The input files of which a copy was lost, and the hosts that had those copies.
     pub lost_inputs: BTreeSet<String>,
+    /// The same files, by host.
+    pub lost_inputs_of: BTreeMap<usize, BTreeSet<String>>,
     pub emptied_hosts: BTreeSet<usize>,
     /// When each host, and the quorum, was last seen with a fault other than slowness.
     pub(super) troubled_at: BTreeMap<usize, Duration>,

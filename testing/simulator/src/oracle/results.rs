@@ -28,10 +28,15 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
 }
 
 /// An attach must not leave out any file of a worker on the roster. The one exception is when a
-/// machine's input was wiped, or left with a retired worker, which made `--min-copies` untrue. Then a
-/// warning must name the worker.
+/// machine's input was wiped, or left with a retired worker, or was lost before its worker had ever
+/// enrolled, which made `--min-copies` untrue. Then a warning must name the worker.
 fn check_attached(world: &World, table: &Table, folder: &str, summary: &Summary) -> Verdict {
     let listed = BTreeSet::from_iter(table.files.iter().map(|file| file.stats.checksum.0));
+    let was_lost_unseen = |path: &String| {
+        world.env.history.lost_inputs_of.iter().any(|(&host, paths)| {
+            paths.contains(path) && super::endings::has_never_enrolled(world, &world.hosts[host])
+        })
+    };
     for (_, member) in world.quorum.catalog.roster().iter() {
         let is_warned_of = summary.warnings.iter().any(|it| it.contains(&member.address.0));
         for (path, file) in &world.hosts[host_at(&member.address)].hardware.disk.inputs {
@@ -40,7 +45,8 @@ fn check_attached(world: &World, table: &Table, folder: &str, summary: &Summary)
                 && !is_listed
                 && !(is_warned_of
                     && (world.env.history.has_lost_input
-                        || world.env.history.retired_inputs.contains(path))
+                        || world.env.history.retired_inputs.contains(path)
+                        || was_lost_unseen(path))
                     && world.env.history.lost_inputs.contains(path))
             {
                 return Err((Promise::Exact, format!("`{path}` is left out")));
