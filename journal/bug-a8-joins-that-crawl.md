@@ -14,6 +14,11 @@ They take 21 to 26 s under `lazy` and `weighted`, against 17 to 20 s without the
 Cluster 20000 of chaos seed 77 was run once more, and its 19 joins broke no promise. It has now passed each time since [its likely cause was fixed](chaos.md#after-one-more-change).
 One related fault was found by the simulator and fixed: after a failover, receivers could [keep pulling from a stale source](bug-f1-healthy-joins-failed-as-stuck.md#the-attempt-to-break-it).
 
+## When every worker is retiring
+
+Seed 507002147 found a join that began while all workers were retiring. Its passes were sized for the scratch of those that stay, which was none. A size of zero never doubles, so the join
+went on one split of one partition at a time, long after new workers had come. A pass is now sized for one worker at least. The script `join-begins-while-all-workers-retire` fails without that.
+
 ## `--placement even` in a crowd, which is still open
 
 These are single runs of `testbed scenario slow-in --placement even --size crowd --seed 1`, with a development build on a loaded machine.
@@ -33,7 +38,7 @@ and [the benchmarks](../docs/benchmarks.md#the-even-split) require `even` to tak
 
 ## The cost
 
-None, since the engine was not changed for this.
+None.
 
 ## The attempt to break it
 

@@ -220,7 +220,7 @@ pub(crate) fn bytes_that_fit(view: View) -> Option<f64> {
     let mut room: Vec<_> = capacities.map(|capacity| capacity.run_bytes_max).collect();
     room.sort_unstable();
     // A new pass drops every run, and absent workers may just be late for a new leader. If they
-    // are not, a full scratch shrinks the pass.
-    let workers = view.roster.staying().count();
+    // are not, a full scratch shrinks the pass. All may be retiring, and a size of zero could never double.
+    let workers = view.roster.staying().count().max(1);
     Some(*room.get(room.len() / 2)? as f64 * workers as f64 / RUN_BYTES_PER_INPUT_BYTE)
 }
