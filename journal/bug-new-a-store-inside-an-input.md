@@ -11,7 +11,8 @@ Stored files are plain Parquet, and nothing told them from the user's own.
 
 ## The fix
 
-The one search of folders refuses a segment or a draft in a folder that has a worker's stamp, and names the file. So do `load` and a join with no cluster. Other folders beside `--data` can be attached as before.
+The one search of folders leaves out a segment or a draft in a folder that has a worker's stamp, for `attach`, `load` and a join with no cluster alike.
+A first version refused such a file, but that error ends with the advice to remove the file, which would have deleted a copy.
 
 ## The tests
 

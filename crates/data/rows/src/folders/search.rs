@@ -327,10 +327,7 @@ impl Found {
 /// whatever it is called, and is an error if it is not Parquet.
 fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, PathFault> {
     if real.is_some_and(is_kept_by_worker) {
-        return Err(PathFault::Unclear(
-            "it is one of a worker's own files; name a folder that has no worker's --data in it"
-                .into(),
-        ));
+        return Ok(false);
     }
     if is_named_parquet(name) {
         return real.map(|_| true).ok_or(PathFault::NotParquet);

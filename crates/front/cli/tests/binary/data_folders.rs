@@ -108,8 +108,10 @@ fn a_workers_store_is_no_part_of_a_table_in_the_folder_around_it() {
     let flags = "--listen 127.0.0.1:0 --machine second --data disk/lazyjoin --input disk";
     let _second = shell.start_worker(flags);
     shell.ok("load stored scans");
-    for line in ["attach all .", "load all disk"] {
-        shell.fails(line, 2, &["lazyjoin/store/", "a worker's own files"]);
+    shell.fails("load inner disk/lazyjoin/store", 2, &["lazyjoin/store"]);
+    for (table, line) in [("attached", "attach attached ."), ("loaded", "load loaded disk")] {
+        shell.ok(line);
+        shell.ok(&format!("export {table} {table}"));
+        assert!(contents(&shell.path(table)) == contents(&shell.path("scans")), "{line}");
     }
-    shell.ok("attach scans scans");
 }
