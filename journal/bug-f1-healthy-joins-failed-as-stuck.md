@@ -94,6 +94,6 @@ The one broken promise of safety was that of seed 503003334 above. Six of the th
 
 | Seeds | What happens |
 |---|---|
-| 403012122, 803010219, 803017453 | A job fails while it lacks witnesses, or while one of its two machines is retiring. The oracle seems to overlook those lacks. |
+| 403012122, 803010219, 803017453 | A job fails while it lacks witnesses, or while one of its two machines is retiring. They pass since [the work on N4](bug-n4-too-few-witnesses.md#the-tests). |
 | 803000648 | `--placement even` on a slow disk is in its seventh pass at the cap of 1,500 s. That is the open part of A8. |
 | 803002259, 803003547, 803007859 | A retirement that shares slow links with joins or repairs takes longer than its own bytes would need. In two, every copy must go to one worker behind a slow link, and in the third the copy shares a slow uplink with a shuffle. The oracle assumes that a retirement has its links to itself. |

@@ -12,6 +12,7 @@ mod jobs;
 mod keys;
 mod recovery;
 mod tables;
+mod unconfirmed;
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
@@ -31,6 +32,8 @@ pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
 pub use recovery::{Recovery, is_recoverable};
 pub use tables::{Tables, Version};
+pub use unconfirmed::Visible;
+use unconfirmed::{Change, Unconfirmed};
 
 /// This is enough for the splits that a few lost racks were reading. Forgetting a suspect that
 /// really is harmful costs one more worker.
@@ -61,6 +64,8 @@ pub struct Catalog {
     /// The same for any decision that must never be forgotten: one of those, a drop, or a change of
     /// the coordinators.
     unwitnessed_decision: Option<u64>,
+    #[serde(skip)]
+    unconfirmed: Unconfirmed,
     witnesses: WitnessSets<WorkerId>,
     recovery: Recovery,
     keys: Keys,
@@ -88,6 +93,21 @@ impl Catalog {
             || matches!(command, Command::Intend { .. } | Command::RevokeKey(_));
         let is_decision =
             is_commit || matches!(command, Command::Drop { .. } | Command::ChangeMembership(_));
+        match command {
+            // A new epoch may have lost a `Witnessed`, and a recovery changes names in other ways.
+            Command::BeginEpoch(_)
+            | Command::RequireRecovery { .. }
+            | Command::Withdraw(_)
+            | Command::Restore { .. } => self.unconfirmed = Unconfirmed::unknown(),
+            _ if self.unwitnessed_decision.is_none() => self.unconfirmed = Unconfirmed::nothing(),
+            _ => {}
+        }
+        let failed = match command {
+            Command::Fail(job, _) | Command::Refuse { job, .. } | Command::Abandon { job, .. } => {
+                Some(job)
+            }
+            _ => None,
+        };
         match command {
             Command::Lead => {}
             Command::BeginEpoch(epoch) => {
@@ -151,6 +171,7 @@ impl Catalog {
             }
             Command::OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),
             Command::Drop { table, version } => {
+                self.note_change(&table, None);
                 if self.tables.remove_name(&table, version) && is_recoverable(&table) {
                     self.note_drop(version);
                 }
@@ -178,6 +199,7 @@ impl Catalog {
             }
             Command::SetWitnesses(witnesses) => self.witnesses = witnesses,
             Command::Witnessed(sequence) => {
+                self.unconfirmed.confirm(sequence);
                 self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
                 self.unwitnessed_commit.take_if(|commit| *commit <= sequence);
             }
@@ -186,6 +208,9 @@ impl Catalog {
             Command::Withdraw(versions) => self.withdraw(versions),
             Command::Restore { version, job } => self.restore(*version, job.map(|it| *it)),
             Command::Recovered { is_complete } => self.recovery.finish(is_complete),
+        }
+        if failed.is_some() {
+            self.unconfirmed.note(Change { sequence: self.sequence, table: None, job: failed });
         }
         if is_decision {
             self.unwitnessed_decision = Some(self.sequence);
@@ -247,11 +272,24 @@ impl Catalog {
         let version = Version::new(name, order, table, job.redundancy, &self.roster)?;
         let summary = with_totals(summary, &version.table.files, version.redundancy);
         let is_recorded = is_recoverable(&version.name);
+        self.note_change(&version.name, Some(id));
         if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {
             self.note_drop(replaced);
         }
         self.end(id, Outcome::Committed(summary));
         Ok(())
+    }
+
+    /// Call this just before a commit or a drop changes what the name refers to.
+    fn note_change(&mut self, name: &str, job: Option<JobId>) {
+        let table = Some((name.into(), self.tables.named(name).cloned()));
+        self.unconfirmed.note(Change { sequence: self.sequence, table, job });
+    }
+
+    /// The catalog without the decisions that workers have yet to witness. It is `None` if there is no
+    /// such decision, or if one is older than this epoch or than the snapshot that this replica began from.
+    pub fn confirmed(&self) -> Option<Visible<'_>> {
+        self.unwitnessed_decision.and(self.unconfirmed.undone_in(&self.tables))
     }
 
     /// Fails if the job's table exists and the job has not asked to replace it.

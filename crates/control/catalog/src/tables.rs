@@ -81,6 +81,11 @@ impl Version {
         Some(&self.table.files[self.position(segment)?])
     }
 
+    pub fn file_at(&self, location: &Location) -> Option<&TableFile> {
+        let files = &self.table.files;
+        Some(&files[files.binary_search_by(|file| file.location.cmp(location)).ok()?])
+    }
+
     fn position(&self, segment: SegmentId) -> Option<usize> {
         self.table.files.binary_search_by(|file| file.location.cmp(&Location::Store(segment))).ok()
     }
@@ -102,11 +107,10 @@ impl Tables {
         location: &'a Location,
     ) -> impl Iterator<Item = (JobId, &'a TableFile)> {
         let could_hold = |job: &&JobId| location.segment().is_none_or(|it| it.job == **job);
-        self.names.values().filter(could_hold).filter_map(|job| {
-            let files = &self.versions[job].table.files;
-            let at = files.binary_search_by(|file| file.location.cmp(location)).ok()?;
-            Some((*job, &files[at]))
-        })
+        self.names
+            .values()
+            .filter(could_hold)
+            .filter_map(|job| Some((*job, self.versions[job].file_at(location)?)))
     }
 
     /// Returns `None` for a version that was replaced or dropped.

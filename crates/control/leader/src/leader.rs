@@ -400,20 +400,34 @@ impl Leader {
             }
             Request::Overview(name) => {
                 let overview = Reporter { jobs, cluster }.overview(name);
-                overview.map(|it| Response::Overview(it.into())).map_err(Refusal::from)
+                let reply = overview.map(|it| Response::Overview(it.into()));
+                return cluster.reply_to_read(ticket, reply.map_err(Refusal::from));
             }
-            Request::Jobs(count) => Ok(Response::Jobs(Reporter { jobs, cluster }.list(count))),
-            Request::Tables => Ok(Response::Tables(status::table_statuses(maintenance, cluster))),
-            Request::Table(name) => match cluster.catalog().tables().named(&name) {
-                Some(version) => {
-                    let table = version.table.clone();
-                    self.authorization.allow_reads(table.job, cluster);
-                    Ok(Response::Table(table, status::worker_statuses(cluster)))
-                }
-                None => Err(Failure::NoSuchTable(name).into()),
-            },
+            Request::Jobs(count) => {
+                let listed = Reporter { jobs, cluster }.list(count);
+                return cluster.reply_to_read(ticket, Ok(Response::Jobs(listed)));
+            }
+            Request::Tables => {
+                let tables = status::table_statuses(maintenance, cluster);
+                return cluster.reply_to_read(ticket, Ok(Response::Tables(tables)));
+            }
+            Request::Table(name) => {
+                let reply = match cluster.visible().named(&name) {
+                    Some(version) => {
+                        let table = version.table.clone();
+                        self.authorization.allow_reads(table.job, cluster);
+                        Ok(Response::Table(table, status::worker_statuses(cluster)))
+                    }
+                    None => Err(Failure::NoSuchTable(name).into()),
+                };
+                return cluster.reply_to_read(ticket, reply);
+            }
             Request::Drop { table, version } => {
                 if cluster.catalog().tables().named(&table).is_some() {
+                    if let Some(reason) = cluster.lack_of_workers() {
+                        let refusal = Action::Reply(ticket, Err(Refusal::NotReady(reason)).into());
+                        return cluster.outbox.push(refusal);
+                    }
                     cluster.log.must_apply(Command::Drop { table, version });
                 }
                 Ok(Response::Dropped)
@@ -453,7 +467,7 @@ impl Leader {
                 if let Some((job, None)) = cluster.catalog().jobs().named(&name) {
                     cluster.fail(job.id, Failure::Cancelled);
                 }
-                status::job_reply(&name, jobs, cluster)
+                return status::tell_of_job(ticket, &name, jobs, cluster);
             }
             Request::Abandon(name) => {
                 if let Some(job) = cluster.catalog().jobs().named(&name).map(|(job, _)| job.id) {
@@ -461,7 +475,7 @@ impl Leader {
                         .abandon(job, "it was cancelled by force while it was publishing".into());
                     cluster.fail(job, Failure::Cancelled);
                 }
-                status::job_reply(&name, jobs, cluster)
+                return status::tell_of_job(ticket, &name, jobs, cluster);
             }
             Request::Scrub => Ok(Response::Scrubbing(maintenance.scrub(cluster))),
             Request::Retire(address, losses) => {

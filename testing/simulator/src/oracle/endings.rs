@@ -34,9 +34,18 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             // One worker can write a table, but an intent needs two witnesses like any commit.
             let lacks_witnesses = job.request.destination().is_some()
                 && obstacles.iter().any(|it| it.contains("cannot be confirmed"))
-                && world.hosts.iter().filter(|host| host.is_healthy()).count() < 2;
+                && (world.hosts.iter().filter(|host| host.is_healthy()).count() < 2
+                    || shortages::is_short_of_witnesses(world, Host::is_healthy));
+            // A worker that is retiring takes no new copy.
+            let roster = world.quorum.catalog.roster();
+            let is_retiring = |host: &Host| {
+                let worker = roster.find(&address(host.hardware.spec.number));
+                worker.is_some_and(|it| !roster.stays(it))
+            };
+            let staying = world.hosts.iter().filter(|it| it.is_healthy() && !is_retiring(it));
+            let lacks_room = !job.redundancy.is_met(staying.map(|it| &it.hardware.spec.site));
             obstacles.iter().any(is_named)
-                && (is_outlasted || lacks_witnesses || !survives_enough(world, job))
+                && (is_outlasted || lacks_witnesses || lacks_room || !survives_enough(world, job))
         }
         (Failure::UploadLost, Work::Load { .. }) => {
             let mut uploaded = history.written.keys().filter(|id| id.job == job.id);

@@ -106,7 +106,14 @@ pub struct History {
     /// By job name: the log index at which the job ended.
     pub(super) ended: BTreeMap<String, Timed<u64>>,
     /// By table name: each version that the table has had. `None` means that it was dropped.
-    pub(super) versions: BTreeMap<String, Vec<Timed<Option<JobId>>>>,
+    pub(super) versions: BTreeMap<String, Vec<TableVersion>>,
+}
+
+pub(super) struct TableVersion {
+    pub job: Option<JobId>,
+    pub sequence: u64,
+    /// When the log first said that it had been witnessed.
+    pub confirmed_at: Option<Duration>,
 }
 
 impl History {

@@ -90,17 +90,9 @@ pub(super) fn lacks_witnesses(world: &World) -> bool {
 fn has_lost_most_witnesses(world: &World) -> bool {
     let (catalog, jobs) = (&world.quorum.catalog, world.quorum.catalog.jobs());
     let is_bound = |job: &Job| jobs.intent(job.id).is_some();
-    if catalog.unwitnessed_decision().is_none() || !jobs.all_running().iter().all(is_bound) {
-        return false;
-    }
-    let history = &world.env.history;
-    // One that was given up may have enrolled again since, and is then a witness like any other.
-    let is_given_up =
-        |host| history.given_up.contains(&host) && catalog.roster().find(&address(host)).is_none();
-    let counts = |host: &&usize| world.hosts[**host].is_healthy() || is_given_up(**host);
-    let latest = history.witness_sets.values().next_back();
-    let mut sets = latest.into_iter().flat_map(|it| it.next.iter().chain([&it.current]));
-    sets.any(|set| 5 * set.iter().filter(counts).count() < 2 * set.len())
+    catalog.unwitnessed_decision().is_some()
+        && jobs.all_running().iter().all(is_bound)
+        && shortages::is_short_of_witnesses(world, Host::is_healthy)
 }
 
 /// Whether work may rightly go on for longer than the stall timeout without changing a ledger.

@@ -117,6 +117,12 @@ pub fn apply_and_check(world: &mut World, command: Command) {
             env.history.record_disturbance(env.now);
         }
         Command::Drop { table, .. } => record_version(table, catalog, env),
+        Command::Witnessed(sequence) => {
+            let versions = env.history.versions.values_mut().flatten();
+            for version in versions.filter(|it| it.sequence <= *sequence) {
+                version.confirmed_at.get_or_insert(env.now);
+            }
+        }
         _ => {}
     }
     let Some(job) = ending else { return };
@@ -166,12 +172,9 @@ pub fn check_deletion(
 }
 
 fn record_version(table: &str, catalog: &Catalog, env: &mut Environment) {
-    let version = catalog.tables().named(table).map(|version| version.table.job);
-    env.history
-        .versions
-        .entry(table.into())
-        .or_default()
-        .push(Timed { value: version, at: env.now });
+    let job = catalog.tables().named(table).map(|version| version.table.job);
+    let version = history::TableVersion { job, sequence: catalog.sequence(), confirmed_at: None };
+    env.history.versions.entry(table.into()).or_default().push(version);
 }
 
 /// A command as the trace shows it, without its bulky fields.

@@ -25,6 +25,7 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (_, Err(Refusal::Unconfirmed(_))) => {
             world.env.history.has_seen_faults && shortages::may_lack_witnesses(world)
         }
+        (Request::Drop { .. }, Err(Refusal::NotReady(_))) => shortages::lacks_witness_quorum(world),
         (Request::Retire(worker, _) | Request::Retirement(worker), reply) => match reply {
             Ok(Response::Retirement(told)) => {
                 retirements::is_true_of_retirement(world, worker, told)
@@ -106,9 +107,12 @@ fn is_witnessed(world: &World, outcome: &Outcome, index: u64) -> bool {
 }
 
 /// Whether `version` was the table's current version, or with `None` the table was absent, at
-/// any time from `since`.
+/// any time from `since`. A change takes effect when the log says that it was witnessed, which is
+/// when the first client may hear of it.
 fn was_current(world: &World, table: &str, version: Option<JobId>, since: Duration) -> bool {
     let history = world.env.history.versions.get(table).map_or(&[][..], Vec::as_slice);
-    let (before, after) = history.split_at(history.partition_point(|it| it.at < since));
-    before.last().and_then(|it| it.value) == version || after.iter().any(|it| it.value == version)
+    let last = history.iter().rposition(|it| it.confirmed_at.is_some_and(|at| at < since));
+    let mut later = history[last.map_or(0, |at| at + 1)..].iter();
+    last.and_then(|at| history[at].job) == version
+        || later.any(|it| it.job == version && it.confirmed_at.is_some())
 }

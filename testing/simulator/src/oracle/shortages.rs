@@ -52,7 +52,27 @@ pub(super) fn lacks_something(world: &World, job: &Job) -> bool {
             has_room && holders.all(|host| is_working(world, host))
         }
     };
-    !has_workers || is_recent(world, world.env.history.quorum_troubled_at)
+    !has_workers || lacks_witness_quorum(world)
+}
+
+/// Whether fewer than two workers are of use, and too few to witness a commit, or the workers may not have
+/// found a new leader yet.
+pub(super) fn lacks_witness_quorum(world: &World) -> bool {
+    let working = world.hosts.iter().filter(|host| is_working(world, host)).count();
+    working < 2 && is_short_of_witnesses(world, |host| is_working(world, host))
+        || is_recent(world, world.env.history.quorum_troubled_at)
+}
+
+/// Whether fewer than two fifths of some set of witnesses are `present`, or have been given up.
+pub(super) fn is_short_of_witnesses(world: &World, present: impl Fn(&Host) -> bool) -> bool {
+    let (history, roster) = (&world.env.history, world.quorum.catalog.roster());
+    // One that was given up may have enrolled again since, and is then a witness like any other.
+    let is_given_up =
+        |host| history.given_up.contains(&host) && roster.find(&address(host)).is_none();
+    let counts = |host: &&usize| present(&world.hosts[**host]) || is_given_up(**host);
+    let latest = history.witness_sets.values().next_back();
+    let mut sets = latest.into_iter().flat_map(|it| it.next.iter().chain([&it.current]));
+    sets.any(|set| 5 * set.iter().filter(counts).count() < 2 * set.len())
 }
 
 /// Whether anything is amiss that could keep a worker from witnessing a commit.

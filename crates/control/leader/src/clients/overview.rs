@@ -54,7 +54,7 @@ impl Reporter<'_> {
         let ended = jobs.all_ended().map(|ended| (&ended.job, Some(&ended.outcome)));
         let listed = |(job, outcome): (&Job, Option<&Outcome>)| {
             let history = self.history(job);
-            let state = match outcome {
+            let state = match self.visible(job, outcome) {
                 None => ListedState::Running {
                     fraction: history.map_or(0.0, JobHistory::fraction) as f32,
                 },
@@ -77,7 +77,7 @@ impl Reporter<'_> {
     }
 
     fn details(&self, job: &Job, outcome: Option<&Outcome>) -> Option<JoinDetails> {
-        let history = self.history(job);
+        let (history, outcome) = (self.history(job), self.visible(job, outcome));
         let mut details = JoinDetails {
             summary: self.summary(job, outcome, history)?,
             phase: None,
@@ -113,6 +113,7 @@ impl Reporter<'_> {
         history: Option<&JobHistory>,
     ) -> Option<JoinSummary> {
         let Work::Join(request) = &job.request.work else { return None };
+        let outcome = self.visible(job, outcome);
         let (state, summary) = match (outcome, self.jobs.join(job.id)) {
             (Some(Outcome::Committed(summary)), _) => (JoinState::Committed, Some(summary)),
             (Some(Outcome::Failed(Failure::Cancelled)), _) => (JoinState::Cancelled, None),
@@ -147,6 +148,11 @@ impl Reporter<'_> {
             slow_links: history.map_or(0, |it| it.slow_links),
             lost_workers: history.map_or(0, |it| it.lost_workers),
         })
+    }
+
+    /// A job counts as running until its outcome may be shown.
+    fn visible<'o>(&self, job: &Job, outcome: Option<&'o Outcome>) -> Option<&'o Outcome> {
+        outcome.filter(|outcome| self.cluster.shows(job, outcome))
     }
 
     /// A running join's own history is newer than the one in the catalog.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::status::job_reply;
+use super::status::tell_of_job;
 use crate::jobs::Jobs;
 use crate::{Cluster, Ticket};
 
@@ -37,7 +37,7 @@ impl Polls {
             .0
             .extract_if(.., |it| it.until <= cluster.fleet.now() || !is_running(&it.job_name));
         for Poll { ticket, job_name, .. } in Vec::from_iter(due) {
-            cluster.reply(ticket, job_reply(&job_name, jobs, cluster));
+            tell_of_job(ticket, &job_name, jobs, cluster);
         }
     }
 }

@@ -7,11 +7,11 @@ use lazyjoin_protocol::client::{
 };
 
 use super::keys::{expiring_keys, key_warnings};
-use crate::Cluster;
 use crate::jobs::{Jobs, Runner};
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
+use crate::{Cluster, Ticket};
 
 pub fn status(
     jobs: &Jobs,
@@ -20,6 +20,7 @@ pub fn status(
     cluster: &Cluster,
 ) -> Status {
     let running = cluster.catalog().jobs().all_running().iter();
+    let Cluster { log, fleet, .. } = cluster;
     let mut short = table_statuses(maintenance, cluster);
     short.retain(|table| table.files_short + table.files_unavailable > 0);
     Status {
@@ -31,7 +32,7 @@ pub fn status(
         short,
         unknown_tables: keepers.unknown_tables(cluster),
         expiring_keys: expiring_keys(cluster),
-        unconfirmed: cluster.log.obstacle(&cluster.fleet),
+        unconfirmed: log.obstacle(fleet).or_else(|| log.absent_witnesses(fleet)),
     }
 }
 
@@ -51,7 +52,7 @@ pub fn worker_statuses(cluster: &Cluster) -> Vec<WorkerStatus> {
 }
 
 pub fn table_statuses(maintenance: &Maintenance, cluster: &Cluster) -> Vec<TableStatus> {
-    let (tables, attainable) = (cluster.catalog().tables().all_named(), Attainable::now(cluster));
+    let (tables, attainable) = (cluster.visible().all_named(), Attainable::now(cluster));
     tables
         .map(|(name, version)| table_status(name, version, &attainable, maintenance, cluster))
         .collect()
@@ -85,6 +86,28 @@ fn table_status(
         redundancy: version.redundancy,
         files_short,
         files_unavailable,
+    }
+}
+
+/// Tells a client of a job. An outcome that is not visible waits for its witnesses.
+pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Cluster) {
+    send_job(ticket, name, job_reply(name, jobs, cluster), cluster);
+}
+
+/// Answers a submission. Whether it was accepted depends on the tables that it names, so the answer
+/// waits for any change of those.
+pub fn answer_submission(ticket: Ticket, reply: Reply, cluster: &mut Cluster) {
+    let Ok(Response::Job(status)) = &reply else { return cluster.reply(ticket, reply) };
+    match cluster.visible().hides_a_table_of(&status.request) {
+        true => cluster.reply(ticket, reply),
+        false => send_job(ticket, &status.request.name.clone(), reply, cluster),
+    }
+}
+
+fn send_job(ticket: Ticket, name: &str, reply: Reply, cluster: &mut Cluster) {
+    match cluster.catalog().jobs().named(name) {
+        Some((job, Some(outcome))) if !cluster.shows(job, outcome) => cluster.reply(ticket, reply),
+        _ => cluster.reply_to_read(ticket, reply),
     }
 }
 

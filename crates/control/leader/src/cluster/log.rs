@@ -12,10 +12,13 @@
 //! ```text
 //! applied --> logged by a majority --> witnessed by workers --> term confirmed --> released
 //! ```
+//!
+//! A decision that cannot be witnessed would hold up all that follows it. So reads are
+//! then answered from [the catalog without it](Log::confirmed_instead).
 
 use std::collections::{BTreeSet, VecDeque};
 
-use lazyjoin_catalog::{Batch, Catalog, Command, Denial};
+use lazyjoin_catalog::{Batch, Catalog, Command, Denial, Visible};
 use lazyjoin_model::{Fact, Failure, JobId, WitnessSets, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Question};
@@ -23,7 +26,7 @@ use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes, leading_within}
 use lazyjoin_scheduler::Fleet;
 
 use super::witness_changes::{Review, Stage, Step, WitnessChanges};
-use super::witnesses::{Context, Witnesses};
+use super::witnesses::{Context, Witnesses, absence};
 use crate::Action;
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::tables::keepers::ask_keepers;
@@ -163,6 +166,25 @@ impl Log {
         self.round.as_ref()?.witnesses.obstacle(context)
     }
 
+    /// Why no commit and no drop could be confirmed now.
+    pub fn absent_witnesses(&self, fleet: &Fleet) -> Option<String> {
+        absence(&self.catalog, fleet)
+    }
+
+    /// What a read may be told through [`Log::when_logged`], while the witnesses of a decision are overdue.
+    pub fn confirmed_instead(&self, fleet: &Fleet) -> Option<Visible<'_>> {
+        self.catalog.confirmed().filter(|_| self.obstacle(fleet).is_some())
+    }
+
+    /// Whether a job's failure may be told while a round is overdue. It must be witnessed like a commit
+    /// if a quorum of the witnesses is there.
+    pub fn may_tell_failures(&self, fleet: &Fleet) -> bool {
+        let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
+        self.round.as_ref().is_some_and(|Round { witnesses, .. }| {
+            witnesses.shortfall(context) > 0 || self.to_witness <= witnesses.sequence
+        })
+    }
+
     /// Has the set of witnesses compared with the workers that are there. Call it on every tick.
     pub fn review_witnesses(&mut self) {
         self.changes.ask_for(Review::Routine);
@@ -178,6 +200,13 @@ impl Log {
     pub fn when_safe(&mut self, action: Action) {
         let (logged_min, witnessed_min) = (self.catalog.sequence(), self.to_witness);
         self.held.push(Held { logged_min, witnessed_min, action });
+        self.flush();
+    }
+
+    /// Does `action` once the quorum has the catalog as it now is. It must show nothing that lacks its
+    /// witnesses.
+    pub fn when_logged(&mut self, action: Action) {
+        self.held.push(Held { logged_min: self.catalog.sequence(), witnessed_min: 0, action });
         self.flush();
     }
 
@@ -352,7 +381,7 @@ impl Log {
             return;
         }
         tracing::debug!(position = ?witnesses.position, "witnessed");
-        self.witnessed = witnesses.sequence;
+        let previous = std::mem::replace(&mut self.witnessed, witnesses.sequence);
         if matches!(self.changes.stage, Stage::Witnessing(at) if at <= self.witnessed)
             && witnesses.shortfall(context) == 0
         {
@@ -364,14 +393,17 @@ impl Log {
         for job in self.round.take().into_iter().flat_map(|round| round.tables) {
             self.must_apply(Command::ManifestStored(job));
         }
-        if decision.is_some_and(|decision| decision <= self.witnessed) {
-            if awaited == 0 {
+        // The round may have covered earlier decisions than the newest.
+        let covers_none =
+            self.catalog.confirmed().is_some_and(|it| it.hides_only_after(self.witnessed));
+        if let Some(newest) = decision.filter(|&newest| newest <= self.witnessed || !covers_none) {
+            if newest <= self.witnessed && awaited == 0 {
                 self.changes.ask_for(Review::AfterDecision);
             }
             // This is logged before any client hears of the commit. A later leader can then serve
             // the table with however few workers are left.
             self.must_apply(Command::Witnessed(self.witnessed));
-            for held in self.held.iter_mut().filter(|held| Some(held.witnessed_min) >= decision) {
+            for held in self.held.iter_mut().filter(|held| held.witnessed_min > previous) {
                 held.logged_min = self.catalog.sequence();
             }
         }

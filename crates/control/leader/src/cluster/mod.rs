@@ -9,8 +9,8 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command, Denial};
-use lazyjoin_model::{Address, Failure, JobId, Timestamp, Url, WorkerId};
+use lazyjoin_catalog::{Catalog, Command, Denial, Job, Visible};
+use lazyjoin_model::{Address, Failure, JobId, Outcome, Timestamp, Url, WorkerId};
 use lazyjoin_protocol::client::{Refusal, Reply};
 use lazyjoin_scheduler::{Fleet, Step, View};
 use rand::SeedableRng;
@@ -77,11 +77,51 @@ impl Cluster {
 
     /// Sends the reply once nothing can undo the catalog as it now is.
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
-        let reply = reply.map_err(|refusal| match refusal {
-            Refusal::Failed(failure) => failure.abridged().into(),
-            refusal => refusal,
-        });
-        self.log.when_safe(Action::Reply(ticket, Box::new(reply)));
+        self.log.when_safe(reply_action(ticket, reply));
+    }
+
+    /// What a reply through [`Cluster::reply_to_read`] may show.
+    pub fn visible(&self) -> Visible<'_> {
+        self.log.confirmed_instead(&self.fleet).unwrap_or(Visible::all(self.catalog().tables()))
+    }
+
+    /// Whether reads are being answered without the latest decisions, which lack their witnesses.
+    pub fn hides_decisions(&self) -> bool {
+        self.log.confirmed_instead(&self.fleet).is_some()
+    }
+
+    /// Whether a reply through [`Cluster::reply_to_read`] may show this outcome.
+    pub fn shows(&self, job: &Job, outcome: &Outcome) -> bool {
+        let Some(visible) = self.log.confirmed_instead(&self.fleet) else { return true };
+        match outcome {
+            Outcome::Committed(_) => !visible.hides_end_of(job.id),
+            _ if !visible.hides_end_of(job.id) => self.log.may_tell_failures(&self.fleet),
+            // A hidden change of one of its tables may be what caused it.
+            _ => !visible.hides_a_table_of(&job.request) && self.lack_of_workers().is_some(),
+        }
+    }
+
+    /// Why nothing should be committed or dropped now, if the witnesses are away and fewer than two
+    /// workers are left. A job must then be able to fail, although nobody can witness that. With more
+    /// workers it commits and waits, since coordinators on old disks could undo such a failure.
+    pub fn lack_of_workers(&self) -> Option<String> {
+        let Cluster { log, fleet, .. } = self;
+        let workers = self.catalog().roster().iter().map(|(worker, _)| worker);
+        let is_gone = |it| fleet.seems_lost(it) && fleet.silence(it) >= witnesses::WITNESS_TIMEOUT;
+        let mut able = workers.filter(|&it| !is_gone(it) && !fleet.is_disk_stalled(it));
+        able.nth(1).is_none().then(|| log.absent_witnesses(fleet)).flatten()
+    }
+
+    /// As [`Cluster::reply`], for a reply that shows only what is [visible](Cluster::visible).
+    pub fn reply_to_read(&mut self, ticket: Ticket, reply: Reply) {
+        self.when_readable(reply_action(ticket, reply));
+    }
+
+    pub fn when_readable(&mut self, action: Action) {
+        match self.hides_decisions() {
+            true => self.log.when_logged(action),
+            false => self.log.when_safe(action),
+        }
     }
 
     /// What the scheduler may see of a join. It is `None` once the join has ended.
@@ -146,4 +186,12 @@ impl Cluster {
             Err(denial) => unreachable!("job {job} was checked beforehand: {denial}"),
         }
     }
+}
+
+fn reply_action(ticket: Ticket, reply: Reply) -> Action {
+    let reply = reply.map_err(|refusal| match refusal {
+        Refusal::Failed(failure) => failure.abridged().into(),
+        refusal => refusal,
+    });
+    Action::Reply(ticket, Box::new(reply))
 }

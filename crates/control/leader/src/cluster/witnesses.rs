@@ -8,7 +8,7 @@
 //!
 //! The leader also waits for the number that [`witnesses_needed`] gives, which is normally a
 //! majority of the roster. For that it gives up on a worker that has been unable to answer for
-//! [`WITNESS_TIMEOUT`]. A worker whose sync fails is asked again.
+//! [`WITNESS_TIMEOUT`], and on any other after [`MAJORITY_WAIT_MAX`]. A worker whose sync fails is asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,9 +25,13 @@ use crate::cluster::outbox::{Outbox, Topic};
 
 /// Long enough for a worker to restart or reconnect, and shorter than the least time that a client
 /// waits for a reply.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A worker that is heard, but does not answer, may have a slow disk or may hear nothing itself.
+const MAJORITY_WAIT_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const WORKERS_NAMED_MAX: usize = 5;
+const ADVICE: &str = "repair or start those workers. If they are gone for good, `lazyjoin retire \
+    --force` goes on without them, and gives up any file or record of a commit that only they have";
 
 /// The workers' answers about one position of the log.
 pub(crate) struct Witnesses {
@@ -50,6 +54,27 @@ pub(crate) struct Context<'a> {
     pub catalog: &'a Catalog,
     /// How many workers have not found this leader yet, but are expected to.
     pub awaited: usize,
+}
+
+/// Why a decision could not be confirmed now, if too many of the witnesses are known to be away.
+pub(super) fn absence(catalog: &Catalog, fleet: &Fleet) -> Option<String> {
+    let (sets, roster) = (catalog.witnesses(), catalog.roster());
+    let may_count = |&worker: &WorkerId| {
+        !(fleet.seems_lost(worker) || fleet.is_disk_stalled(worker))
+            || is_given_up(worker, roster, fleet)
+    };
+    let shortfall = Some(sets.shortfall(may_count)).filter(|&it| it > 0)?;
+    let away = roster.iter().filter(|(worker, _)| sets.contains(worker) && !may_count(worker));
+    let reasons = away.take(WORKERS_NAMED_MAX).map(|(worker, member)| {
+        let reason =
+            if fleet.seems_lost(worker) { "it does not answer" } else { "its disk is stalled" };
+        format!("worker {}: {reason}", member.address)
+    });
+    Some(format!(
+        "a commit or a drop cannot be confirmed until {shortfall} more of the workers can record it \
+         on their disks ({}); {ADVICE}",
+        Vec::from_iter(reasons).join(", "),
+    ))
 }
 
 impl Witnesses {
@@ -149,9 +174,7 @@ impl Witnesses {
         });
         Some(format!(
             "the latest change is logged, but cannot be confirmed until {} workers have recorded \
-             it on their disks, and {} have ({}); repair or start those workers. If they are \
-             gone for good, `lazyjoin retire --force` goes on without them, and gives up any file \
-             or record of a commit that only they have",
+             it on their disks, and {} have ({}); {ADVICE}",
             self.needed(context).max(self.count(roster) + shortfall),
             self.count(roster),
             Vec::from_iter(reasons).join(", "),
@@ -178,7 +201,8 @@ impl Witnesses {
     fn needed(&self, context: Context) -> usize {
         let Context { fleet, catalog, awaited } = context;
         let (roster, has_commit) = (catalog.roster(), catalog.unwitnessed_commit().is_some());
-        let may_answer = |worker| self.may_answer(worker, context);
+        let is_worth_waiting = fleet.now() < self.began_at + MAJORITY_WAIT_MAX;
+        let may_answer = |worker| is_worth_waiting && self.may_answer(worker, context);
         let staying = || roster.staying().map(|(worker, _)| worker);
         let expected = staying().filter(|&it| self.synced.contains(&it) || may_answer(it)).count();
         let present = staying().filter(|&it| fleet.state(it) != WorkerState::Down).count();

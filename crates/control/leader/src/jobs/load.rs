@@ -102,6 +102,10 @@ impl Load {
             }
         }
         let Some(awaited) = awaited else {
+            if self.timer.awaits_witnesses(cluster) {
+                // The wait may be long, and a holder that is lost in it must confirm again.
+                return self.confirmed.retain(|&holder, _| cluster.fleet.is_live(holder));
+            }
             let table = Table::new(self.job, table.schema.clone(), files);
             let warnings = Vec::from_iter(evolution_warning(&table));
             let summary = Box::new(Summary { warnings, ..Summary::default() });

@@ -77,8 +77,19 @@ impl StallTimer {
         if stands_still { quarter } else { Duration::MAX }
     }
 
+    /// Whether a job that is ready to commit must wait, for [lack of workers](Cluster::lack_of_workers). It
+    /// then fails once its time is up, and so has an outcome that its client can be told.
+    pub fn awaits_witnesses(&self, cluster: &mut Cluster) -> bool {
+        let is_waiting = cluster.lack_of_workers().is_some();
+        if is_waiting && self.has_expired(cluster) {
+            self.give_up(Vec::new(), cluster);
+        }
+        is_waiting
+    }
+
     /// Fails the job. The `obstacles` tell the user what it was waiting for.
-    pub fn give_up(&self, obstacles: Vec<String>, cluster: &mut Cluster) {
+    pub fn give_up(&self, mut obstacles: Vec<String>, cluster: &mut Cluster) {
+        obstacles.extend(cluster.log.absent_witnesses(&cluster.fleet));
         let stall_timeout_seconds = self.stall_timeout.as_secs();
         cluster.fail(self.job, Failure::Stuck { stall_timeout_seconds, obstacles });
     }

@@ -111,7 +111,7 @@ impl Finishing {
         }
         if !self.compacting.is_done() {
             self.compacting.review(cluster);
-        } else if take_turn(job, table, cluster) {
+        } else if take_turn(job, table, cluster) && !self.timer.awaits_witnesses(cluster) {
             let topic = Topic::Job(job, Subject::Inspection(self.lost_races));
             self.inspection
                 .send(topic, cluster, |_| StorageRequest::Inspect(self.publication.clone()));

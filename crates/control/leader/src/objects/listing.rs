@@ -34,6 +34,8 @@ pub(crate) struct Listing {
     lister: Option<HedgedRequest>,
     /// Whether the client is yet to send the list, in which case there is no `lister`.
     awaits_client: bool,
+    /// Whether the table is complete, and only its commit is left.
+    awaits_witnesses: bool,
     /// The objects that are yet to be described.
     batches: BTreeMap<usize, Batch>,
     files: Vec<TableFile>,
@@ -62,6 +64,7 @@ impl Listing {
             timer,
             lister,
             awaits_client,
+            awaits_witnesses: false,
             batches,
             files,
             schemas,
@@ -72,6 +75,9 @@ impl Listing {
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
+        if self.awaits_witnesses && cluster.catalog().jobs().running(self.job).is_some() {
+            return self.conclude(cluster);
+        }
         if let Some(lister) = &mut self.lister {
             let topic = Topic::Job(self.job, Subject::Files);
             let (folder, filter) = (&self.folder, &self.filter);
@@ -167,6 +173,10 @@ impl Listing {
         if self.files.is_empty() && self.schemas.snapshot.is_none() {
             let reason = "it has no Parquet objects; check the folder's name".into();
             return cluster.fail(self.job, Failure::BadObject { url: self.folder.clone(), reason });
+        }
+        self.awaits_witnesses = self.timer.awaits_witnesses(cluster);
+        if self.awaits_witnesses {
+            return;
         }
         let files = std::mem::take(&mut self.files);
         match self.schemas.table(self.job, self.folder.as_str(), files) {

@@ -6,11 +6,12 @@
 //!
 //! Every approval waits until nothing can undo the catalog that it came from, because the leader's
 //! copy shows a commit before the quorum has logged it. Revocations wait in the same queue, so that
-//! none overtakes the approval that it cancels.
+//! none overtakes the approval that it cancels. While a decision lacks its witnesses, no holder is told
+//! anything, and each question is answered from the confirmed tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{JobId, Work, WorkerId};
+use lazyjoin_model::{JobId, TableFile, Work, WorkerId};
 use lazyjoin_protocol::session::{ALLOWED_FILES_MAX, Access, Order};
 
 use crate::{Action, Cluster};
@@ -31,10 +32,16 @@ impl Authorization {
         let is_allowed = match access {
             Access::Read(location, stats) => {
                 // Another worker may have an unrelated file at the same path under its `--input`.
-                let named = (catalog.tables().files_at(&location))
-                    .find(|(_, file)| file.stats == stats && file.holders.contains(&worker));
-                let version = named.map(|(version, _)| version);
-                version.inspect(|&version| self.allow_reads(version, cluster)).is_some()
+                let is_it =
+                    |file: &TableFile| file.stats == stats && file.holders.contains(&worker);
+                if cluster.hides_decisions() {
+                    let mut named = cluster.visible().all_named();
+                    named.any(|(_, version)| version.file_at(&location).is_some_and(is_it))
+                } else {
+                    let named = catalog.tables().files_at(&location).find(|it| is_it(it.1));
+                    let version = named.map(|(version, _)| version);
+                    version.inspect(|&version| self.allow_reads(version, cluster)).is_some()
+                }
             }
             Access::Upload(job) => {
                 let job = catalog.jobs().running(job);
@@ -43,7 +50,7 @@ impl Authorization {
         };
         let order = Order::Authorization { number, is_allowed };
         match is_allowed {
-            true => cluster.log.when_safe(Action::Order(worker, order)),
+            true => cluster.when_readable(Action::Order(worker, order)),
             false => cluster.outbox.order(worker, order),
         }
     }
@@ -51,6 +58,9 @@ impl Authorization {
     /// Tells each holder of a table which of its files it may serve, unless it has been told. It
     /// costs one pass over the table's files.
     pub fn allow_reads(&mut self, version: JobId, cluster: &mut Cluster) {
+        if cluster.hides_decisions() {
+            return;
+        }
         let told = self.told.entry(version).or_default();
         let untold = cluster.outbox.sessions().into_iter().filter(|&worker| told.insert(worker));
         let mut lists = BTreeMap::from_iter(untold.map(|worker| (worker, Vec::new())));

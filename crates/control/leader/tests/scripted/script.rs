@@ -127,6 +127,22 @@ impl Script {
         }
     }
 
+    /// Sends a request, and returns what is answered while no worker witnesses anything.
+    pub fn reply_without_witnesses(&mut self, request: Request) -> Option<Reply> {
+        self.feed([Input::Tick]);
+        self.confirm();
+        self.reply = None;
+        self.feed([ask(request), Input::Tick]);
+        self.confirm();
+        self.reply.take()
+    }
+
+    fn confirm(&mut self) {
+        while std::mem::take(&mut self.is_confirming) {
+            self.feed([Input::Confirmed]);
+        }
+    }
+
     /// A worker that owes the answer to such a question.
     pub fn asked_of(&self, is_meant: fn(&Question) -> bool) -> Option<u32> {
         self.asked.iter().find(|it| is_meant(&it.question)).map(|it| it.worker.0)

@@ -1,13 +1,15 @@
 //! The set of witnesses follows the workers closely, so that the next fault finds it up to date.
+//! When most of them go at once all the same, reads are answered and jobs end.
 
 use std::time::Duration;
 
 use lazyjoin_leader::Input;
-use lazyjoin_model::{WitnessSets, WorkerId};
-use lazyjoin_protocol::client::Request;
-use lazyjoin_protocol::session::{Event, Heartbeat, RetainedWork};
+use lazyjoin_model::*;
+use lazyjoin_protocol::client::{JobState, Refusal, Reply, Request, Response};
+use lazyjoin_protocol::session::{Answer, Event, Heartbeat, RetainedWork};
 
-use crate::script::{Script, ask};
+use crate::script::{Script, ask, request, schema};
+use crate::{confirms, keeps};
 
 /// Lets every change that has begun come to its end, and returns the numbers of the witnesses.
 fn settled(script: &mut Script) -> Vec<u32> {
@@ -67,4 +69,164 @@ fn a_paused_worker_is_a_witness_again_before_a_status_shows_it_up() {
     assert_eq!(settled(&mut script), [0, 1]);
     script.feed([beat(2), ask(Request::Status)]);
     assert_eq!(settled(&mut script), [0, 1, 2]);
+}
+
+/// Uploads a new version of `table` to the first two workers, which have yet to confirm it.
+fn upload(script: &mut Script, name: &str, table: &str) -> JobId {
+    let load = request(name, Work::Load { digest: Default::default() });
+    let load = JobRequest { into: table.into(), replace: true, ..load };
+    script.feed([ask(Request::Submit(load.into()))]);
+    let job = script.last_job();
+    let files = vec![TableFile {
+        location: Location::Store(SegmentId { job, serial: 0 }),
+        stats: FileStats::default(),
+        partition_values: PartitionValues::default(),
+        deletes: Vec::new(),
+        holders: vec![WorkerId(0), WorkerId(1)],
+    }];
+    script.feed([ask(Request::Loaded { name: name.into(), schema: schema(), files })]);
+    job
+}
+
+fn commit(script: &mut Script) {
+    script.answer_all(confirms, Answer::MissingCopies(vec![]));
+}
+
+fn commit_and_confirm(script: &mut Script) {
+    commit(script);
+    script.witness_and_confirm();
+    script.answer_all(keeps, Answer::Synced);
+    settled(script);
+    assert_eq!(script.leader.catalog().unwitnessed_decision(), None);
+}
+
+/// Six workers, and the confirmed version of the table `t`.
+fn with_a_table() -> (Script, JobId) {
+    let mut script = with_workers(6);
+    pass(&mut script, 3, 6);
+    let version = upload(&mut script, "first", "t");
+    commit_and_confirm(&mut script);
+    (script, version)
+}
+
+fn lose_all_but_two(script: &mut Script) {
+    script.feed((2..6).map(|worker| Input::SessionEnded(WorkerId(worker))));
+}
+
+fn tables(script: &mut Script) -> Vec<(String, JobId)> {
+    match script.reply_without_witnesses(Request::Tables) {
+        Some(Ok(Response::Tables(all))) => {
+            all.into_iter().map(|it| (it.name, it.version)).collect()
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+fn job(script: &mut Script, name: &str) -> Option<Reply> {
+    script.reply_without_witnesses(Request::Job { name: name.into(), wait: Duration::ZERO })
+}
+
+fn outcome(script: &mut Script, name: &str) -> Option<Outcome> {
+    let Ok(Response::Job(status)) = job(script, name)? else { return None };
+    let JobState::Ended(outcome) = status.state else { return None };
+    Some(outcome)
+}
+
+#[test]
+fn with_one_worker_left_nothing_is_decided_and_a_job_fails_in_time() {
+    let (mut script, first) = with_a_table();
+    upload(&mut script, "second", "t");
+    script.answer(1, confirms, Answer::MissingCopies(vec![]));
+    script.feed((1..6).map(|worker| Input::SessionEnded(WorkerId(worker))));
+    pass(&mut script, 3, 1);
+    commit(&mut script);
+    let drop = script.reply_without_witnesses(Request::Drop { table: "t".into(), version: first });
+    assert!(matches!(drop, Some(Err(Refusal::NotReady(_)))), "{drop:?}");
+    assert_eq!(script.leader.catalog().unwitnessed_decision(), None);
+    assert_eq!(tables(&mut script), [("t".into(), first)]);
+
+    pass(&mut script, 61, 1);
+    script.witness_and_confirm();
+    let Some(Outcome::Failed(failure)) = outcome(&mut script, "second") else { panic!() };
+    assert!(failure.to_string().contains("worker m5:1: it does not answer"), "{failure}");
+}
+
+#[test]
+fn reads_leave_out_the_decisions_that_lack_their_witnesses_under_any_leader() {
+    let (mut script, first) = with_a_table();
+    let dropped = upload(&mut script, "old", "u");
+    commit_and_confirm(&mut script);
+    upload(&mut script, "second", "t");
+    upload(&mut script, "third", "v");
+    commit(&mut script);
+    script.feed([ask(Request::Drop { table: "u".into(), version: dropped })]);
+    lose_all_but_two(&mut script);
+
+    for _ in 0..2 {
+        for _ in 0..3 {
+            pass(&mut script, 5, 2);
+            script.answer_all(keeps, Answer::Synced);
+            script.witness_and_confirm();
+        }
+        assert_eq!(tables(&mut script), [("t".into(), first), ("u".into(), dropped)]);
+        let table = script.reply_without_witnesses(Request::Table("t".into()));
+        assert!(matches!(table, Some(Ok(Response::Table(table, _))) if table.job == first));
+        assert!(matches!(outcome(&mut script, "first"), Some(Outcome::Committed(_))));
+        assert!(matches!(job(&mut script, "second"), Some(Err(Refusal::Unconfirmed(_)))));
+        script = script.with_next_leader();
+    }
+}
+
+/// The tables that reads fall back on must have every commit that a client has heard of.
+#[test]
+fn a_commit_that_was_confirmed_while_a_later_one_waited_is_not_left_out() {
+    let is_stored = |it: &Script| it.leader.catalog().tables().without_manifest().len() < 2;
+    let mut script = with_workers(6);
+    pass(&mut script, 3, 6);
+    let first = upload(&mut script, "first", "t");
+    commit(&mut script);
+    // The round that covers the first commit ends only once its manifest is stored.
+    script.witness_and_confirm();
+    upload(&mut script, "second", "u");
+    commit(&mut script);
+    while let Some(keeper) = script.asked_of(keeps).filter(|_| !is_stored(&script)) {
+        script.answer(keeper, keeps, Answer::Synced);
+    }
+    lose_all_but_two(&mut script);
+    pass(&mut script, 4, 2);
+    assert_eq!(tables(&mut script), [("t".into(), first)]);
+}
+
+#[test]
+fn behind_an_unconfirmed_commit_a_failure_is_told_only_if_too_few_workers_are_left() {
+    let (mut script, _) = with_a_table();
+    upload(&mut script, "second", "t");
+    commit(&mut script);
+    lose_all_but_two(&mut script);
+    for _ in 0..3 {
+        script.answer_all(keeps, Answer::Synced);
+        pass(&mut script, 5, 2);
+    }
+    let load = request("third", Work::Load { digest: Default::default() });
+    let reply = script.reply_without_witnesses(Request::Submit(load.into()));
+    assert!(matches!(reply, Some(Ok(Response::Job(_)))), "{reply:?}");
+    pass(&mut script, 61, 2);
+    assert!(matches!(job(&mut script, "third"), Some(Err(Refusal::Unconfirmed(_)))));
+    lose(&mut script, 1);
+    pass(&mut script, 3, 1);
+    assert!(matches!(outcome(&mut script, "third"), Some(Outcome::Failed(_))));
+}
+
+/// Its heartbeats arrive, so it is neither lost nor stalled.
+#[test]
+fn a_worker_that_hears_nothing_holds_up_reads_only_for_a_time() {
+    let mut script = with_workers(2);
+    pass(&mut script, 3, 2);
+    upload(&mut script, "first", "t");
+    script.feed([ask(Request::Cancel("first".into()))]);
+    for _ in 0..2 {
+        script.answer(0, crate::witnesses, Answer::Synced);
+        pass(&mut script, 6, 2);
+    }
+    assert_eq!(tables(&mut script), []);
 }

@@ -102,7 +102,8 @@ fn a_commit_that_too_few_disks_can_witness_is_not_confirmed_until_they_can() {
 
     // The next leader knows that the commit still lacks its witnesses.
     cluster.restart(cluster.leader().unwrap()).unwrap();
-    shell.fails("tables", 1, &words);
+    shell.fails("job j", 1, &words);
+    assert!(shell.tables().is_empty());
 
     set_health(&cluster, [Node::Worker(1)], Health::Sound);
     wait_until(|| shell.command("job j").output().unwrap().status.success());

@@ -2,12 +2,13 @@
 //! a cluster that must wait says for whom.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use lazyjoin_testbed::network::{Cut, Links, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::harness::{cluster, cluster_from, entries, spec, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, entries, spec, wait_until};
 use crate::recovering::start;
 use crate::samples;
 
@@ -137,7 +138,10 @@ fn a_drop_waits_for_witnesses_that_died_together_until_an_operator_gives_one_up(
         let warnings = shell.json("status")["warnings"].to_string();
         words.iter().all(|word| warnings.contains(word))
     });
+    assert_eq!(shell.tables(), ["scans"]);
     shell.ok(&format!("retire {first} --force --stall-timeout 10m"));
+    // The first attempt was logged only if the leader had yet to notice the deaths.
+    shell.command("drop scans").output().unwrap();
     assert!(shell.tables().is_empty());
 }
 
@@ -156,6 +160,48 @@ fn a_restart_waits_for_absent_witnesses_until_an_operator_recovers_without_them(
     assert_eq!(report["absent_workers"].as_array().unwrap().len(), 2);
     assert_eq!(shell.tables(), ["scans"]);
     shell.ok("load parcels parcels --stall-timeout 10m");
+}
+
+/// Restarts every node but one worker of three. If the machines have rebooted, the workers have only
+/// their disks to go by.
+fn restart_all_but_one_worker(have_rebooted: bool) -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load parcels parcels --stall-timeout 10m");
+    cluster.wait_until_up().unwrap();
+    // The leader must not let any of the workers go.
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    let [first, second] = [0, 1].map(Node::Worker);
+    (0..3).for_each(|worker| cluster.kill(Node::Worker(worker)));
+    if have_rebooted {
+        let position = position_of(&cluster, first).unwrap();
+        let id = position.split('-').nth(1).unwrap();
+        let folder = format!(
+            "/dev/shm/lazyjoin-marks-{}",
+            cluster.data_dir(first).metadata().unwrap().uid()
+        );
+        let notes = entries(folder.as_ref()).into_iter();
+        let notes = notes.filter(|note| note.to_str().unwrap().contains(id));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
+    }
+    start(&cluster, cluster.coordinators().chain([first, second]));
+    (cluster, shell)
+}
+
+#[test]
+fn every_process_restarts_and_one_worker_stays_away() {
+    let (_cluster, shell) = restart_all_but_one_worker(false);
+    wait_until(|| shell.command("tables").output().unwrap().status.success());
+    shell.ok("load scans scans --stall-timeout 10m");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn every_machine_reboots_and_one_worker_stays_away() {
+    let (cluster, shell) = restart_all_but_one_worker(true);
+    waits_for(&cluster, &[Node::Worker(2)]);
+    lazyjoin_testbed::known_issue("N4", "they wait", || {
+        assert!(shell.command("tables").output().unwrap().status.success(), "they wait");
+    });
 }
 
 fn position_of(cluster: &Cluster, worker: Node) -> Option<String> {
@@ -213,13 +259,43 @@ fn a_position_from_before_the_clocks_jumped_back_stops_no_restart_in_which_it_fi
     });
 }
 
+/// Six workers, of which only the first two are left. They have the attached table `scans`.
+fn after_most_workers_died_at_once() -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(6);
+    (0..2).for_each(|worker| samples::write_tables(&cluster.input_dir(worker)));
+    shell.ok("attach scans scans --job-id first --stall-timeout 10m");
+    let lost = [2, 3, 4, 5].map(Node::Worker);
+    // While the leader is stopped, it cannot let one of them go before the others die.
+    cluster.coordinators().for_each(|node| cluster.pause(node));
+    lost.into_iter().for_each(|node| cluster.kill(node));
+    cluster.coordinators().for_each(|node| cluster.resume(node));
+    wait_until(|| {
+        let status = cluster.status().unwrap().unwrap_or_default();
+        status["warnings"].to_string().contains("cannot be confirmed")
+            && status["workers"].to_string().matches(r#""down""#).count() == 4
+    });
+    (cluster, shell)
+}
+
 #[test]
 fn two_workers_go_on_when_all_others_die_at_once() {
-    let (cluster, shell) = cluster(6);
-    let lost = [2, 3, 4, 5].map(Node::Worker);
-    lost.into_iter().for_each(|node| cluster.pause(node));
-    lost.into_iter().for_each(|node| cluster.kill(node));
+    let (_cluster, shell) = after_most_workers_died_at_once();
     lazyjoin_testbed::known_issue("N4", "cannot be confirmed", || {
-        shell.ok("load parcels parcels --stall-timeout 30s");
+        shell.ok("load parcels parcels --stall-timeout 10s");
     });
+}
+
+#[test]
+fn tables_are_read_while_too_few_workers_are_left_to_confirm_a_commit() {
+    let (cluster, shell) = after_most_workers_died_at_once();
+    let _load = shell.spawn("load scans parcels --replace --job-id second --stall-timeout 10m");
+    wait_until(|| shell.json("status")["warnings"].to_string().contains("is logged"));
+    let rows = || shell.json("tables")["tables"][0]["rows"].clone();
+    let first = shell.json("job first");
+    assert_eq!((&first["state"], &first["rows"]), (&"committed".into(), &rows()));
+    assert_eq!(shell.json("export scans exported")["rows"], first["rows"]);
+
+    start(&cluster, [Node::Worker(5)]);
+    wait_until(|| rows() != first["rows"]);
+    assert_eq!(shell.json("job second")["rows"], rows());
 }

@@ -125,6 +125,9 @@ impl Attach {
     }
 
     fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Cluster) {
+        if self.timer.awaits_witnesses(cluster) {
+            return;
+        }
         let files = std::mem::take(&mut self.files).into_values().collect();
         let table = match self.schemas.table(self.job, &self.folder, files) {
             Ok(table) => table,
