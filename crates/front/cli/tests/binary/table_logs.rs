@@ -172,6 +172,28 @@ fn files_that_are_vacuumed_after_the_intent_are_not_committed() {
 }
 
 #[test]
+fn a_replacement_does_not_bring_back_rows_whose_removal_was_not_marked_as_it_should_be() {
+    // Up to release 0.9 at least, pyiceberg left a removed file the id of the snapshot that added it.
+    let old_id = "entries = _DeleteFiles._deleted_entries
+def with_old_id(self):
+    for entry in (found := entries(self)):
+        entry.snapshot_id = self._parent_snapshot_id
+    return found
+_DeleteFiles._deleted_entries = with_old_id";
+    for writer in [old_id, "_DeleteFiles._manifests = lambda self: []"] {
+        let lake = with_ids(lake_with_catalog());
+        lake.shell.ok(&copy_ids(CATALOG_TABLE, ""));
+        let line = format!("join {CATALOG_TABLE} s3://lake/ids --on id --into {CATALOG_TABLE}");
+        let join = held_at(&lake, Gate::Read, &format!("{line} --replace"));
+        let import = "from pyiceberg.table.update.snapshot import _DeleteFiles";
+        python(&lake, &format!("{import}\n{writer}\niceberg().delete('id < 9')"));
+        lake.release(ServerMode::Normal);
+        assert!(join.exits(1).stderr.contains("changed rows that this job would remove"));
+        python(&lake, "expect(iceberg().scan().to_arrow(), [])");
+    }
+}
+
+#[test]
 fn an_intent_is_not_applied_to_another_table_that_has_got_as_far() {
     let first_versions = [
         ("delta", "out/_delta_log/00000000000000000000.json"),

@@ -6,8 +6,10 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataFile, ManifestFile, ManifestStatus, Operation, PartitionSpec, Schema, Struct, Transform,
+    DataFile, ManifestFile, ManifestStatus, Operation, PartitionSpec, Schema, Snapshot, Struct,
+    Transform,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{REPLACES_TABLE, summary};
 use crate::iceberg::manifest::{self, ColumnTypes};
@@ -143,21 +145,52 @@ impl<'a> Replaced<'a> {
             if snapshot.summary().operation == Operation::Replace || is_superseded {
                 continue;
             }
-            let id = snapshot.snapshot_id();
-            let mut manifests = manifest::read_list(buckets, Some(snapshot)).await?;
-            manifests.retain(|it| it.added_snapshot_id == id);
-            let mut manifests =
-                pin!(manifest::read_in_parts(buckets, metadata, manifests, &columns));
-            while let Some((manifest, entries)) = manifests.try_next().await? {
-                let spec = metadata.spec(manifest.partition_spec_id)?;
-                let mut changes = entries.iter().filter(|it| {
-                    it.status != ManifestStatus::Existing && it.snapshot_id == Some(id)
-                });
-                if changes.any(|it| self.overlap(it.data_file(), spec) != Overlap::None) {
-                    return Ok(true);
-                }
+            if self.is_changed_by(snapshot, &columns, buckets, metadata).await? {
+                return Ok(true);
             }
         }
         Ok(true)
+    }
+
+    /// Writers do not all mark a removed file as the specification asks. Some leave it the id of the
+    /// snapshot that added it, and some just leave it out. So the snapshot is also compared with its parent.
+    async fn is_changed_by(
+        &self,
+        snapshot: &Snapshot,
+        columns: &ColumnTypes,
+        buckets: &Buckets,
+        metadata: &Metadata,
+    ) -> Result<bool> {
+        let parent = snapshot.parent_snapshot_id().and_then(|id| metadata.table.snapshot_by_id(id));
+        let mut dropped = manifest::read_list(buckets, parent.map(|it| &**it)).await?;
+        let mut written = manifest::read_list(buckets, Some(snapshot)).await?;
+        let paths = |list: &[ManifestFile]| {
+            HashSet::<String>::from_iter(list.iter().map(|it| it.manifest_path.clone()))
+        };
+        let (before, after) = (paths(&dropped), paths(&written));
+        dropped.retain(|it| !after.contains(&it.manifest_path));
+        written.retain(|it| match parent {
+            Some(_) => !before.contains(&it.manifest_path),
+            None => it.added_snapshot_id == snapshot.snapshot_id(),
+        });
+        let mut carried_over = HashSet::new();
+        for (manifests, is_written) in [(written, true), (dropped, false)] {
+            let mut manifests =
+                pin!(manifest::read_in_parts(buckets, metadata, manifests, columns));
+            while let Some((manifest, entries)) = manifests.try_next().await? {
+                let spec = metadata.spec(manifest.partition_spec_id)?;
+                for entry in entries {
+                    let file = xxh3_128(entry.file_path().as_bytes());
+                    if self.overlap(entry.data_file(), spec) == Overlap::None {
+                        continue;
+                    } else if is_written && entry.status == ManifestStatus::Existing {
+                        carried_over.insert(file);
+                    } else if is_written || (entry.is_alive() && !carried_over.contains(&file)) {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 }

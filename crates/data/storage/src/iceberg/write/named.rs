@@ -30,7 +30,8 @@ pub(crate) async fn named_files(
     for snapshot in Vec::from_iter(metadata.table.snapshots()) {
         let mut manifests = manifest::read_list(buckets, Some(snapshot)).await?;
         manifests.retain(|it| seen.insert(it.manifest_path.clone()));
-        let mut manifests = pin!(manifest::read_each(buckets, &metadata, manifests, &no_columns));
+        let mut manifests =
+            pin!(manifest::read_in_parts(buckets, &metadata, manifests, &no_columns));
         while let Some((_, entries)) = manifests.try_next().await? {
             let paths = entries.iter().map(|it| it.file_path());
             paths.filter(|it| it.contains(&folder)).for_each(|it| named.add(it));
