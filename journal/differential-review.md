@@ -22,3 +22,26 @@ These differences were left as they are:
 - With such a schema, the plugin reads a date as a `TIMESTAMP`, where Spark fails.
 - On an Iceberg table that is partitioned by a float, Spark's `f > 1` leaves out the partition of NaN. lazyjoin's own command keeps it, as DuckDB and Spark's own comparison do.
 - DuckDB reads the folders `k=12-01-02` and `k=0x10` as a date and a number. lazyjoin keeps them as text.
+
+## A second review, of Delta, Iceberg, Spark and Ray
+
+It read both adapters, the plugin's planner and writes, and the Ray package, and went where the first had not. Spark was 4.1, with Delta 4.4 and Iceberg 1.12.
+
+| What | Against | How much |
+|---|---|---|
+| Inputs: widened types, swapped names, checkpoints in parts, a restore, a clone, nested defaults, and 24 random histories with equality and position deletes | Spark | 83 joins |
+| The plugin's reads of those, and set operations | Spark without it | 116 queries |
+| The plugin's writes: constraints, constants, overwrites, merges, branches, caches and column metadata | the same | 63 sequences, and 110 queries of their tables |
+| Results in existing tables with deletes, row ids and column mapping, which Spark then pruned and changed | the same write by Spark | 103 queries |
+| A write to each format, with an executor, a worker or the coordinator killed | Spark without the plugin | 8 trials |
+| Ray datasets, read twice, and with 16 tasks killed part of the way through | the input | 7 reads |
+| `chaos delta`, for both formats, on new seeds | their libraries | 30 rounds |
+
+It found [a column of nulls and a missed constraint](bug-new-spark-physical-names.md) in the plugin, and [a needless refusal](bug-new-widened-partition-column.md). Reading found
+[a deletion that a replacement undid](bug-new-iceberg-unmarked-removal.md), and [an intent that reached another table](bug-new-an-intent-and-another-table.md).
+The first four rows were then run again, as 459 comparisons with new random histories, and showed no wrong value. Only the fix for the undone deletion came later. These differences remain:
+
+- With an equality delete by a member of a struct, Spark kept rows that matched, and dropped some whose struct is null. In both such histories, the delete files show that lazyjoin is right.
+- Iceberg's pruning loses rows with NaN or a zero of the other sign in files that Spark wrote, and did not in lazyjoin's.
+- An Iceberg table that has one data file twice is refused. Spark reads it twice, and the plugin gives such a join back.
+- The plugin's plain Parquet files lack the metadata of columns, such as comments.
