@@ -190,6 +190,11 @@ impl Copies {
         }
     }
 
+    /// The worker may have come back empty. If it has not, it says so when it is given the copy again.
+    pub(crate) fn forget_holder(&mut self, worker: WorkerId) {
+        self.wants.values_mut().for_each(|want| want.holders.retain(|&holder| holder != worker));
+    }
+
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {
         for &Arrival { id, fraction, .. } in &heartbeat.progress {
             self.progress(worker, id, fraction, now);

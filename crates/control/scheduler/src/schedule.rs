@@ -137,6 +137,7 @@ impl Schedule {
         join.senders.forget(worker);
         join.senders.end_replicas_on(worker, out);
         join.copies.forget(worker);
+        join.copies.forget_holder(worker);
         self.accepted.unconfirmed_holders.remove(&worker);
         // It may have come back in another rack, or on another machine.
         self.accepted.recheck();
