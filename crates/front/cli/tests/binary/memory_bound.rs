@@ -168,11 +168,20 @@ fn rows_of_8_mib_on_both_sides_are_written_to_partitions_within_memory() {
         "join {l} {l} --on k --suffixes _a,_b {into} --format delta --partition-by p_a"
     ));
     assert_within_memory(&cluster);
-    let found = "SELECT p_a::INT, p_b::INT, md5(v_a), md5(v_b) \
-        FROM read_parquet('out/**/*.parquet', hive_partitioning = true) ORDER BY ALL";
+    // The folder may still have the files of a task that lost a race.
+    let commit = std::fs::read_to_string(shell.path(&format!("out/_delta_log/{:020}.json", 0)));
+    let path = |line| {
+        let action: serde_json::Value = serde_json::from_str(line).unwrap();
+        action["add"]["path"].as_str().map(|it| format!("'out/{it}'"))
+    };
+    let files = Vec::from_iter(commit.as_deref().unwrap().lines().filter_map(path)).join(",");
+    let found = format!(
+        "SELECT p_a::INT, p_b::INT, md5(v_a), md5(v_b) \
+        FROM read_parquet([{files}], hive_partitioning = true) ORDER BY ALL"
+    );
     let wanted = "SELECT a.p::INT, b.p::INT, md5(a.v), md5(b.v) \
         FROM 'l/0.parquet' a, 'l/0.parquet' b ORDER BY ALL";
-    assert_eq!(shell.sql(found), shell.sql(wanted));
+    assert_eq!(shell.sql(&found), shell.sql(wanted));
 }
 
 #[test]
