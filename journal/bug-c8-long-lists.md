@@ -38,7 +38,7 @@ Only that case covers the memory of a join of many files, since it takes minutes
 - **Links.** The paths behind links are kept compressed, and are judged in groups that have all the names of their files (`rows/folders/linked.rs`). Of the folders that a search has seen, only hashes are kept.
 - **A glob** lists a level of S3, Azure or Google's store a page at a time.
 - **Scanned files.** Beyond some thousands, a split whose rows have been spilled is kept in 24 bytes and its encoded report (`worker/runs/served.rs`). With 200,000 files scanned by one worker of 16 MiB,
-  the heap fell from 69 to 26 MiB, and the peak of a build for tests from 98 to 61.
+  the heap fell from 69 to 26 MiB, and the peak of a build for tests from 98 to 61. With 450,000 they were 50 and 74.
 
 The new tests of a checkpoint, a manifest and links in `long_lists.rs` fail without this. The test of a glob and `splits_that_are_kept_cold_yield_the_same_blocks_and_reports` check only that the answers are right.
 The tests of Delta and Iceberg, with their trials against Spark, also passed in a build that was forced to replay every log in three slices, to read every checkpoint by pages, and to fetch manifests 1,500 bytes at a time.
