@@ -16,8 +16,8 @@ whether it showed that commit or not. And a worker that had restarted could not 
 ## The fix
 
 **Reads leave out what is unconfirmed.** No client hears of a decision until a `Witnessed` entry is logged, so until then the catalog without it is a true answer.
-Every replica notes what each unconfirmed commit or drop displaced (`catalog/src/unconfirmed.rs`). Once the witnesses are 3 s overdue, the leader answers `tables`, `job`, `jobs`, `export` and the workers' questions about readers from that,
-and accepts jobs on other tables. Only the outcomes of that job and of those that end after it stay unknown, and their clients exit with 3 and name the workers. `Witnessed` used to be left out if a later decision was already waiting, and now is not.
+Every replica notes what each unconfirmed commit or drop displaced (`catalog/src/unconfirmed.rs`). Once the witnesses are 3 s overdue, the leader answers `tables`, `job`, `jobs`, `export` and the workers' questions about readers from that.
+New jobs are not acknowledged: when they were, the audit found files of forgotten jobs left on the workers. Of the reads, only the outcomes of that job and of those that end after it stay unknown, and their clients exit with 3 and name the workers. `Witnessed` used to be left out if a later decision was already waiting, and now is not.
 The notes are in no snapshot, and a new era discards them, because it may have lost a `Witnessed`. Reads then wait as before, but an era begins only with enough witnesses present.
 
 **With fewer than two workers left for 3 s, nothing is decided without witnesses.** An attach, or a join into object storage, waits before its commit and fails with exit code 1 when its stall timeout ends. A drop is refused.
@@ -58,7 +58,7 @@ and no memory is left to tell. In a cluster of three to five, any two workers mu
 Two tests changed. One in `disks.rs` demanded that `tables` fail behind an unconfirmed commit. It now demands that of `job`, and that `tables` leave the table out. The test of a drop now asks again after `retire --force`, since a refused drop is not logged.
 
 The simulator used to take a table to change when its commit was logged. It now takes it to change when `Witnessed` is logged, and so rejects a reply that shows a version any earlier. While over three fifths of the witnesses are out of use,
-it accepts the failure of a join into object storage, and with fewer than two workers that of any job or drop. In seed 803017453 a load was never told that it could begin, and 403012122 had a worker that heard nothing. In 803010219 one of two machines was retiring, and the oracle now allows that such a machine takes no copy. All three pass.
+it accepts the failure of a join into object storage, and with fewer than two workers that of any job or drop. In seed 803017453 a load was never told that it could begin, which the oracle now accepts behind an unconfirmed commit, and 403012122 had a worker that heard nothing. In 803010219 one of two machines was retiring, and the oracle now allows that such a machine takes no copy. All three pass.
 
 ## What it cost
 

@@ -54,6 +54,13 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             uploaded.any(|id| !world.hosts.iter().any(|host| has(host, id)))
         }
         (Failure::Stuck { .. }, Work::Load { .. }) if history.abandoned.contains(&job.id) => true,
+        // Its client is not told to begin while an earlier commit lacks its witnesses.
+        (Failure::Stuck { .. }, Work::Load { .. })
+            if world.quorum.catalog.unwitnessed_decision().is_some()
+                && shortages::is_short_of_witnesses(world, Host::is_healthy) =>
+        {
+            true
+        }
         (Failure::Stuck { .. }, Work::Load { .. } | Work::Attach { .. }) => {
             shortages::lacks_something(world, job)
         }

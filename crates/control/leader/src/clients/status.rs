@@ -94,11 +94,12 @@ pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Cluste
     send_job(ticket, name, job_reply(name, jobs, cluster), cluster);
 }
 
-/// Answers a submission. Whether it was accepted depends on the tables that it names, so the answer
-/// waits for any change of those.
+/// Answers a submission. That waits for the witnesses, so that no client uploads files for a job that
+/// may be forgotten, unless the job is to fail for lack of workers and its tables are not changing.
 pub fn answer_submission(ticket: Ticket, reply: Reply, cluster: &mut Cluster) {
     let Ok(Response::Job(status)) = &reply else { return cluster.reply(ticket, reply) };
-    match cluster.visible().hides_a_table_of(&status.request) {
+    match cluster.lack_of_workers().is_none() || cluster.visible().hides_a_table_of(&status.request)
+    {
         true => cluster.reply(ticket, reply),
         false => send_job(ticket, &status.request.name.clone(), reply, cluster),
     }

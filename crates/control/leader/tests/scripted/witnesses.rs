@@ -209,7 +209,7 @@ fn behind_an_unconfirmed_commit_a_failure_is_told_only_if_too_few_workers_are_le
     }
     let load = request("third", Work::Load { digest: Default::default() });
     let reply = script.reply_without_witnesses(Request::Submit(load.into()));
-    assert!(matches!(reply, Some(Ok(Response::Job(_)))), "{reply:?}");
+    assert!(matches!(reply, Some(Err(Refusal::Unconfirmed(_)))), "{reply:?}");
     pass(&mut script, 61, 2);
     assert!(matches!(job(&mut script, "third"), Some(Err(Refusal::Unconfirmed(_)))));
     lose(&mut script, 1);
