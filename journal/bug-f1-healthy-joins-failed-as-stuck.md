@@ -41,7 +41,7 @@ The script `three-joins-share-short-scratch` had met its bound on time only beca
 Each transfer in a heartbeat carries a count of bytes, which changes the protocol. A join whose long piece of work is lost again and again, on workers that report no fault, fails up to three of those attempts later than before.
 The guarantees used to say that bytes which are sent again are never progress. With a stall timeout under a minute, work is moved sooner, and may be done twice for nothing.
 
-## Five more causes
+## Six more causes
 
 The first two were found by seeds that the review below left open.
 
@@ -52,6 +52,7 @@ The first two were found by seeds that the review below left open.
 | One holder of a file had a full disk, and the other was retiring. The split always went to whichever was listed first (506003862). | If no holder takes work, one that is only leaving comes before one that has just failed. | `retiring-holder-beside-a-full-disk` |
 | No peer could reach the last holder of a segment. Its copy went back and forth between two targets, and it takes three to give a copy up (707000638). | While a join stands still, two are enough, and the segment is joined again. | `last-holder-of-a-segment-is-unreachable` |
 | A writer in no rack needs two copies. The worker with the first retired and enrolled again, and still counted as its holder, so it was never given the copy (708000347). This lasted for any stall timeout. | A worker that begins a session stops counting as a holder of a segment that is not yet accepted. | `holder-of-a-first-copy-enrols-again` |
+| It waited for its turn at a table in object storage, behind a job that kept losing races to other writers. | Each new try of the job ahead restarts its timer. | None, but seed 410002058 is a test. |
 
 Each script fails without its fix. The cost is that such a holder's segments may be joined again for nothing. No attempt has yet been made to break these fixes.
 
@@ -91,15 +92,15 @@ The reworded guarantee lets lost work count four times, which F1 demands. It set
 | 1003004693 | The modelled worker reported no queue at the instant between two tasks, where the real one does. | It calls the real worker's function. |
 
 **Seeds that still fail.** The review ran over 160,000 fresh seeds of all seven families while it made these changes, so only the last of them ran on the final engine.
-The one broken promise of safety was that of seed 503003334 above. Six of the thirteen that failed [now pass](#five-more-causes), and these are left, with those that later runs found.
+The one broken promise of safety was that of seed 503003334 above. Nine of the thirteen that failed now pass, by [these fixes](#six-more-causes) and those of A7 and N4, and these are left, with those that later runs found.
 
 | Seeds | What happens |
 |---|---|
-| 403012122, 803010219, 803017453 | A job fails while it lacks witnesses, or while one of its two machines is retiring. They pass since [the work on N4](bug-n4-too-few-witnesses.md#the-tests). |
 | 803000648 | `--placement even` on a slow disk is in its seventh pass at the cap of 1,500 s. That is the open part of A8. |
 | 803002259, 803003547, 803007859 | A retirement that shares slow links with joins or repairs takes longer than its own bytes would need. In two, every copy must go to one worker behind a slow link, and in the third the copy shares a slow uplink with a shuffle. The oracle assumes that a retirement has its links to itself. |
-| 507003090, 807002473 | More retirements that are late beside a join, on slow links or disks. |
+| 507003090, 807002473, 810003611 | More retirements that are late beside a join, on slow links or disks. |
 | 807003096, 807003334 | A repair over a slow link takes longer than the 180 s that the oracle allows. In the first, the only source needs over 230 s for the file. |
 | 808000113 | Joins on a slow disk are still advancing at the cap of 1,500 s. |
 | 806004784, 1009001539 | A join whose workers have lasting faults goes on for longer than the oracle allows. The first is [A7](bug-a7-a-doomed-join-fails-late.md#what-is-still-open), and the second was not read. |
-| 509002289, 604001248, 704001765, 707000998, 709000981 | A client gets no answer, and most of these are loads that then fail. Those that were read had lost most of their witnesses. |
+| 709000981, 710004688 | A client is still waiting after 30 s, with no job running. In the first, every worker but a new one was lost. |
+| 810001158 | The oracle finds that a join with no lasting fault hangs, although it then has a segment accepted. It was not read further. |

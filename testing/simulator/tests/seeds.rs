@@ -72,3 +72,10 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
         assert_eq!((traced.counts, traced.simulated), (plain.counts, plain.simulated));
     }
 }
+
+/// The job ahead loses several races to other writers, which takes longer than one stall timeout.
+/// Scripts have no table in object storage, so this is kept as a seed.
+#[test]
+fn a_job_waits_its_turn_at_a_table_while_the_job_ahead_advances() {
+    assert_eq!(run(410_002_058, false).violation, None);
+}

@@ -35,6 +35,8 @@ pub(crate) struct Finishing {
     started_at: Duration,
     stall_timeout: Duration,
     pub timer: StallTimer,
+    /// The job that last had the turn at the table, and how many races it had lost.
+    ahead: Option<(JobId, u32)>,
     compacting: Compacting,
     inspection: HedgedRequest,
 }
@@ -78,6 +80,7 @@ impl Finishing {
             started_at: now,
             stall_timeout: request.stall_timeout,
             timer: StallTimer::new(job, request.stall_timeout, now),
+            ahead: None,
             compacting: Compacting::new(
                 job,
                 output.clone(),
@@ -93,6 +96,13 @@ impl Finishing {
         let (job, table) = (self.publication.write.job, &self.publication.write.table);
         if !self.is_current(cluster) {
             return;
+        }
+        // The job ahead advances with each try at a version, of which it has only so many.
+        let ahead = cluster.publish_turns.get(table).filter(|&&other| other != job);
+        let races = |&other| Some((other, cluster.catalog().jobs().writing(other)?.lost_races));
+        let ahead = ahead.and_then(races).filter(|_| self.compacting.is_done());
+        if ahead.is_some() && std::mem::replace(&mut self.ahead, ahead) != ahead {
+            self.timer.advance(cluster);
         }
         if self.timer.has_expired(cluster) {
             let obstacle = match self.compacting.is_done() {
