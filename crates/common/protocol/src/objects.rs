@@ -48,6 +48,17 @@ pub struct ForgottenWrite {
     pub folder: Url,
 }
 
+impl StorageRequest {
+    /// The table whose metadata this is the first request of its job to read.
+    pub fn table_opened(&self) -> Option<&Url> {
+        match self {
+            StorageRequest::List { folder, .. } => Some(folder),
+            StorageRequest::Prepare(write) => Some(&write.table),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StorageResponse {
     Listed(Listed),

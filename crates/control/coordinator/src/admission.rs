@@ -4,6 +4,9 @@
 //! One thread makes every decision, and a request about a table of a million files keeps it busy
 //! for a moment. So readers' requests reach it a few at a time, however many connections they open.
 
+use std::sync::Arc;
+
+use lazyjoin_leader::check_schemas;
 use lazyjoin_protocol::client::{Refusal, Reply, Request};
 use lazyjoin_protocol::sizes::encoded_bytes;
 use lazyjoin_wire::Role;
@@ -25,6 +28,7 @@ const REQUESTS_AT_ONCE: usize = 4;
 /// This applies to every role. Each dry run has workers read up to 96 files.
 /// The others wait here, where they cost the leader nothing.
 const DRY_RUNS_AT_ONCE: usize = 4;
+const SCHEMA_CHECKS_AT_ONCE: usize = 2;
 
 pub(crate) struct Admission {
     readers: RoleBudget,
@@ -34,6 +38,7 @@ pub(crate) struct Admission {
     readers_reply_bytes: Semaphore,
     requests: Semaphore,
     dry_runs: Semaphore,
+    schema_checks: Arc<Semaphore>,
 }
 
 struct RoleBudget {
@@ -54,6 +59,7 @@ impl Admission {
             readers_reply_bytes: Semaphore::new(READERS_REPLY_BYTES_MAX),
             requests: Semaphore::new(REQUESTS_AT_ONCE),
             dry_runs: Semaphore::new(DRY_RUNS_AT_ONCE),
+            schema_checks: Semaphore::new(SCHEMA_CHECKS_AT_ONCE).into(),
         }
     }
 
@@ -78,6 +84,20 @@ impl Admission {
         let bytes = (role == Role::Reader).then(|| encoded_bytes(reply)).and_then(charge);
         let memory = bytes.map(|bytes| self.readers_reply_bytes.try_acquire_many(bytes));
         memory.transpose().map_err(|_| Refusal::NotReady("it is busy with other readers".into()))
+    }
+
+    /// Returns the request if any schemas in it are sound. They are decoded on another thread.
+    pub async fn check_schemas(&self, request: Request) -> Result<Request, Refusal> {
+        if !matches!(request, Request::Loaded { .. } | Request::Listed { .. }) {
+            return Ok(request);
+        }
+        let turn = self.schema_checks.clone().acquire_owned().await;
+        let checked = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            check_schemas(&request).map(|()| request)
+        });
+        let checked = checked.await.map_err(|_| Refusal::NotLeader { leader: None })?;
+        checked.map_err(|failure| failure.abridged().into())
     }
 
     fn budget(&self, role: Role) -> &RoleBudget {

@@ -35,6 +35,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
             request => {
                 let is_dry_run = matches!(request, Request::Forecast(_));
                 let reply = async {
+                    let request = node.admission.check_schemas(request).await?;
                     let _turn = node.admission.turn(role, &request).await;
                     ask_leader(node, request, caller.clone()).await
                 };

@@ -49,6 +49,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Event, Order, RetainedWork};
 
+pub use crate::clients::limits::check_schemas;
 use crate::cluster::Cluster;
 pub use crate::leader::Leader;
 pub use crate::submit::{Analysis, Analyzed, Mode};

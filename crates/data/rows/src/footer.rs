@@ -70,6 +70,19 @@ pub(crate) fn parse(
     parse_with(&mut copier, statistics_of)
 }
 
+/// For a library that parses footers itself. Returns a copy of a Thrift `FileMetaData` that is safe to
+/// parse, and padded to the same length so that it can take the original's place.
+pub fn make_footer_safe(footer: &[u8]) -> Result<Vec<u8>> {
+    let mut copier = Copier::new(footer, crate::metadata_bytes_max());
+    copier.keeps_statistics = true;
+    parse_with(&mut copier, &[])?;
+    if copier.copy.len() > footer.len() {
+        return Err(corrupt("a bad footer"));
+    }
+    copier.copy.resize(footer.len(), 0);
+    Ok(copier.copy)
+}
+
 /// Parses a Thrift `FileMetaData`, and returns its row groups apart from the rest.
 pub(crate) fn parse_for_scan(input: impl BufRead) -> Result<(ParquetMetaData, Vec<RowGroup>)> {
     let mut copier = Copier::new(input, crate::indivisible_bytes_max());

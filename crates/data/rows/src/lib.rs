@@ -66,8 +66,11 @@ pub use folders::{
     FormatCheck, Glob, GlobMatch, PathError, PathFault, Roots, Search, open_real_file,
     open_real_folder, without_parent_steps,
 };
-pub use footer::{check_columns_fit, json_memory_bytes, parse_footer, parse_schema};
+pub use footer::{
+    check_columns_fit, json_memory_bytes, make_footer_safe, parse_footer, parse_schema,
+};
 pub use guard::{expects_panic, guarded};
+pub use input::page_sizes;
 pub use input::{
     Description, DiskFile, FileError, Origin, PageSpiller, Prefetched, Remote, cancellable,
     describe, describe_remote, describe_with, page_spiller_in_memory, stats_estimator,
@@ -83,9 +86,9 @@ pub use layout::{
 pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
 pub use output::is_result_file;
 pub use oversized::{
-    OversizedTurn, in_turn_if_oversized, indivisible_bytes_max, list_bytes_max, on_oversized_turn,
-    oversized_bytes_max, oversized_reserve, oversized_reserve_for, row_bytes_max,
-    set_oversized_bytes_max, set_oversized_reserve,
+    OversizedTurn, in_turn_if_oversized, indivisible_bytes_max, list_bytes_max, metadata_bytes_max,
+    on_oversized_turn, oversized_bytes_max, oversized_reserve, oversized_reserve_for,
+    row_bytes_max, set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays};
 pub use resolved::{AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax};

@@ -224,6 +224,11 @@ pub fn list_bytes_max() -> usize {
     LIST_BYTES_ALWAYS_ALLOWED + oversized_reserve()
 }
 
+/// The most that one indivisible part of a table's metadata may take once it is decoded.
+pub fn metadata_bytes_max() -> usize {
+    3 * list_bytes_max()
+}
+
 /// From now on, this process refuses any one thing that takes more than this in memory, whatever is
 /// set aside. The limit is never above 512 MiB.
 pub fn set_oversized_bytes_max(bytes_max: usize) {

@@ -1,7 +1,7 @@
 //! Turns Hive-style partition folders, such as `day=2027-01-01/`, into typed columns. Types are
 //! inferred by DuckDB's rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
@@ -44,17 +44,21 @@ pub fn add_partition_columns(
         return Ok((schema, partition_values));
     }
     let mut fields = schema::decode(&schema).map_err(|error| ([0, 0], error))?;
+    let mut first_with = HashMap::new();
+    for (file, own) in partition_values.iter().enumerate() {
+        for (name, _) in own.iter() {
+            first_with.entry(name.to_ascii_lowercase()).or_insert(file);
+        }
+    }
     // A column that only some files store would be null in the others, whatever their folders say.
     for field in fields.iter().filter(|it| it.evolution() != Evolution::None) {
-        let has_folder = |own: &PartitionValues| {
-            own.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name()))
-        };
-        if let Some(with) = partition_values.iter().position(has_folder) {
+        if let Some(&with) = first_with.get(&field.name().to_ascii_lowercase()) {
             let other = if with == 0 { paths.len() - 1 } else { 0 };
             return Err(([with, other], SchemaError::Missing { column: field.name().to_owned() }));
         }
     }
-    let is_stored = |name: &str| fields.iter().any(|it| it.name().eq_ignore_ascii_case(name));
+    let stored: HashSet<_> = fields.iter().map(|it| it.name().to_ascii_lowercase()).collect();
+    let is_stored = |name: &str| stored.contains(&name.to_ascii_lowercase());
     for (index, own) in partition_values.iter_mut().enumerate() {
         *own = own.iter().filter(|(name, _)| !is_stored(name)).collect();
         // DuckDB would take the outer folder's value, and other readers the inner one's.

@@ -57,6 +57,10 @@ impl Buckets {
         Buckets { known: Mutex::default(), environment: environment.into() }
     }
 
+    pub fn shared_folders(&self) -> &[PathBuf] {
+        &self.environment.shared
+    }
+
     /// The client for the bucket of `url`. The first call blocks while it reads the system's
     /// certificates.
     pub fn of(&self, url: &Url) -> Result<Bucket> {

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, stream};
 use lazyjoin_model::{Address, FileStats, InputState, Location, Schema, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
-use lazyjoin_rows::{cancellable, describe_with};
+use lazyjoin_rows::{cancellable, describe_with, merge_schema_into};
 
 use crate::compute::isolation::{Input, Work, try_isolated};
 use crate::compute::{Steps, file_fault, for_question, page_spiller, sample, size_estimate};
@@ -17,7 +17,7 @@ use crate::input::OpenFile;
 use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
 use crate::pool::Lane;
-use crate::reader::CheckedReader;
+use crate::reader::{CheckedReader, cancellation};
 use crate::store::Draft;
 use crate::waits::InputWatch;
 use crate::{objects, store};
@@ -193,11 +193,25 @@ async fn describe(
         .buffered(2 * node.budget.workspaces);
     while let Some((description, path)) = descriptions.next().await {
         let (stats, schema) = description.map_err(|fault| (path.clone(), fault))?;
-        let schema_index = lazyjoin_rows::merge_schema_into(&mut described.schemas, schema);
+        let schema_index = merge_schema(&mut described.schemas, schema).await;
+        let schema_index = schema_index.map_err(|fault| (path.clone(), fault))?;
         let file = DescribedFile { path: path.clone(), stats, schema_index };
         parts.add(|part| part.described.push(file)).await.map_err(|fault| (path, fault))?;
     }
     Ok(described)
+}
+
+/// Returns the index in `found` of a schema that covers this one. To merge wide schemas takes long, so
+/// it is kept off the threads that send heartbeats.
+pub async fn merge_schema(found: &mut Vec<Schema>, schema: Schema) -> Result<u32, Fault> {
+    if found.first().is_none_or(|first| *first == schema) {
+        return Ok(merge_schema_into(found, schema));
+    }
+    let mut taken = std::mem::take(found);
+    let merged = tokio::task::spawn_blocking(|| (merge_schema_into(&mut taken, schema), taken));
+    let index;
+    (index, *found) = merged.await.map_err(|_| cancellation())?;
+    Ok(index)
 }
 
 fn describe_file(

@@ -25,6 +25,7 @@ const SPEC_BYTES_MAX: usize = 1 << 20;
 /// For the whole of a request, whichever of its options is long.
 const JOB_BYTES_MAX: usize = 4 << 20;
 const LOADED_FILES_MAX: usize = 1 << 20;
+const DELETE_KEYS_MAX: usize = 256;
 const HOLDERS_MAX: usize = 16;
 /// For a table's rows and its sizes in bytes. It leaves the planner's arithmetic room in 64 bits.
 const TOTAL_MAX: u64 = 1 << 56;
@@ -35,9 +36,7 @@ pub(crate) fn check(request: &Request) -> Result<(), Failure> {
             check_job(job)?;
             at_most(encoded_bytes(job), JOB_BYTES_MAX, "bytes in a job's options")
         }
-        Request::Loaded { name, schema, files } => {
-            check_name(name).and_then(|()| check_upload(schema, files))
-        }
+        Request::Loaded { name, files, .. } => check_name(name).and_then(|()| check_upload(files)),
         Request::Listed { name, listed } => check_name(name).and_then(|()| check_listed(listed)),
         Request::Table(name)
         | Request::Drop { table: name, .. }
@@ -47,6 +46,27 @@ pub(crate) fn check(request: &Request) -> Result<(), Failure> {
         | Request::Cancel(name)
         | Request::Abandon(name)
         | Request::Overview(Some(name)) => check_name(name),
+        _ => Ok(()),
+    }
+}
+
+/// Checks the schemas that come with a client's files. Its sender chooses how long that takes, so the
+/// leader's driver calls this on another thread, before it passes the request in.
+pub fn check_schemas(request: &Request) -> Result<(), Failure> {
+    let check = |schema: &Schema| {
+        let columns = lazyjoin_rows::columns(schema);
+        columns.map(drop).map_err(|error| Failure::BadRequest(error.to_string()))
+    };
+    match request {
+        Request::Loaded { schema, .. } => check(schema),
+        Request::Listed { listed, .. } if let Some(it) = &listed.snapshot => {
+            at_most(it.delete_files.len(), DELETE_KEYS_MAX, "different keys of delete files")?;
+            it.delete_files
+                .iter()
+                .flat_map(|list| &list.key)
+                .chain([&it.schema])
+                .try_for_each(check)
+        }
         _ => Ok(()),
     }
 }
@@ -90,11 +110,10 @@ fn check_partition_fields(fields: &[PartitionField]) -> Result<(), Failure> {
 
 /// Checks the files of a load. Their holders confirm each file's size and checksum later, but
 /// everything else about them comes only from the client.
-fn check_upload(schema: &Schema, files: &[TableFile]) -> Result<(), Failure> {
+fn check_upload(files: &[TableFile]) -> Result<(), Failure> {
     if files.len() > LOADED_FILES_MAX {
         return Err(Failure::TooManyFiles(files.len()));
     }
-    lazyjoin_rows::columns(schema).map_err(|error| Failure::BadRequest(error.to_string()))?;
     for TableFile { stats, partition_values, deletes, holders, .. } in files {
         at_most(deletes.len(), 0, "lists of deleted rows in a loaded file")?;
         at_most(holders.len(), HOLDERS_MAX, "holders of one file")?;
@@ -120,14 +139,11 @@ fn check_listed(listed: &Listed) -> Result<(), Failure> {
         true => Ok(()),
         false => Err(Failure::BadRequest(format!("a list of files must {what}"))),
     };
-    let Some(Snapshot { schema, files, delete_files }) = &listed.snapshot else {
+    let Some(Snapshot { files, delete_files, .. }) = &listed.snapshot else {
         return require(false, "have a schema");
     };
     if files.len() > LOADED_FILES_MAX {
         return Err(Failure::TooManyFiles(files.len()));
-    }
-    for schema in delete_files.iter().flat_map(|list| &list.key).chain([schema]) {
-        lazyjoin_rows::columns(schema).map_err(|error| Failure::BadRequest(error.to_string()))?;
     }
     let urls = listed.objects.iter().map(|it| it.object.url.as_str());
     let is_sorted = files.is_sorted_by(|a, b| a.path < b.path);

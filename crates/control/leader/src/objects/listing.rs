@@ -34,8 +34,8 @@ pub(crate) struct Listing {
     lister: Option<HedgedRequest>,
     /// Whether the client is yet to send the list, in which case there is no `lister`.
     awaits_client: bool,
-    /// Whether the table is complete, and only its commit is left.
-    awaits_witnesses: bool,
+    /// Whether every file is known, and the table waits for its schemas to be unified or for witnesses.
+    is_concluding: bool,
     /// The objects that are yet to be described.
     batches: BTreeMap<usize, Batch>,
     files: Vec<TableFile>,
@@ -64,7 +64,7 @@ impl Listing {
             timer,
             lister,
             awaits_client,
-            awaits_witnesses: false,
+            is_concluding: false,
             batches,
             files,
             schemas,
@@ -75,7 +75,7 @@ impl Listing {
     }
 
     pub fn review(&mut self, cluster: &mut Cluster) {
-        if self.awaits_witnesses && cluster.catalog().jobs().running(self.job).is_some() {
+        if self.is_concluding && cluster.catalog().jobs().running(self.job).is_some() {
             return self.conclude(cluster);
         }
         if let Some(lister) = &mut self.lister {
@@ -174,8 +174,8 @@ impl Listing {
             let reason = "it has no Parquet objects; check the folder's name".into();
             return cluster.fail(self.job, Failure::BadObject { url: self.folder.clone(), reason });
         }
-        self.awaits_witnesses = self.timer.awaits_witnesses(cluster);
-        if self.awaits_witnesses {
+        self.is_concluding = !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster);
+        if self.is_concluding {
             return;
         }
         let files = std::mem::take(&mut self.files);

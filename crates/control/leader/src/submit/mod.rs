@@ -182,7 +182,8 @@ impl Submission {
                 Work::Join(join) if is_new(request, cluster) || self.mode == Mode::Forecast => {
                     self.planning.advance(&with_listings(join, request), cluster)
                 }
-                Work::Attach { .. } => {
+                // A reader may ask for a dry run, which must not have whole tables read.
+                Work::Attach { .. } if self.mode != Mode::Forecast => {
                     let verdict = relistings.advance(request, self.ticket, cluster);
                     let is_due = verdict.is_some() || now >= self.submitted_at + HOLD_TIME;
                     self.relisting = verdict.unwrap_or(Err(Refusal::Rereading));

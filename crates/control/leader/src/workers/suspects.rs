@@ -133,6 +133,7 @@ fn of_question(question: &Question) -> Option<Suspect> {
         Question::StorageRequest(StorageRequest::Describe(objects)) => {
             objects.first()?.object.url.as_str()
         }
+        Question::StorageRequest(request) => request.table_opened()?.as_str(),
         _ => return None,
     };
     Some(Suspect(xxh3_64(name.as_bytes())))

@@ -7,7 +7,9 @@ use lazyjoin_leader::{Input, Mode, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Event, Heartbeat, Question};
+use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
 
 use crate::script::{Script, ask, request, schema, schema_of, submit};
 
@@ -178,4 +180,92 @@ fn tens_of_thousands_of_names_are_resolved_in_linear_time() {
     spec.select = names.iter().map(|it| it.to_uppercase()).collect();
     let resolved = lazyjoin_rows::ResolvedJoin::new(&Sides { left: flat, right: nested }, &spec);
     assert_eq!(resolved.unwrap().columns_read(Side::Left).len(), 20_001);
+}
+
+#[test]
+fn many_large_schemas_are_unified_a_few_at_each_tick() {
+    let name = "c".repeat(100_000);
+    let schemas =
+        Vec::from_iter((0..8).map(|at| schema_of(&format!("optional int64 {name}{at};"))));
+    let (stats, paths) = (FileStats::default(), (0..8).map(|at| (at, format!("t/{at}"))));
+    let published = |script: &Script| {
+        script.commands().find_map(|command| match command {
+            Command::Publish { table, .. } => lazyjoin_rows::columns(&table.schema).ok(),
+            _ => None,
+        })
+    };
+
+    let mut on_disk = Script::with_two_workers();
+    let files =
+        paths.clone().map(|(schema_index, path)| DescribedFile { path, stats, schema_index });
+    let described =
+        Described { schemas: schemas.clone(), files: files.collect(), ..Default::default() };
+    attach(&mut on_disk, "t", Answer::Described(described));
+
+    let mut in_store = Script::with_two_workers();
+    let objects = paths.map(|(_, path)| listed_object(&path)).collect();
+    let footers = (0..8).map(|at| (stats, at)).collect();
+    in_store.feed([submit("t", Work::attach("s3://b/t"))]);
+    let lists = |it: &_| matches!(it, Question::StorageRequest(StorageRequest::List { .. }));
+    let describes = |it: &_| matches!(it, Question::StorageRequest(StorageRequest::Describe(_)));
+    in_store.answer_all(lists, Answer::Storage(StorageResponse::Listed(listed(objects, None))));
+    in_store
+        .answer_all(describes, Answer::Storage(StorageResponse::Described { schemas, footers }));
+
+    for mut script in [on_disk, in_store] {
+        assert!(published(&script).is_none());
+        (0..8).for_each(|_| script.feed([Input::Tick]));
+        let suffixes = published(&script).unwrap().into_iter().map(|it| it.0.replace('c', ""));
+        assert_eq!(String::from_iter(suffixes), "01234567");
+    }
+}
+
+fn listed_object(key: &str) -> ListedObject {
+    ListedObject { object: Object::immutable(Url::parse("s3://b").unwrap().join(key)), bytes: 100 }
+}
+
+fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {
+    Listed { objects, snapshot, unseen: None, version: None, origin: None }
+}
+
+#[test]
+fn a_short_list_cannot_give_a_file_billions_of_delete_files() {
+    let [data, deletes] = ["t/data", "t/deletes"].map(listed_object);
+    let file = SnapshotFile {
+        path: data.object.url.to_string(),
+        rows: Some(1),
+        partition_values: PartitionValues::of_path("key=1/data"),
+        deletes: vec![Deletes::Shared { list: 0, files: Span::new(0, 50_000) }; 50_000],
+    };
+    let files = vec![DeleteFile { object: deletes.object, bytes: 100 }; 50_000];
+    let delete_files = vec![DeleteFiles { key: None, files }];
+    let snapshot = Snapshot { schema: schema(), files: vec![file], delete_files };
+    let options = AttachOptions { is_listed_by_client: true, ..AttachOptions::default() };
+    let mut script = Script::with_two_workers();
+    script.feed([submit("t", Work::Attach { folder: "s3://b/t".into(), options })]);
+    let listed = listed(vec![data], Some(snapshot)).into();
+    script.feed([ask(Request::Listed { name: "t".into(), listed })]);
+    assert!(failure(&script).contains("too many delete files"));
+}
+
+/// A reader may send one, and could have had the workers read the whole table again and again.
+#[test]
+fn a_dry_run_of_an_attach_has_no_file_read() {
+    let mut script = Script::with_two_workers();
+    attach(&mut script, "t", one_file(schema()));
+    script.witness_and_confirm();
+    script.feed([ask(Request::Forecast(request("t", Work::attach("t")).into())), Input::Tick]);
+    assert_eq!(script.asked_of(|it| matches!(it, Question::List { .. })), None);
+    script.feed([submit("t", Work::attach("t")), Input::Tick]);
+    assert!(script.asked_of(|it| matches!(it, Question::List { .. })).is_some());
+}
+
+/// Each column that some file lacks was once looked for in the folders of every file, which took hours.
+#[test]
+fn the_folders_of_many_files_are_compared_with_many_columns_in_linear_time() {
+    let fields = String::from_iter((0..30_000).map(|it| format!("optional int64 c{it:05};")));
+    let evolved = lazyjoin_rows::unify(&schema(), &schema_of(&fields)).unwrap();
+    let paths = vec!["a=1/b=1/c=1/d=1/c99999=1/file"; 200_000];
+    let (_, values) = lazyjoin_rows::add_partition_columns(evolved, &paths).unwrap();
+    assert_eq!(values[0].iter().count(), 5);
 }

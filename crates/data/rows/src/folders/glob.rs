@@ -124,4 +124,9 @@ mod tests {
         assert_eq!((Glob::split("*/x"), Glob::split("t/x")), (Some(("", "*/x")), Option::None));
         assert!(Glob::parse("{a/b}").is_err());
     }
+
+    #[test]
+    fn a_glob_that_is_too_deep_to_compile_is_refused() {
+        assert!(Glob::parse(&format!("{}{}", "a{*,b".repeat(99), "}".repeat(99))).is_err());
+    }
 }

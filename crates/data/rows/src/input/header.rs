@@ -10,9 +10,8 @@
 //!                          6 repetition_levels_byte_length, 7 is_compressed
 //! ```
 
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, ErrorKind};
 
-use super::range_reader::RangeReader;
 use crate::bits::unzigzag;
 use crate::thrift::{self, wire};
 
@@ -49,7 +48,18 @@ pub enum PageKind {
 /// The integers and booleans of a struct, by field id.
 type Scalars = [Option<i64>; 9];
 
-pub fn read(input: &mut RangeReader) -> io::Result<Header> {
+/// The memory that each page of a column chunk claims. It stops at a header that is malformed, as
+/// a reader would.
+pub fn page_sizes(mut chunk: &[u8]) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let header = read(&mut chunk).ok()?;
+        chunk = chunk.get(header.compressed_bytes..).unwrap_or_default();
+        let values = if let PageKind::Dictionary { values } = header.page { values } else { 0 };
+        Some(header.uncompressed_bytes.max(header.compressed_bytes).max(values * size_of::<u64>()))
+    })
+}
+
+pub fn read(input: &mut impl BufRead) -> io::Result<Header> {
     let mut members = [Scalars::default(); 9];
     let top = read_struct(input, &mut members)?;
     let number = |field: Option<i64>| field.ok_or(io::Error::from(ErrorKind::InvalidData));
@@ -78,7 +88,7 @@ pub fn read(input: &mut RangeReader) -> io::Result<Header> {
 
 /// Returns a struct's scalar fields, and stores those of each nested struct in `members` under its
 /// field id.
-fn read_struct(input: &mut RangeReader, members: &mut [Scalars]) -> io::Result<Scalars> {
+fn read_struct(input: &mut impl BufRead, members: &mut [Scalars]) -> io::Result<Scalars> {
     let (mut scalars, mut id) = (Scalars::default(), 0);
     while let Some(kind) = thrift::field(input, &mut id)? {
         let value = match (kind, members.get_mut(id as usize)) {

@@ -63,6 +63,7 @@ pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read
 pub(crate) use deleted::DeletedRows;
 pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
 pub use disk_file::DiskFile;
+pub use header::page_sizes;
 use leaf::{Absent, LeafPlan};
 pub(crate) use limits::too_large;
 use limits::{check_row, check_size};

@@ -33,10 +33,14 @@ pub fn unify(ours: &Schema, theirs: &Schema) -> Result<Schema, SchemaError> {
     let (ours, theirs) = (decode(ours)?, decode(theirs)?);
     let [own_names, other_names] = [&ours, &theirs]
         .map(|fields| fields.iter().map(|it| (it.name(), it)).collect::<HashMap<_, _>>());
+    let [own_spellings, other_spellings] =
+        [&ours, &theirs].map(|fields| Spellings::of(fields.iter().map(Field::name)));
     let unify = |field: &Field| {
-        let Some(other) = other_names.get(field.name()) else { return added(field, &theirs) };
+        let Some(other) = other_names.get(field.name()) else {
+            return added(field, &other_spellings);
+        };
         if field.is_untyped() != other.is_untyped() {
-            return added(if field.is_untyped() { other } else { field }, &[]);
+            return added(if field.is_untyped() { other } else { field }, &Spellings::default());
         }
         field.unify(other).or_else(|| widened(field, other)).ok_or_else(|| {
             let (ours, mut theirs) = (field.type_text(), other.type_text());
@@ -47,7 +51,7 @@ pub fn unify(ours: &Schema, theirs: &Schema) -> Result<Schema, SchemaError> {
         })
     };
     let new = theirs.iter().filter(|field| !own_names.contains_key(field.name()));
-    let fields = ours.iter().map(unify).chain(new.map(|field| added(field, &ours)));
+    let fields = ours.iter().map(unify).chain(new.map(|field| added(field, &own_spellings)));
     let schema = encode(&fields.collect::<Result<Vec<_>, _>>()?);
     let schema = schema.map_err(|_| SchemaError::Malformed)?;
     // Each is within the limits on a schema, but their union may not be.
@@ -101,9 +105,9 @@ impl Field {
 }
 
 /// A column that the files with the columns `others` lack.
-fn added(field: &Field, others: &[Field]) -> Result<Field, SchemaError> {
-    if let Some(other) = others.iter().find(|it| differ_only_in_case(it.name(), field.name())) {
-        let (ours, theirs) = (field.name().to_owned(), other.name().to_owned());
+fn added(field: &Field, others: &Spellings) -> Result<Field, SchemaError> {
+    if let Some(other) = others.in_any_case(field.name()) {
+        let (ours, theirs) = (field.name().to_owned(), other.to_owned());
         return Err(SchemaError::CaseDiffers { ours, theirs });
     }
     let mut field = field.clone().null_padded();
@@ -172,17 +176,33 @@ fn merge(ours: &TypePtr, theirs: &TypePtr) -> Option<TypePtr> {
 }
 
 fn merge_members(ours: &[TypePtr], theirs: &[TypePtr]) -> Option<Vec<TypePtr>> {
-    let named = |all: &[TypePtr], name: &str| all.iter().find(|it| it.name() == name).cloned();
-    let member = |member: &TypePtr, others: &[TypePtr]| match named(others, member.name()) {
-        Some(other) => merge(member, &other),
-        None if others.iter().any(|it| differ_only_in_case(it.name(), member.name())) => None,
-        None => Some(node::relabel(member, member.name(), Repetition::OPTIONAL)),
+    let [own, other] = [ours, theirs].map(|members| {
+        let by_name: HashMap<_, _> = members.iter().rev().map(|it| (it.name(), it)).collect();
+        (by_name, Spellings::of(members.iter().map(|it| it.name())))
+    });
+    let member = |member: &TypePtr, (by_name, spellings): &(HashMap<&str, &TypePtr>, Spellings)| {
+        match by_name.get(member.name()) {
+            Some(other) => merge(member, other),
+            None if spellings.in_any_case(member.name()).is_some() => None,
+            None => Some(node::relabel(member, member.name(), Repetition::OPTIONAL)),
+        }
     };
-    let new = theirs.iter().filter(|it| named(ours, it.name()).is_none());
-    ours.iter().map(|it| member(it, theirs)).chain(new.map(|it| member(it, ours))).collect()
+    let new = theirs.iter().filter(|it| !own.0.contains_key(it.name()));
+    ours.iter().map(|it| member(it, &other)).chain(new.map(|it| member(it, &own))).collect()
 }
 
-/// Spark would take two such names for one column, and Arrow's readers for two.
-fn differ_only_in_case(a: &str, b: &str) -> bool {
-    a.eq_ignore_ascii_case(b)
+/// Names, by their lower case. Spark would take two that differ only in case for one column, and
+/// Arrow's readers for two.
+#[derive(Default)]
+struct Spellings<'a>(HashMap<String, &'a str>);
+
+impl<'a> Spellings<'a> {
+    fn of(names: impl DoubleEndedIterator<Item = &'a str>) -> Spellings<'a> {
+        Spellings(names.rev().map(|name| (name.to_ascii_lowercase(), name)).collect())
+    }
+
+    /// The first name that is this one but for its case.
+    fn in_any_case(&self, name: &str) -> Option<&'a str> {
+        self.0.get(&name.to_ascii_lowercase()).copied()
+    }
 }

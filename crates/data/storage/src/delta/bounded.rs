@@ -23,12 +23,13 @@ use delta_kernel::{
     FileSize, FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator,
     ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
-use lazyjoin_rows::list_bytes_max;
+use lazyjoin_rows::{list_bytes_max, metadata_bytes_max, page_sizes};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use url::Url;
 
+use super::guards::PAGES_TOO_LARGE;
 use super::log::BATCH_ACTIONS;
 
 /// What the kernel keeps for a file besides its name, in a hash table that has just doubled.
@@ -221,6 +222,14 @@ struct Rest {
     next: u64,
 }
 
+impl RemoteFile {
+    fn rest_from(&self, start: u64) -> Result<Rest, ParquetError> {
+        let fetched =
+            self.get_bytes(start, self.len().saturating_sub(start).min(HEADER_BYTES) as _)?;
+        Ok(Rest { file: self.clone(), next: start + fetched.len() as u64, fetched })
+    }
+}
+
 impl Length for RemoteFile {
     fn len(&self) -> u64 {
         self.file.size
@@ -230,10 +239,13 @@ impl Length for RemoteFile {
 impl ChunkReader for RemoteFile {
     type T = Rest;
 
+    /// The reader calls this at the header of each page.
     fn get_read(&self, start: u64) -> Result<Rest, ParquetError> {
-        let fetched =
-            self.get_bytes(start, self.len().saturating_sub(start).min(HEADER_BYTES) as _)?;
-        Ok(Rest { file: self.clone(), next: start + fetched.len() as u64, fetched })
+        let rest = self.rest_from(start)?;
+        if page_sizes(&rest.fetched).next().is_some_and(|bytes| bytes > metadata_bytes_max()) {
+            return Err(ParquetError::General(PAGES_TOO_LARGE.into()));
+        }
+        Ok(rest)
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
@@ -251,7 +263,7 @@ impl ChunkReader for RemoteFile {
 impl Read for Rest {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.fetched.is_empty() {
-            *self = self.file.get_read(self.next)?;
+            *self = self.file.rest_from(self.next)?;
         }
         (&mut self.fetched).reader().read(buffer)
     }

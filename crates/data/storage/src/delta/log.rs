@@ -16,7 +16,9 @@ use delta_kernel::scan::ScanMetadata;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::{Engine, FilteredEngineData, KernelError, SnapshotRef};
 use delta_kernel_default_engine::DefaultEngineBuilder;
-use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
+use delta_kernel_default_engine::executor::tokio::{
+    TokioBackgroundExecutor, TokioMultiThreadExecutor,
+};
 use lazyjoin_model::{StoreKind, TableIdentity, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::list_bytes_max;
@@ -25,6 +27,7 @@ use object_store::prefix::PrefixStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bounded::{self, BoundedEngine, Slice};
+use super::guards::Guarded;
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
 use crate::formats::without_links;
@@ -62,7 +65,7 @@ pub(super) fn write_checkpoint(bucket: &Bucket, table: &Url, version: u64) -> Re
     let engine = DefaultEngineBuilder::new(store)
         .with_buffer_size(OPEN_FILES_MAX)
         .with_batch_size(BATCH_ACTIONS)
-        .with_task_executor(Arc::new(executor));
+        .with_task_executor(Guarded::new(executor));
     let log = Log::open(Arc::new(engine.build()), url, Some(version))?;
     // The kernel holds all of a checkpoint while it writes it. The worker's join is over by now.
     let files = &log.snapshot.log_segment().listed;
@@ -105,7 +108,8 @@ impl Root {
         let fitting = NonZero::new(list_bytes_max() / BATCH_COPIES / action_bytes.max(1));
         let engine = DefaultEngineBuilder::new(self.store)
             .with_buffer_size(OPEN_FILES_MAX)
-            .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS));
+            .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS))
+            .with_task_executor(Guarded::new(TokioBackgroundExecutor::new()));
         Log::open(Arc::new(engine.build()), self.url, version)
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod columns;
 mod commit;
 mod definition;
 mod features;
+mod guards;
 mod history;
 mod input;
 mod log;

@@ -3,22 +3,32 @@
 //! To the kernel, an empty body or a gateway's `{"message": "down"}` is a commit that changes
 //! nothing. It would then show a table without that commit's files, or a job as not committed. The
 //! kernel lists every entry before it reads it, so a body of any other size is refused here.
+//!
+//! It is also where the [`guards`](super::guards) on a log are applied. The kernel asks for JSON whole,
+//! for the length of a checkpoint's footer and then for just that footer, and for column chunks by a list
+//! of ranges.
 
 use std::collections::HashMap;
 use std::fmt;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::future::ready;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions,
+    PutPayload, PutResult, Result, coalesce_ranges, collect_bytes,
 };
+use parquet::file::FOOTER_SIZE;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::fault::transient;
+use super::guards::{JsonGauge, PAGES_TOO_LARGE};
+use crate::fault::{refusal, transient};
 use crate::steps::StepCounter;
 
 #[derive(Debug)]
@@ -27,6 +37,8 @@ pub(super) struct VerifiedStore {
     /// The size of each JSON file that has been listed, by a hash of its path. The kernel holds more
     /// than that for each.
     sizes: Arc<Mutex<HashMap<u64, u64>>>,
+    /// The length of each footer whose length has been read, by the same hash.
+    footer_sizes: Mutex<HashMap<u64, u64>>,
     /// The kernel makes its requests on threads of its own.
     steps: StepCounter,
 }
@@ -35,7 +47,22 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
 impl VerifiedStore {
     pub fn new(store: Arc<dyn ObjectStore>) -> VerifiedStore {
-        VerifiedStore { store, sizes: Arc::default(), steps: StepCounter::current() }
+        let (sizes, footer_sizes) = Default::default();
+        VerifiedStore { store, sizes, footer_sizes, steps: StepCounter::current() }
+    }
+
+    async fn get_counting_steps(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let mut found = self.store.get_opts(location, options).await?;
+        if let GetResultPayload::Stream(pieces) = found.payload {
+            let steps = self.steps.clone();
+            found.payload =
+                GetResultPayload::Stream(pieces.inspect_ok(move |_| steps.step()).boxed());
+        }
+        Ok(found)
+    }
+
+    fn footer_sizes(&self) -> MutexGuard<'_, HashMap<u64, u64>> {
+        self.footer_sizes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn noting_sizes(&self, listing: Listing) -> Listing {
@@ -53,17 +80,56 @@ impl VerifiedStore {
 #[async_trait]
 impl ObjectStore for VerifiedStore {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let mut found = self.store.get_opts(location, options).await?;
-        if let GetResultPayload::Stream(pieces) = found.payload {
-            let steps = self.steps.clone();
-            found.payload =
-                GetResultPayload::Stream(pieces.inspect_ok(move |_| steps.step()).boxed());
+        let (is_whole, bytes_max) = (options.range.is_none(), lazyjoin_rows::metadata_bytes_max());
+        let mut found = self.get_counting_steps(location, options).await?;
+        if let GetResultPayload::Stream(mut pieces) = found.payload {
+            let name = location.clone();
+            let footer_end = found.meta.size.saturating_sub(FOOTER_SIZE as u64);
+            let footer_bytes = self.footer_sizes().get(&key(location)).copied().unwrap_or(0);
+            if is_whole {
+                let mut gauge = JsonGauge::default();
+                let check = move |piece: Bytes| {
+                    let verdict = gauge.add(&piece, bytes_max);
+                    ready(verdict.map(|()| piece).map_err(|why| unusable(&name, why)))
+                };
+                pieces = pieces.and_then(check).boxed();
+            } else if found.range == (footer_end..found.meta.size) {
+                let tail = collect_bytes(pieces, None).await?;
+                let length = tail.first_chunk().map_or(0, |&it| u32::from_le_bytes(it));
+                self.footer_sizes().insert(key(location), length.into());
+                pieces = stream::iter([Ok(tail)]).boxed();
+            } else if found.range == (footer_end.saturating_sub(footer_bytes)..footer_end) {
+                if footer_bytes > bytes_max as u64 {
+                    return Err(unusable(
+                        &name,
+                        "its footer needs more memory than --memory allows",
+                    ));
+                }
+                let footer = lazyjoin_rows::make_footer_safe(&collect_bytes(pieces, None).await?);
+                let footer = footer.map_err(|why| unusable(&name, why))?;
+                pieces = stream::iter([Ok(footer.into())]).boxed();
+            }
+            found.payload = GetResultPayload::Stream(pieces);
         }
         match self.sizes.lock().unwrap_or_else(PoisonError::into_inner).get(&key(location)) {
             Some(&size) if size != found.meta.size => {
                 Err(transient("a read of the Delta log was answered with something else"))
             }
             _ => Ok(found),
+        }
+    }
+
+    async fn get_ranges(&self, location: &Path, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let fetch = |range: Range<u64>| async {
+            let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+            self.get_counting_steps(location, options).await?.bytes().await
+        };
+        let chunks = coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await?;
+        let page_bytes: usize =
+            chunks.iter().map(|it| lazyjoin_rows::page_sizes(it).max().unwrap_or(0)).sum();
+        match page_bytes <= lazyjoin_rows::metadata_bytes_max() {
+            true => Ok(chunks),
+            false => Err(unusable(location, PAGES_TOO_LARGE)),
         }
     }
 
@@ -107,6 +173,11 @@ impl fmt::Display for VerifiedStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.store.fmt(f)
     }
+}
+
+fn unusable(location: &Path, why: impl fmt::Display) -> object_store::Error {
+    let name = location.filename().unwrap_or_default();
+    refusal(format!("`{name}` in its Delta log cannot be read: {why}"))
 }
 
 fn key(location: &Path) -> u64 {

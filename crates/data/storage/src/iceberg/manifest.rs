@@ -22,6 +22,7 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStoreExt};
 use tokio::runtime::Handle;
 
+use super::avro::{CheckedFile, Held, SYNC_MARKER_BYTES};
 use super::metadata::Metadata;
 use super::ranges::Range;
 use super::{parse, read, unreadable, unsupported, url};
@@ -34,7 +35,6 @@ const CONCURRENT_MANIFESTS_MAX: usize = 8;
 /// About what an entry takes in memory, and what the statistics of one column add.
 const ENTRY_BYTES: usize = 1024;
 const STATISTICS_BYTES: usize = 400;
-const SYNC_MARKER_BYTES: usize = 16;
 
 /// The types of the columns whose statistics are wanted, by their field ids.
 pub(super) type ColumnTypes = HashMap<i32, PrimitiveType>;
@@ -47,8 +47,12 @@ pub(super) async fn read_list(
     if snapshot.encryption_key_id().is_some() {
         return Err(unsupported("encryption"));
     }
-    let bytes = read(buckets, snapshot.manifest_list()).await?;
+    let location = snapshot.manifest_list().to_owned();
+    let bytes = read(buckets, &location).await?;
     parse(move || {
+        let bytes_max = lazyjoin_rows::metadata_bytes_max();
+        io::copy(&mut CheckedFile::new(&bytes[..], Held::AllRecords, bytes_max), &mut io::sink())
+            .map_err(|why| unreadable(format!("`{location}`: {why}")))?;
         // A list is as old as its snapshot, whatever the table's version is now. Version 3 reads all
         // but those of version 1 that lack counts, and such a list has no deletes to lose.
         let list = ManifestList::parse_with_version(&bytes, FormatVersion::V3).or_else(|error| {
@@ -110,6 +114,7 @@ fn open_each<'a>(
         parse(move || {
             file.hide_logical_types()?;
             let failure = file.failure.clone();
+            let file = CheckedFile::new(file, Held::OneRecord, lazyjoin_rows::list_bytes_max());
             let records = Reader::new(file).map_err(|why| decoder.fault(&failure, &why))?;
             let next_row_id = manifest.first_row_id.map(|it| it as i64);
             let (first, rest) =
@@ -135,7 +140,7 @@ struct Opened {
 /// The entries of a manifest that have yet to be decoded.
 struct Entries {
     decoder: Decoder,
-    records: Reader<'static, Source>,
+    records: Reader<'static, CheckedFile<Source>>,
     failure: Arc<OnceLock<Fault>>,
     next_row_id: Option<i64>,
     alive: u64,

@@ -33,14 +33,17 @@ fn too_large() -> Fault {
     unreadable("it needs more memory than --memory allows; expire some of its snapshots")
 }
 
+/// Parses JSON whose tree could take a hundred times the memory of its text.
+pub(super) fn parse_json(text: &[u8]) -> Result<Value> {
+    if lazyjoin_rows::json_memory_bytes(text) > 4 * lazyjoin_rows::list_bytes_max() {
+        return Err(too_large());
+    }
+    serde_json::from_slice(text).map_err(unreadable)
+}
+
 impl Metadata {
     pub fn of_file(bytes: &[u8], location: String) -> Result<Metadata> {
-        let text = Metadata::decompressed(bytes)?;
-        if lazyjoin_rows::json_memory_bytes(&text) > 4 * lazyjoin_rows::list_bytes_max() {
-            return Err(too_large());
-        }
-        let json = serde_json::from_slice(&text).map_err(unreadable)?;
-        drop(text);
+        let json = parse_json(&Metadata::decompressed(bytes)?)?;
         Metadata::of_json(json, location)
     }
 

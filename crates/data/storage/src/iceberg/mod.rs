@@ -12,6 +12,7 @@
 //! transforms. Every request goes through this crate's own [`Buckets`](crate::Buckets), so stores,
 //! credentials and errors are the same as for any other input.
 
+mod avro;
 mod columns;
 mod config;
 mod deletes;

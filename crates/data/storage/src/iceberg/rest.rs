@@ -86,7 +86,7 @@ impl RestCatalog {
 
     /// The fault for an answer that is not a success.
     pub fn refusal(&self, Response { status, body }: &Response) -> Fault {
-        let body: Value = serde_json::from_slice(body).unwrap_or_default();
+        let body = super::metadata::parse_json(body).unwrap_or_default();
         let said = [
             &body["error"]["message"],
             &body["error_description"],

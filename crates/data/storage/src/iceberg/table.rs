@@ -7,7 +7,7 @@ use lazyjoin_model::{ICEBERG_PREFIX, Url};
 use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
-use super::metadata::Metadata;
+use super::metadata::{Metadata, parse_json};
 use super::rest::RestCatalog;
 use super::{file_bytes_max, parse, unreadable};
 use crate::{Buckets, Result};
@@ -113,7 +113,7 @@ pub(super) async fn load_file(buckets: &Buckets, url: &Url) -> Result<Option<Met
 
 /// Parses a catalog's `LoadTableResult`.
 pub(super) fn parse_loaded(body: &[u8]) -> Result<Metadata> {
-    let mut loaded: Value = serde_json::from_slice(body).map_err(unreadable)?;
+    let mut loaded = parse_json(body)?;
     let location = loaded["metadata-location"].as_str().unwrap_or_default().to_owned();
     Metadata::of_json(loaded.get_mut("metadata").map(Value::take).unwrap_or_default(), location)
 }

@@ -25,7 +25,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures::FutureExt;
-use lazyjoin_model::Span;
+use lazyjoin_model::{Span, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan};
 use lazyjoin_rows::{
@@ -40,6 +40,7 @@ use super::scan::{SAMPLE_ROWS_MAX, SIZE_ESTIMATE_ROWS_MAX, content_of};
 use super::scan_file::{Unstored, file_fault, split_of};
 use crate::folder_pool::Threads;
 use crate::node::Node;
+use crate::objects::discard_listing;
 use crate::reader::cancellation;
 use crate::waits;
 
@@ -60,6 +61,8 @@ pub enum Work {
     Scan(Arc<JobDescriptor>, Span, Scan),
     /// Both of the reads that planning makes: the size estimate and the key sample.
     Sample(Sample),
+    /// Reads the metadata of a Delta or Iceberg table, with these `--shared` folders.
+    ListTable(Url, Vec<PathBuf>),
 }
 
 /// Where the file is.
@@ -68,6 +71,8 @@ pub enum Input<'a> {
     /// The chunk checksums are absent only for [`Work::Describe`], which computes them.
     Disk(&'a Path, Option<&'a ChunkSums>),
     Remote(&'a Rc<dyn Remote>),
+    /// The child makes its own requests to the store.
+    Table,
 }
 
 /// Everything that the child needs in order to repeat the worker's read.
@@ -138,6 +143,7 @@ pub fn try_isolated(
             (Some((real, sums.cloned().unwrap_or_default())), None)
         }
         Input::Remote(remote) => (None, Some(&**remote)),
+        Input::Table => (None, None),
     };
     // With a full disk the child has no scratch, and neither will the real read.
     let scratch = node.disk.create("isolated").ok();
@@ -267,7 +273,7 @@ pub fn read_isolated() -> io::Result<()> {
 }
 
 impl Trial {
-    fn run(&self, steps: &AtomicU64, calls: Calls) -> Option<()> {
+    fn run(&self, steps: &Arc<AtomicU64>, calls: Calls) -> Option<()> {
         let file = File::options().read(true).write(true).open(&self.scratch).ok().map(Arc::new);
         let scratch = Rc::new(Scratch { file, end: Cell::new(0), bytes_max: self.scratch_bytes });
         let remote: Rc<dyn Remote> =
@@ -287,6 +293,7 @@ impl Trial {
         let cancelled = &AtomicBool::new(false);
         let context = ExecContext { memory_bytes: self.memory_bytes, cancelled, steps };
         match (&self.work, origin) {
+            (Work::ListTable(table, shared), _) => discard_listing(table, shared, steps),
             (Work::Describe, Origin::Disk { file, .. }) => {
                 lazyjoin_rows::describe_with(file, &page_spiller).ok().map(drop)
             }

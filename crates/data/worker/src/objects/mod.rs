@@ -20,7 +20,7 @@ pub use self::delete_cache::DeleteCache;
 pub use self::deletes::resolve_deletes;
 pub use self::download::Download;
 pub use self::pieces::{Destination, upload_pieces};
-pub use self::storage_requests::run_storage_request;
+pub use self::storage_requests::{discard_listing, run_storage_request};
 use crate::budget::Budget;
 use crate::compute::Steps;
 use crate::node::Node;

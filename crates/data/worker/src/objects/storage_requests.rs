@@ -1,22 +1,25 @@
 //! Carries out a [`StorageRequest`] from the leader, with this worker's credentials.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use futures::{StreamExt, TryFutureExt, stream};
 use lazyjoin_model::{Origin, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
-use lazyjoin_storage::{Found, list_delta, list_iceberg};
+use lazyjoin_storage::{Buckets, Found, counting_steps, list_delta, list_iceberg};
 
 use super::compaction::compact;
 use super::{Download, bucket};
 use crate::compute::isolation::{Input, Work, try_isolated};
-use crate::compute::{file_fault, for_question};
+use crate::compute::{Steps, file_fault, for_question};
+use crate::folder_pool::Threads;
 use crate::node::Node;
 use crate::parts::Parts;
 use crate::pool::Lane;
+use crate::questions::merge_schema;
 use crate::waits::InputWatch;
 
 pub async fn run_storage_request(
@@ -26,6 +29,13 @@ pub async fn run_storage_request(
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Answer, Fault> {
+    if let Some(table) = request.table_opened().filter(|_| is_suspect) {
+        let work = Work::ListTable(table.clone(), node.objects.buckets.shared_folders().into());
+        let (shared, steps) = (node.clone(), watch.steps().clone());
+        let threads = Threads::from(node.objects.connect_threads.clone());
+        let trial = threads.run(move |it| try_isolated(&shared, Input::Table, work, it, &steps));
+        trial.await?;
+    }
     Ok(Answer::Storage(match request {
         StorageRequest::List { folder, filter, pinned } => {
             StorageResponse::Listed(list(node, &folder, filter, pinned, parts).await?)
@@ -88,7 +98,10 @@ async fn describe(
             Ok(description) => description,
             Err((url, fault)) => return Answer::Failed { file: Some(url.to_string()), fault },
         };
-        footers.push((stats, lazyjoin_rows::merge_schema_into(&mut schemas, schema)));
+        match merge_schema(&mut schemas, schema).await {
+            Ok(index) => footers.push((stats, index)),
+            Err(fault) => return Answer::Failed { file: None, fault },
+        }
     }
     Answer::Storage(StorageResponse::Described { schemas, footers })
 }
@@ -125,4 +138,20 @@ async fn list(
         Ok(())
     };
     try_join(listing, sending).await.map(|(listed, ())| listed)
+}
+
+/// Reads all the metadata of a suspect table, in the child process that tries it. Blocks.
+pub fn discard_listing(name: &Url, shared: &[PathBuf], steps: &Steps) -> Option<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).enable_all().build().ok()?;
+    let (mut found, mut files) = Found::channel();
+    let listing = async move {
+        let buckets = &Buckets::new(shared);
+        if list_iceberg(buckets, name, None, None, &mut found).await?.is_none() {
+            list_delta(buckets, &buckets.of(name)?, name, None, None, &mut found).await?;
+        }
+        Ok::<_, Fault>(())
+    };
+    let discarding = async { while files.recv().await.is_some() {} };
+    runtime.block_on(counting_steps(steps, join(listing, discarding))).0.ok()
 }

@@ -10,6 +10,7 @@ use lazyjoin_testbed::{Cluster, ClusterSpec, Outcome};
 use parquet::file::properties::WriterProperties;
 
 use crate::harness::{JOIN, Shell, spec, wait_until};
+use crate::hostile_tables::{CHECKPOINT, delta};
 use crate::samples::{self, numbers, texts};
 
 const FILE: &str = "scans/poison.parquet";
@@ -18,7 +19,7 @@ const FROM_S3: &str = "join s3://lake/scans/ s3://lake/parcels/ --on id --into o
 struct Poisoned {
     cluster: Cluster,
     shell: Shell,
-    _s3: S3,
+    s3: S3,
 }
 
 impl Poisoned {
@@ -39,7 +40,7 @@ impl Poisoned {
         for table in ["scans", "parcels"] {
             s3.put(&shell.path(table), table).unwrap();
         }
-        Poisoned { shell: shell.on(&cluster), cluster, _s3: s3 }
+        Poisoned { shell: shell.on(&cluster), cluster, s3 }
     }
 
     fn attach(&self, root: &str) {
@@ -105,6 +106,24 @@ fn an_object_that_triggers_the_oom_killer_fails_its_scan_and_its_listing() {
         poisoned.fails(line);
         assert_eq!(poisoned.restart_dead_workers(), 1, "{line}");
         poisoned.cluster.wait_until_up().unwrap();
+    }
+}
+
+#[test]
+fn the_log_of_a_table_that_is_read_or_written_does_not_kill_one_worker_after_another() {
+    let poisoned = Poisoned::start(0);
+    let Poisoned { cluster, shell, s3 } = &poisoned;
+    shell.load_samples();
+    poisoned.set("overflow");
+    let write = "join scans parcels --on id --append --into";
+    for (table, command) in [("read", "attach t"), ("written", write)] {
+        delta(&shell.path(table));
+        fs::copy(shell.path(FILE), shell.path(table).join(CHECKPOINT)).unwrap();
+        s3.put(&shell.path(table), table).unwrap();
+        shell.fails(&format!("{command} s3://lake/{table}"), 2, &[table, "kills the process"]);
+        // A request that is slow is also sent to a second worker, and much later to a third.
+        assert!((1..4).contains(&poisoned.restart_dead_workers()));
+        cluster.wait_until_up().unwrap();
     }
 }
 

@@ -30,10 +30,10 @@ use crate::harness::{Shell, cluster, wait_until};
 use crate::s3::Lake;
 use crate::samples::{self, numbers, texts};
 
-const ZSTD: i64 = 6;
+pub const ZSTD: i64 = 6;
 
 /// A file of these columns, with one uncompressed plain page for each.
-fn plain(columns: impl IntoIterator<Item = (String, ArrayRef)>) -> Vec<u8> {
+pub fn plain(columns: impl IntoIterator<Item = (String, ArrayRef)>) -> Vec<u8> {
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let properties = WriterProperties::builder().set_dictionary_enabled(false);
     let properties = properties.set_compression(Compression::UNCOMPRESSED).build();
@@ -66,7 +66,7 @@ pub fn nested(levels: usize) -> Forgery {
 }
 
 /// The `parquet` crate would read the schema, though its field claims to be a string.
-fn disguised() -> Forgery {
+pub fn disguised() -> Forgery {
     let mut file = nested(5000);
     *file.footer.field(2) = Thrift::Raw(BINARY, file.footer.field(2).to_bytes());
     file

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, FileStats, JobRequest, JoinSpec, JoinType, Location, Schema, Sides, TableFile,
+    Address, DeleteFiles, FileStats, JobRequest, JoinSpec, JoinType, Location, Schema, Sides,
+    TableFile,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::data::{DataRequest, Piece};
+use lazyjoin_protocol::objects::Listed;
+use lazyjoin_protocol::snapshot::Snapshot;
 use lazyjoin_testbed::Cluster;
 use lazyjoin_testbed::forge::Thrift;
 use lazyjoin_wire::{Connection, Purpose, Role, Security, WireError};
@@ -86,6 +89,11 @@ async fn a_load_with_a_deep_schema_or_absurd_file_sizes_is_refused() {
         let (name, schema) = (name.clone(), table.schema.clone());
         assert_refused(ask(client, Request::Loaded { name, schema, files: vec![file] }).await, why);
     }
+    let list = DeleteFiles { key: Some(table.schema.clone()), files: Vec::new() };
+    let snapshot = Snapshot { schema: table.schema, files: vec![], delete_files: vec![list; 1000] };
+    let (objects, unseen, version, origin) = Default::default();
+    let listed = Listed { objects, snapshot: Some(snapshot), unseen, version, origin }.into();
+    assert_refused(ask(client, Request::Listed { name, listed }).await, "different keys");
     assert_eq!(shell.tables(), ["parcels"]);
     cluster.ensure_none_ended().unwrap();
 }
@@ -118,8 +126,10 @@ async fn readers_cannot_take_the_connections_of_others() {
     lazyjoin_wire::raise_descriptor_limit();
     let (cluster, shell) = cluster(2);
     let (leader, mut held) = (leader_of(&cluster), Vec::new());
+    // The keys are loaded once, since each load reads their files and starts a thread to watch them.
+    let security = Security::load(cluster.keys_dir(), Role::Reader).unwrap();
     let admitted = async |_| {
-        let mut reader = connect(&cluster, &leader, Role::Reader).await;
+        let mut reader = security.connect(&leader, Purpose::Client).await.unwrap();
         ask(&mut reader, Request::Overview(Some("none".into()))).await.ok().map(|_| reader)
     };
     // A coordinator closes a connection that is idle for two minutes, and a busy machine can need
@@ -127,7 +137,9 @@ async fn readers_cannot_take_the_connections_of_others() {
     let still_open =
         async |mut reader: Connection| ask(&mut reader, Request::Init).await.ok().map(|_| reader);
     let mut used_at = std::time::Instant::now();
+    let deadline = used_at + Duration::from_secs(900);
     loop {
+        assert!(std::time::Instant::now() < deadline, "only {} stay open", held.len());
         let wanted = held.len() + 16;
         held.extend(join_all((0..16).map(&admitted)).await.into_iter().flatten());
         let is_full = held.len() < wanted;

@@ -36,6 +36,7 @@ mod hive;
 mod hosted;
 mod hostile_files;
 mod hostile_requests;
+mod hostile_tables;
 mod interruptions;
 mod job_ids;
 mod keys;

@@ -125,7 +125,7 @@ impl Attach {
     }
 
     fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Cluster) {
-        if self.timer.awaits_witnesses(cluster) {
+        if !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster) {
             return;
         }
         let files = std::mem::take(&mut self.files).into_values().collect();

@@ -2,16 +2,23 @@
 //! format has listed the files, its snapshot states both instead.
 
 use lazyjoin_model::{Deletes, Failure, JobId, PartitionValues, Schema, Table, TableFile};
-use lazyjoin_protocol::snapshot::Snapshot;
+use lazyjoin_protocol::sizes::encoded_bytes;
+use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
 
 /// A table is one entry of the quorum's log, which bounds it at about a million files.
 const LISTING_BYTES_MAX: usize = 128 << 20;
 const ENTRY_BYTES: usize = 64;
+/// Merging schemas of so many bytes takes the leader's thread a part of a second.
+const UNIFIED_BYTES_PER_TURN: usize = 1 << 20;
+/// The order to scan a file spells out each delete file that applies to it.
+const DELETE_FILES_BYTES_MAX: usize = 16 << 20;
 
 /// The distinct schemas among the files of one attach.
 #[derive(Default)]
 pub(crate) struct Schemas {
     variants: Vec<Variant>,
+    /// How many of the variants have been unified, in the order of their files, and the outcome.
+    unified: Option<(usize, Result<Schema, Failure>)>,
     /// If this is present, the files' own schemas do not matter.
     pub snapshot: Option<Snapshot>,
 }
@@ -26,10 +33,35 @@ impl Schemas {
     pub fn add(&mut self, schema: &Schema, file: &str) {
         if self.variants.iter().all(|known| known.schema != *schema) {
             self.variants.push(Variant { schema: schema.clone(), file: file.into() });
+            self.unified = None;
         }
     }
 
-    /// Makes a table of the files under `folder`. It fails unless their schemas can be unified.
+    /// Takes one turn at unifying the schemas, and returns whether that is done. All of it at once could
+    /// hold the leader for minutes, and the next leader too.
+    pub fn unify_some(&mut self) -> bool {
+        if self.unified.is_none() && self.snapshot.is_none() {
+            self.variants.sort_by(|a, b| a.file.cmp(&b.file));
+            self.unified = self.variants.first().map(|first| (1, Ok(first.schema.clone())));
+        }
+        let Some((done, outcome)) = &mut self.unified else { return true };
+        let mut bytes = 0;
+        while let (Ok(schema), Some(other)) = (&*outcome, self.variants.get(*done)) {
+            if bytes >= UNIFIED_BYTES_PER_TURN {
+                return false;
+            }
+            bytes += schema.0.len() + other.schema.0.len();
+            *outcome = lazyjoin_rows::unify(schema, &other.schema).map_err(|error| {
+                let files = [self.variants[0].file.clone(), other.file.clone()];
+                Failure::SchemasDisagree { files, reason: error.to_string() }
+            });
+            *done += 1;
+        }
+        true
+    }
+
+    /// Makes a table of the files under `folder`, once [`Schemas::unify_some`] is done. It fails unless
+    /// their schemas could be unified.
     pub fn table(
         &mut self,
         job: JobId,
@@ -55,19 +87,12 @@ impl Schemas {
             return Err(Failure::TooManyFiles(files.len()));
         }
         if let Some(snapshot) = &self.snapshot {
+            check_delete_files(snapshot)?;
             files.iter_mut().for_each(|file| apply(snapshot, file));
             let (schema, delete_files) = (snapshot.schema.clone(), snapshot.delete_files.clone());
             return Ok(Table { job, schema, files, delete_files, origin: None });
         }
-        self.variants.sort_by(|a, b| a.file.cmp(&b.file));
-        let (first, rest) =
-            self.variants.split_first().ok_or_else(|| Failure::NoFiles(folder.into()))?;
-        let schema = rest.iter().try_fold(first.schema.clone(), |schema, other| {
-            lazyjoin_rows::unify(&schema, &other.schema).map_err(|error| Failure::SchemasDisagree {
-                files: [first.file.clone(), other.file.clone()],
-                reason: error.to_string(),
-            })
-        })?;
+        let schema = self.unified.take().ok_or_else(|| Failure::NoFiles(folder.into()))?.1?;
         let paths: Vec<_> = files.iter().map(|file| file.location.to_string()).collect();
         let (below, by_glob): (Vec<_>, Vec<_>) = paths.iter().map(|it| below(folder, it)).unzip();
         // A worker takes a name such as `t[1]` for a glob only if it has no such folder.
@@ -86,6 +111,30 @@ impl Schemas {
         }
         Ok(Table::new(job, schema, files))
     }
+}
+
+/// A reference to delete files takes a few bytes, however many it stands for and however often it is
+/// repeated. The leader would run out of memory as it expanded them for a scan.
+fn check_delete_files(snapshot: &Snapshot) -> Result<(), Failure> {
+    let running_sums = Vec::from_iter(snapshot.delete_files.iter().map(|list| {
+        let sums = list.files.iter().scan(0, |sum, file| {
+            *sum += encoded_bytes(file) + ENTRY_BYTES;
+            Some(*sum)
+        });
+        Vec::from_iter([0].into_iter().chain(sums))
+    }));
+    let bytes = |deletes: &Deletes| match *deletes {
+        Deletes::Shared { list, files } => {
+            let sums = &running_sums[list as usize];
+            sums[files.end as usize] - sums[files.start as usize]
+        }
+        _ => 0,
+    };
+    let is_overloaded =
+        |it: &&SnapshotFile| it.deletes.iter().map(bytes).sum::<usize>() > DELETE_FILES_BYTES_MAX;
+    snapshot.files.iter().find(is_overloaded).map_or(Ok(()), |SnapshotFile { path, .. }| {
+        Err(Failure::BadRequest(format!("too many delete files apply to `{path}`; compact it")))
+    })
 }
 
 /// Gives a file the partition values and deletes that its table states.

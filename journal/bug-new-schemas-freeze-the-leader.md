@@ -1,0 +1,47 @@
+# Schemas and lists of files could freeze or kill every leader in turn
+
+An independent review of robustness found these, and the bugs in [tables' metadata](bug-new-metadata-kills-every-worker.md). They are siblings of C1 and C2.
+
+## How it showed
+
+An attach of one file of 40,000 columns and 6,400 tiny files, with a hundred different columns between them, stopped the leader. The job's progress stood still from its 46th second until the review
+gave up after 90, and a new leader would have begun the same work. The rest was found by reading:
+
+- A client's list could refer one data file to 50,000 delete files 50,000 times, in under 2 MB. The leader expands that for a scan, and the job outlives it.
+- The leader's thread decoded every schema in a client's list, of which there could be any number, and did so again each time that the list was sent.
+- Merging two schemas was quadratic in their columns, and so was comparing columns with the folders of each file. Workers merged schemas on the threads that send heartbeats.
+- A reader's dry run of an attach that had committed made the workers read that whole table, up to 64 times at once, and kept clients from repeating theirs.
+
+## The cause
+
+Each is work whose cost a user or a file chooses, on a node's main loop or with no bound.
+
+## The fix
+
+- The leader merges 1 MiB of an attach's schemas at each tick (`leader/jobs/attach/schemas.rs`), in the same order as before. Workers merge on another thread. Names are looked up in hash tables.
+- A table is refused if the delete files of one data file take over 16 MiB to name.
+- The coordinator checks a client's schemas on another thread, two requests at a time, and takes at most 256 keys of delete files.
+- A dry run never compares files.
+
+## The tests
+
+In `leader/tests/scripted/hostile.rs`: `many_large_schemas_are_unified_a_few_at_each_tick`, `a_short_list_cannot_give_a_file_billions_of_delete_files`, `a_dry_run_of_an_attach_has_no_file_read` and
+`the_folders_of_many_files_are_compared_with_many_columns_in_linear_time`. The last has no clock, so a relapse would show as a test that takes very long. The limit on keys is in
+`a_load_with_a_deep_schema_or_absurd_file_sizes_is_refused`.
+
+## What it cost
+
+An attach whose files have many different schemas takes one more tick for each MiB that is merged. No format or message changed.
+
+## What else the review tried
+
+None of these stopped a node: 230 checkpoints with random damage; 21 malformed partition values, as folders and as four Delta types; absurd sizes and row counts in a Delta log; absurd Iceberg
+transforms and types; about 60 client's lists with forged deletion vectors, delete files, keys and URLs; and named pipes in a Delta log. The `--http` port, the data port and the
+opening of files under `--input` were only read, and showed no fault.
+
+Only read, and not changed: a coordinator charges a request by its encoded size, and a list of empty strings takes 24 times that once decoded. That is bounded, at about 1.5 GB for all readers and 6 GB for all clients.
+And each of up to 64 attaches takes its own turn at merging in one tick.
+
+## The attempt to break it
+
+Not yet made.
