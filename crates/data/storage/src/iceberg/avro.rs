@@ -95,7 +95,8 @@ impl<R: Read> CheckedFile<R> {
         };
         let (block, _marker) = (self.fetch_bytes()?, self.fetch(SYNC_MARKER_BYTES)?);
         let (schema, codec) = self.header.as_ref().expect("the header comes first");
-        let block = inflate(&self.part.get_ref()[block], codec, self.bytes_max)?;
+        let block_bytes_max = self.bytes_max.min(lazyjoin_rows::list_bytes_max());
+        let block = inflate(&self.part.get_ref()[block], codec, block_bytes_max)?;
         let resolved = ResolvedSchema::try_from(schema).map_err(|_| MALFORMED)?;
         let mut walk = Walk {
             rest: &block,
@@ -175,7 +176,6 @@ fn parse_schema(text: &[u8], bytes_max: usize) -> Checked<Schema> {
     json.and_then(|json| Schema::parse(&json).ok()).ok_or(MALFORMED)
 }
 
-/// The result is longer than `bytes_max` if the block is, but not whole.
 fn inflate<'a>(block: &'a [u8], codec: &[u8], bytes_max: usize) -> Checked<Cow<'a, [u8]>> {
     let read = |reader: &mut dyn Read| {
         let mut inflated = Vec::new();
@@ -194,7 +194,8 @@ fn inflate<'a>(block: &'a [u8], codec: &[u8], bytes_max: usize) -> Checked<Cow<'
         }
         _ => return Err("its compression is not supported"),
     };
-    inflated.map(Cow::from).ok_or(MALFORMED)
+    let inflated = inflated.ok_or(MALFORMED)?;
+    if inflated.len() <= bytes_max { Ok(inflated.into()) } else { Err(TOO_LARGE) }
 }
 
 /// Passes over the values of a block, and adds up what they would take once decoded.
