@@ -192,7 +192,10 @@ fn a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker() {
     zeros.write_all(&vec![0; 1 << 20]).unwrap();
     let mut file = checkpoint();
     file.pages[0].set_body(zeros.finish().unwrap().repeat(150), 100);
-    file.chunks().take(1).for_each(|chunk| *chunk.field(4) = Thrift::I32(GZIP));
+    let chunk_bytes = file.pages[0].body.len() as i64 + 64;
+    let chunk = file.chunks().next().unwrap();
+    *chunk.field(4) = Thrift::I32(GZIP);
+    *chunk.field(7) = Thrift::I64(chunk_bytes);
     let cases = vec![(CHECKPOINT, file.into_bytes(), "Delta log")];
     known_issue("C7", "at its peak", || assert_each_is_refused(delta, cases));
 }
