@@ -33,7 +33,8 @@ The kernel also decodes on threads of its own, where a panic ends the process. A
 
 ## What is still open
 
-The kernel's Parquet reader inflates a gzip page to its end, whatever size the page states. By reading, it also expands a run-length encoded list of any length. So a forged checkpoint can still take a worker past its memory.
+The kernel's Parquet reader inflates a gzip page to its end, whatever size the page states, and expands a list of any length that repeats one long value. Such checkpoints took a worker of 16 MiB to 194 and to 627 MiB.
+Larger ones could kill it, after which the table is a suspect.
 To bound that, checkpoints would have to go through our own reader. `a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker` is expected to fail.
 
 Only read: a log that turns fatal while a join into its table runs is not tried in a child process before the commit. And eight manifests are open at once, each with its own limit.

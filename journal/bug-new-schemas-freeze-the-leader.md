@@ -4,8 +4,8 @@ An independent review of robustness found these, and the bugs in [tables' metada
 
 ## How it showed
 
-An attach of one file of 40,000 columns and 6,400 tiny files, with a hundred different columns between them, stopped the leader. The job's progress stood still from its 46th second until the review
-gave up after 90, and a new leader would have begun the same work. The rest was found by reading:
+An attach of one file of 40,000 columns and 6,400 tiny files, with a hundred different columns between them, stopped the leader. The client's progress lines ended at 46 s, `tables` once took 14 s, and the review
+gave up after 90 s. A new leader would have begun the same work. After the fix, that attach committed in 91 s on a busy machine, and `tables` never took more than 1 s. The rest was found by reading:
 
 - A client's list could refer one data file to 50,000 delete files 50,000 times, in under 2 MB. The leader expands that for a scan, and the job outlives it.
 - The leader's thread decoded every schema in a client's list, of which there could be any number, and did so again each time that the list was sent.
