@@ -104,3 +104,13 @@ The one broken promise of safety was that of seed 503003334 above. Nine of the t
 | 806004784, 1009001539 | A join whose workers have lasting faults goes on for longer than the oracle allows. The first is [A7](bug-a7-a-doomed-join-fails-late.md#what-is-still-open), and the second was not read. |
 | 709000981, 710004688 | A client is still waiting after 30 s, with no job running. In the first, every worker but a new one was lost. |
 | 810001158 | The oracle finds that a join with no lasting fault hangs, although it then has a segment accepted. It was not read further. |
+| 511001339 | Manifests are sent again and again to a worker whose disk hangs, and pile up there. |
+
+After the last of these fixes, 98,000 fresh seeds ran in a release build: 14,000 of each family, from 12,000,000 past its first seed. None broke a promise of safety, and these 14 failed.
+They were not read. All but 512003705 and 812008696 also fail without these fixes.
+
+| Seeds | What the oracle says |
+|---|---|
+| 12001960, 512003705, 712007560, 1012011894, 412010006 | A join with a stall timeout under 20 s fails though it has enough workers. The last waited for its turn at a table. |
+| 812002219, 812002457, 812008696 | A retirement is late. |
+| 812004982, 812005756, 812009913, 812010422, 812012719, 812013517 | Jobs take too long, where disks or uplinks set the pace. |

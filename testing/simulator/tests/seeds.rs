@@ -79,3 +79,11 @@ fn a_seed_replays_exactly_and_tracing_changes_nothing() {
 fn a_job_waits_its_turn_at_a_table_while_the_job_ahead_advances() {
     assert_eq!(run(410_002_058, false).violation, None);
 }
+
+#[test]
+fn a_join_with_a_short_stall_timeout_is_not_failed_for_one_worker_that_delivers_no_data() {
+    lazyjoin_testbed::known_issue("F1", "no progress for", || {
+        let violation = run(12_001_960, false).violation;
+        assert!(violation.is_none(), "{violation:?}");
+    });
+}
