@@ -57,7 +57,7 @@ fn messages_change_only_with_the_protocol_version() {
     }
     assert_eq!(
         (PROTOCOL_VERSION, shapes.digest()),
-        (9, 13_596_540_159_138_113_141),
+        (10, 13_848_227_969_552_121_914),
         "raise the version if a message has changed, and then pin both here"
     );
 }
