@@ -56,7 +56,25 @@ Traces of the slowest projections then showed four separate waits.
 
 ## Where it stands
 
-It has yet to be measured with all four changes.
+Release builds of `659d62f` and `5144971` alternated on an idle machine with 32 cores, with the disks in memory and up to four clusters side by side. Results were not compared with DuckDB's.
+Times are over the same seed's calm run, as median and worst, with the number of runs that passed 1.5.
+
+| Night | Runs | Calm, s: before, after | Before | After |
+|---|--:|--:|--:|--:|
+| 6 MB each at 8 Mbit/s, `slow-in` | 9 | 2.7, 2.9 | 1.74, 2.15 (8) | 1.25, **1.66** (1) |
+| The same, `late` | 9 | | 1.51, 1.97 (5) | 1.27, **1.99** (2) |
+| 12 MB each at 4 Mbit/s, `slow-in` | 3 | 9.3, 8.8 | 1.20, 1.28 | 1.15, 1.24 |
+| The same, `late` | 3 | | 1.11, 1.29 | 1.10, 1.15 |
+| 30 MB each at 16 Mbit/s, `late` | 3 | 22.3, 23.6 | 1.06, 1.07 | 1.00, 1.02 |
+| 40 workers with 2 MB each at 2 Mbit/s, `slow-in` | 6 | 18.1, 18.5 | 1.09, 1.13 | 1.07, 1.14 |
+| The same, `late` | 6 | | 1.50, 2.35 (3) | 1.48, **2.37** (3) |
+
+An earlier comparison, before races were added and the rule for single flows was narrowed, had 2 of 18 short runs past the bound, against 16 of 18 for `659d62f`.
+
+**The night with 40 workers is no better.** Its links slow both ways. Seeds 1 and 4 were traced, and in each a file had both copies on the two slow workers.
+In seed 1 that file has 182 kB, which needs 7.3 s on one link of 25 kB/s, where the bound leaves 9 s. The verdict took about 4 s more, and the slow links stayed full for about 17 s after it.
+We infer that they were still sending what had been queued before. So the file explains a part of the time, and not all of it. Seed 2 was not traced.
+The nights with 400 workers and with one shared disk were not run again.
 
 ## The tests
 
@@ -73,7 +91,8 @@ These are in the simulator's `models.rs`. They run the real leader on a virtual 
 
 ## What it cost
 
-A verdict in the first seconds of a join rests on half as many heartbeats. No format or message changed.
+A verdict in the first seconds of a join rests on half as many heartbeats. Calm joins of 3 s made 4 moves in place of 1, and took 0.2 s longer.
+Calm joins of 22 s took 6% longer in the comparison above, and the same time in the earlier one, when the machine's host was quieter. No format or message changed.
 
 Our first rule for single flows did not ask what the path allowed. `a_join_spares_the_uplinks_only_where_they_are_scarce_and_that_pays` then failed, and passed again once it did.
 
