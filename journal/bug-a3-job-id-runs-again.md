@@ -29,7 +29,7 @@ restores anything. A list of earlier ids in each manifest was not chosen, since 
 ## What it cost
 
 Each chosen id takes about 20 bytes of every snapshot for good. A request has a new field, which older manifests lack and need not have.
-The details of jobs with no table are now also dropped when their requests exceed 8 MiB together.
+The details of jobs with no table are now also dropped when their requests exceed 8 MiB together. That [was a bug](bug-new-long-requests-end-repeats-early.md).
 A drop or a replacement syncs one more folder on each worker, and the protocol and the snapshot have changed. Like a drop, a spent name is known only to the
 workers that witnessed it, and each keeps the latest 20,000.
 

@@ -10,13 +10,16 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::abridged::abridged;
 use crate::forgotten::{Forgotten, as_try, state_of};
 use crate::{Denial, Writing};
 
 const RUNNING_MAX: usize = 64;
-/// A job's details are kept until this many later jobs have ended, or until their requests take this
-/// many bytes, and beyond that for as long as its table exists.
+/// A job's details are kept until this many later jobs have ended, and beyond that for as long as its
+/// table exists.
 const ENDED_MAX: usize = 10_000;
+/// While their requests take more than this, each that ceases to be among the latest [`DETAILED_MAX`]
+/// is [`abridged`].
 const ENDED_BYTES_MAX: usize = 8 << 20;
 /// Each worker's share is most of a summary's size, so only this many summaries keep them.
 const DETAILED_MAX: usize = 50;
@@ -75,6 +78,16 @@ impl Job {
         input_digests: Option<Sides<Checksum>>,
     ) -> Job {
         Job { id, request, redundancy, join: None, input_digests, handovers: 0, past: Past::Known }
+    }
+
+    /// Whether the request has this job's arguments.
+    pub fn is_repeated_by(&self, request: &JobRequest) -> bool {
+        let known = &self.request;
+        let is_same = |it: &JobRequest| {
+            (&known.into, &known.work, known.copies_across, &known.write)
+                == (&it.into, &it.work, it.copies_across, &it.write)
+        };
+        is_same(request) || is_same(&abridged(request))
     }
 }
 
@@ -272,26 +285,31 @@ impl Jobs {
     }
 
     fn remember(&mut self, job: Job, outcome: Outcome) {
-        self.ended_bytes += request_bytes(&job);
+        self.ended_bytes += request_bytes(&job.request);
         self.ended_order.push_back(job.request.name.clone());
         self.ended.insert(job.request.name.clone(), Ended { job, outcome });
 
-        if let Some(name) = self.ended_order.iter().nth_back(DETAILED_MAX)
-            && let Some(Ended { outcome: Outcome::Committed(summary), .. }) =
-                self.ended.get_mut(name)
-        {
+        let Some(name) = self.ended_order.iter().nth_back(DETAILED_MAX) else { return };
+        let Ended { job, outcome } = self.ended.get_mut(name).expect("it has ended");
+        if let Outcome::Committed(summary) = outcome {
             summary.workers = Vec::new();
+        }
+        if self.ended_bytes > ENDED_BYTES_MAX {
+            // One that a manifest brought back abridged gets no shorter, so it keeps its digest.
+            let short = abridged(&job.request);
+            let saved = request_bytes(&job.request).saturating_sub(request_bytes(&short));
+            if saved > 0 {
+                (job.request, self.ended_bytes) = (short, self.ended_bytes - saved);
+            }
         }
     }
 
-    /// Forgets the details of the jobs beyond the limits, unless they made a table that `exists`.
+    /// Forgets the details of the jobs beyond the limit, unless they made a table that `exists`.
     pub(crate) fn forget_old(&mut self, exists: impl Fn(JobId) -> bool) {
-        while self.ended_order.len() > ENDED_MAX
-            || self.ended_bytes > ENDED_BYTES_MAX && self.ended_order.len() > DETAILED_MAX
-        {
+        while self.ended_order.len() > ENDED_MAX {
             let name = self.ended_order.pop_front().expect("there are too many");
             let job = &self.ended[&name].job;
-            self.ended_bytes -= request_bytes(job);
+            self.ended_bytes -= request_bytes(&job.request);
             self.with_tables.push((name, job.id));
         }
         for (name, _) in self.with_tables.extract_if(.., |(_, job)| !exists(*job)) {
@@ -301,6 +319,6 @@ impl Jobs {
     }
 }
 
-fn request_bytes(job: &Job) -> usize {
-    postcard::experimental::serialized_size(&job.request).expect("it is plain data")
+fn request_bytes(request: &JobRequest) -> usize {
+    postcard::experimental::serialized_size(request).expect("it is plain data")
 }

@@ -5,6 +5,7 @@
 //! commit and a cancel race, or two jobs into one table, the one that is logged first wins. Tasks
 //! and rates are not here: a new leader learns them from the workers.
 
+mod abridged;
 mod command;
 mod forgotten;
 mod intents;

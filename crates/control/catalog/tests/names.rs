@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command, Denial};
-use lazyjoin_model::{Failure, ForgottenState, JobId, JobRequest, Redundancy, Schema, Table, Work};
+use lazyjoin_model::*;
 
 #[derive(Default)]
 struct Jobs(Catalog);
 
 impl Jobs {
     fn start(&mut self, request: JobRequest) -> Result<JobId, Denial> {
-        let (job, redundancy) = (JobId(self.0.sequence()), Redundancy::TwoMachines);
+        // All ids take the same number of bytes, as random ones do.
+        let (job, redundancy) = (JobId(1 << 63 | self.0.sequence()), Redundancy::TwoMachines);
         let request = Box::new(JobRequest { replace: true, ..request });
         self.0.apply(Command::Submit { job, request, redundancy, plan: None }).map(|()| job)
     }
@@ -29,7 +30,8 @@ impl Jobs {
     fn pass(&mut self, count: usize, bytes: usize) {
         for _ in 0..count {
             let name = format!("20270101-{:012x}", self.0.sequence());
-            let work = Work::attach("x".repeat(bytes));
+            let options = AttachOptions { filter: Some("x".repeat(bytes)), ..Default::default() };
+            let work = Work::Attach { folder: "t".into(), options };
             self.commit(JobRequest { is_name_generated: true, work, ..request(&name, "t") });
         }
     }
@@ -83,8 +85,37 @@ fn the_next_try_at_a_task_is_never_one_that_would_repeat_it() {
 fn the_catalog_does_not_grow_with_jobs_whose_names_nobody_chose() {
     let mut jobs = Jobs::default();
     let bytes = |jobs: &Jobs| postcard::to_stdvec(jobs.0.jobs()).unwrap().len();
-    jobs.pass(200, 120_000);
+    jobs.pass(10_200, 120_000);
     let early = bytes(&jobs);
     jobs.pass(400, 120_000);
     assert!(bytes(&jobs) <= early + 100 && early < 10 << 20);
+}
+
+#[test]
+fn a_repeat_is_recognized_for_10_000_jobs_however_long_their_requests_are() {
+    let join = |last: char, column: &str| {
+        let mut spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Left);
+        spec.predicates.left = Some(format!("{}{last}", "x".repeat(120_000)));
+        spec.select = vec![column.into()];
+        let tables = Sides::from_fn(|_| "t".into());
+        let work = Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy });
+        JobRequest { work, ..request("long", "s3://lake/out") }
+    };
+    let mut jobs = Jobs::default();
+    jobs.pass(100, 120_000);
+    jobs.fail(join('a', "key"));
+    jobs.pass(100, 120_000);
+    jobs.0 = postcard::from_bytes(&postcard::to_stdvec(&jobs.0).unwrap()).unwrap();
+    jobs.pass(9_899, 2_000);
+
+    let (job, outcome) = jobs.0.jobs().named("long").expect("it is among the last 10,000");
+    assert_eq!(outcome, Some(&Outcome::Failed(Failure::Cancelled)));
+    assert!(postcard::to_stdvec(job).unwrap().len() < 200);
+    assert_eq!(job.request.destination(), Url::parse("s3://lake/out").ok());
+    assert!(job.is_repeated_by(&join('a', "key")));
+    assert!(!job.is_repeated_by(&join('b', "key")) && !job.is_repeated_by(&join('a', "other")));
+    let write = WriteOptions { format: OutputFormat::Iceberg, ..WriteOptions::default() };
+    assert!(!job.is_repeated_by(&JobRequest { write, ..join('a', "key") }));
+    jobs.pass(1, 0);
+    jobs.assert_refuses("long", ForgottenState::Failed);
 }

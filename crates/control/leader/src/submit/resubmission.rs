@@ -15,10 +15,7 @@ pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failu
     let Some((job, _)) = catalog.jobs().named(&request.name) else {
         return catalog.jobs().check_unused(request);
     };
-    let known = &job.request;
-    if (&known.into, &known.work, known.copies_across, &known.write)
-        != (&request.into, &request.work, request.copies_across, &request.write)
-    {
+    if !job.is_repeated_by(request) {
         return Err(Failure::JobNameTaken(request.name.clone()));
     }
     let change = repeated_commit(request, catalog).and_then(|job| change_of_result(job, catalog));

@@ -13,7 +13,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Batch, Command};
 use lazyjoin_leader::{Input, Ticket};
 use lazyjoin_model::*;
-use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::client::{JobState, Request, Response};
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Event, Question};
 
 use crate::script::{Script, ask, schema, submit};
@@ -180,4 +180,19 @@ fn a_listing_too_long_for_the_log_fails_its_attach() {
         script.answer(worker, describes, Answer::Described(described));
     }
     assert!(script.commands().any(|it| matches!(it, Command::Fail(_, Failure::TooManyFiles(130)))));
+}
+
+#[test]
+fn a_repeat_attaches_to_its_job_after_many_long_requests() {
+    let attach = |name: &str, letter: &str| {
+        let options = AttachOptions { filter: Some(letter.repeat(200_000)), ..Default::default() };
+        Request::Submit(script::request(name, Work::Attach { folder: "t".into(), options }).into())
+    };
+    let mut script = Script::with_two_workers();
+    for name in (0..60).map(|number| format!("j{number}")) {
+        script.feed([ask(attach(&name, "a")), ask(Request::Cancel(name))]);
+    }
+    let Ok(Response::Job(job)) = script.reply_to(attach("j0", "a")) else { panic!("refused") };
+    assert_eq!(job.state, JobState::Ended(Outcome::Failed(Failure::Cancelled)));
+    assert_eq!(script.reply_to(attach("j0", "b")), Err(Failure::JobNameTaken("j0".into()).into()));
 }
