@@ -10,7 +10,7 @@ Such a job may not fail, since its write may land. A job could only commit or fa
 
 ## The fix
 
-A job has a third outcome, `unknown`, which gives exit code 3, is final, and deletes nothing in the store. A job past its intent ends so after its stall timeout if
+A job has a third outcome, `unknown`, which gives exit code 3, lasts [until a repeat finds its commit](bug-new-unknown-is-never-committed.md), and deletes nothing in the store. A job past its intent ends so after its stall timeout if
 the store answers but the table shows no outcome, after a day if the store stays down or refuses, and at once with `lazyjoin cancel ID --force`. A plain `cancel` is still refused, since
 it promises that the job never commits. The bound of a day, and `--force`, also end a job that waits to hear from its table after the coordinators came back on old disks.
 

@@ -109,6 +109,7 @@ pub fn answer(request: StorageRequest, env: &mut Environment) -> Result<StorageR
         StorageRequest::Publish(publication, intent) => {
             publish(publication.write.job, intent.version, env)
         }
+        StorageRequest::FindCommit(_) => Ok(StorageResponse::NoCommit),
         StorageRequest::DeleteUnnamed(write) => {
             if !env.table.ended.contains(&write.job) {
                 env.violate(Promise::Kept, format!("{write:?} is cleaned up while it runs"));

@@ -182,8 +182,9 @@ pub enum Refusal {
     /// This copy of the request had no effect. Another that arrives later may have.
     #[error(transparent)]
     Failed(#[from] Failure),
-    /// The request repeats a committed attach. Ask again, for as long as this is the answer.
-    #[error("the workers are still comparing the table's files")]
+    /// The request repeats a committed attach, or a join whose outcome is unknown. Ask again, for as
+    /// long as this is the answer.
+    #[error("the workers are still reading the table again")]
     Rereading,
     /// That comparison cannot be finished, for this reason.
     #[error("{0}")]

@@ -35,9 +35,12 @@ pub enum StorageRequest {
     DeleteOrphans(OrphanObjects),
     /// The same for a job of which the catalog may have forgotten a part, so that its table is asked.
     DeleteUnnamed(Box<ForgottenWrite>),
+    /// Looks in the table for the commit of this very job, whose outcome is unknown. It only reads.
+    FindCommit(Box<ForgottenWrite>),
 }
 
-/// An ended job that was running when the quorum was formed again.
+/// An ended job that may have committed: it was running when the quorum was formed again, or its
+/// outcome is unknown.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ForgottenWrite {
     pub job: JobId,
@@ -54,6 +57,7 @@ impl StorageRequest {
         match self {
             StorageRequest::List { folder, .. } => Some(folder),
             StorageRequest::Prepare(write) => Some(&write.table),
+            StorageRequest::FindCommit(write) => Some(&write.table),
             _ => None,
         }
     }
@@ -75,7 +79,8 @@ pub enum StorageResponse {
         totals: Commit,
         warnings: Vec<String>,
     },
-    /// Answers `Prepare` or `Inspect` if the table shows that a run of the same job has committed.
+    /// Answers `Prepare`, `Inspect` or `FindCommit` if the table shows that a run of the same job has
+    /// committed.
     Committed(Commit),
     /// This job has written this version.
     Published(u64),
@@ -86,6 +91,8 @@ pub enum StorageResponse {
         is_reversible: bool,
     },
     OrphansDeleted,
+    /// The table does not show the job's commit. That is no proof that the job has failed.
+    NoCommit,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -133,7 +133,7 @@ pub enum Command {
         job: JobId,
         reason: String,
     },
-    /// Ends a job whose commit is in its table.
+    /// Ends a job whose commit is in its table, or gives it that outcome in place of an unknown one.
     Settle {
         job: JobId,
         commit: Commit,

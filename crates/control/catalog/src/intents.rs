@@ -10,7 +10,8 @@
 //! A job is *bound* once its intent is logged. It cannot fail while it is bound, since a write that
 //! was sent may yet land. It is set free only by the fact that another writer has taken the intended
 //! version, because its own write can then never land. If the table shows neither, the job can still
-//! be abandoned, which claims nothing and deletes nothing.
+//! be abandoned, which claims nothing and deletes nothing. Should the table show its commit later, it
+//! is settled then.
 
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Denial, Job, Past};
+use crate::{Denial, Ended, Job, Past};
 
 /// How far a join has got with its table in object storage.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,6 +120,17 @@ pub(crate) fn settle(job: &Job, commit: Commit) -> Result<Outcome, Denial> {
     }
     let (Commit { files, rows, bytes, .. }, redundancy) = (commit, Some(Redundancy::ObjectStore));
     Ok(Outcome::Committed(Summary { files, rows, bytes, redundancy, ..summary }))
+}
+
+/// The same for a job that has ended as unknown. Nothing is deleted, since the catalog no longer has
+/// its lists.
+pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
+    ended.outcome = settle(&ended.job, commit)?;
+    if let Outcome::Committed(summary) = &mut ended.outcome {
+        let warning = "the job's commit was found later, so its times and traffic are lost";
+        summary.warnings = vec![warning.into()];
+    }
+    Ok(())
 }
 
 /// Returns what may be deleted in object storage once the job has ended so, if it writes there.

@@ -154,6 +154,12 @@ impl Jobs {
         self.all_ended().chain(older).find(|it| it.job.id == id)
     }
 
+    /// The job, if it has ended with its outcome unknown.
+    pub(crate) fn unknown_mut(&mut self, id: JobId) -> Result<&mut Ended, Denial> {
+        let ended = self.ended.values_mut().find(|it| it.job.id == id);
+        ended.filter(|it| matches!(it.outcome, Outcome::Unknown(_))).ok_or(Denial::NotRunning)
+    }
+
     /// The answer about a name that is not [`Jobs::named`].
     pub fn why_unknown(&self, name: &str) -> Failure {
         match self.forgotten.state(name) {

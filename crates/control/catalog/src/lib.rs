@@ -166,10 +166,10 @@ impl Catalog {
                 self.jobs.is_irrevocable(job).then_some(()).ok_or(Denial::WrongStage)?;
                 self.end(job, Outcome::Unknown(reason));
             }
-            Command::Settle { job, commit } => {
-                let running = self.jobs.running(job).ok_or(Denial::NotRunning)?;
-                self.end(job, intents::settle(running, commit)?);
-            }
+            Command::Settle { job, commit } => match self.jobs.running(job) {
+                Some(running) => self.end(job, intents::settle(running, commit)?),
+                None => intents::settle_late(self.jobs.unknown_mut(job)?, commit)?,
+            },
             Command::OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),
             Command::Drop { table, version } => {
                 self.note_change(&table, None);

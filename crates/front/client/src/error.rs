@@ -85,7 +85,9 @@ pub enum Error {
     Unproven(String),
     #[error("the write to the table is unconfirmed ({0}), and the cluster keeps trying")]
     Unconfirmed(String),
-    #[error("{0}; the cluster has stopped trying, and only the table's own history can tell")]
+    #[error(
+        "{0}; the cluster has stopped trying, and only the table's own history can tell; the same command with the same --job-id looks there again"
+    )]
     Abandoned(String),
     #[error(
         "`{0}` lies in object storage, where only joins reach it; use a reader of Parquet or Delta on the \

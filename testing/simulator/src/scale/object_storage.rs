@@ -65,6 +65,7 @@ impl ObjectStorage {
                 let intent = Intent::default();
                 StorageResponse::Inspected { intent, totals, warnings: Vec::new() }
             }
+            StorageRequest::FindCommit(_) => StorageResponse::NoCommit,
             StorageRequest::Publish(..) => StorageResponse::Published(0),
             StorageRequest::DeleteOrphans(_) | StorageRequest::DeleteUnnamed(_) => {
                 StorageResponse::OrphansDeleted

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command, Job, Past};
-use lazyjoin_model::{JobId, OrphanObjects, OutputFormat, WorkerId};
+use lazyjoin_model::{JobId, OrphanObjects, OutputFormat, Url, WorkerId};
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
 
@@ -62,15 +62,17 @@ impl OrphanCleanup {
 /// The catalog cannot say which files a job from an earlier epoch has published, but its table can.
 fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
     let job = catalog.jobs().ended(orphans.job).map(|it| &it.job);
-    let forgotten =
-        job.filter(|it| it.past != Past::Known).and_then(|Job { id, request, .. }| {
-            let (job_name, format) = (request.name.clone(), request.write.format.clone());
-            let (table, folder) = (request.destination()?, orphans.folder.clone());
-            let has_log = !matches!(format, OutputFormat::Files(_));
-            has_log.then(|| Box::new(ForgottenWrite { job: *id, job_name, table, format, folder }))
-        });
+    let job = job.filter(|it| it.past != Past::Known);
+    let forgotten = job.and_then(|it| forgotten_write(it, orphans.folder.clone())).map(Box::new);
     forgotten.map_or_else(
         || StorageRequest::DeleteOrphans(orphans.clone()),
         StorageRequest::DeleteUnnamed,
     )
+}
+
+/// `None` unless the job writes a table that has a log to ask.
+pub(super) fn forgotten_write(job: &Job, folder: Url) -> Option<ForgottenWrite> {
+    let (job_name, format) = (job.request.name.clone(), job.request.write.format.clone());
+    let (table, has_log) = (job.request.destination()?, !matches!(format, OutputFormat::Files(_)));
+    has_log.then_some(ForgottenWrite { job: job.id, job_name, table, format, folder })
 }

@@ -15,6 +15,7 @@ mod listing;
 mod preview;
 mod publishing;
 mod rechecking;
+mod searches;
 
 pub(crate) use cleanup::OrphanCleanup;
 pub(crate) use finishing::{Finishing, seal};
@@ -23,3 +24,4 @@ pub(crate) use listing::Listing;
 pub(crate) use preview::Preview;
 pub(crate) use publishing::Publishing;
 pub(crate) use rechecking::Rechecking;
+pub(crate) use searches::Searches;

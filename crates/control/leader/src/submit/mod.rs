@@ -26,11 +26,11 @@ use crate::clients::status::{answer_submission, job_reply};
 use crate::cluster::ARRIVAL_TIME;
 use crate::cluster::outbox::Topic;
 use crate::jobs::Jobs;
-use crate::objects::Preview;
+use crate::objects::{Preview, Searches};
 use crate::{Cluster, Ticket};
 
 const NAME_CHARS_MAX: usize = 200;
-/// The client of a repeated attach is told to ask again after this long, since it waits only seconds
+/// The client of a repeat that waits for the workers is told to ask again after this long, since it waits only seconds
 /// for any reply.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 
@@ -39,6 +39,7 @@ const HOLD_TIME: Duration = Duration::from_secs(1);
 pub(crate) struct Submissions {
     pending: Vec<Submission>,
     relistings: Relistings,
+    searches: Searches,
 }
 
 /// A request that is not yet a job.
@@ -50,7 +51,7 @@ struct Submission {
     await_workers_until: Option<Duration>,
     planning: Planning,
     preview: Option<Preview>,
-    /// What became of the comparison of a repeated attach's files.
+    /// What became of the comparison of a repeated attach's files, or of the search for a commit.
     relisting: Result<(), Refusal>,
     submitted_at: Duration,
 }
@@ -74,6 +75,8 @@ pub(crate) enum Inquiry {
     Relisting,
     /// The table in object storage that a dry run's join would write.
     Preview,
+    /// The commit of a repeated join whose outcome is unknown.
+    Search,
 }
 
 impl Submissions {
@@ -114,13 +117,17 @@ impl Submissions {
             self.relistings.answer(ticket, worker, answer, cluster);
             return self.review(jobs, cluster);
         }
+        if inquiry == Inquiry::Search {
+            self.searches.answer(ticket, worker, answer, cluster);
+            return self.review(jobs, cluster);
+        }
         let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == ticket) else {
             return;
         };
         match (inquiry, &mut submission.preview) {
             (Inquiry::Plan(asked), _) => submission.planning.hear(asked, answer),
             (Inquiry::Preview, Some(preview)) => preview.answer(worker, answer, cluster),
-            (Inquiry::Preview, None) | (Inquiry::Relisting, _) => return,
+            (Inquiry::Preview, None) | (Inquiry::Relisting | Inquiry::Search, _) => return,
         }
         self.review(jobs, cluster);
     }
@@ -152,8 +159,9 @@ impl Submissions {
     /// Answers each request that has nothing more to wait for.
     pub fn review(&mut self, jobs: &mut Jobs, cluster: &mut Cluster) {
         self.relistings.stop_unwanted(cluster);
+        self.searches.stop_unwanted(cluster);
         self.pending.retain_mut(|submission| {
-            let is_ready = submission.advance(&mut self.relistings, cluster);
+            let is_ready = submission.advance(&mut self.relistings, &mut self.searches, cluster);
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
                 answer_submission(submission.ticket, reply, cluster);
@@ -174,13 +182,23 @@ impl Submissions {
 
 impl Submission {
     /// Asks the workers whatever is due. Returns whether the request can now be answered.
-    fn advance(&mut self, relistings: &mut Relistings, cluster: &mut Cluster) -> bool {
+    fn advance(
+        &mut self,
+        relistings: &mut Relistings,
+        searches: &mut Searches,
+        cluster: &mut Cluster,
+    ) -> bool {
         let (now, request) = (cluster.fleet.now(), &self.request);
         self.await_workers_until.take_if(|until| !cluster.is_awaiting_workers() || *until <= now);
         let is_ready = self.await_workers_until.is_none()
             && match &request.work {
                 Work::Join(join) if is_new(request, cluster) || self.mode == Mode::Forecast => {
                     self.planning.advance(&with_listings(join, request), cluster)
+                }
+                Work::Join(_) => {
+                    let is_over = searches.advance(request, self.ticket, cluster);
+                    self.relisting = is_over.then_some(()).ok_or(Refusal::Rereading);
+                    is_over || now >= self.submitted_at + HOLD_TIME
                 }
                 // A reader may ask for a dry run, which must not have whole tables read.
                 Work::Attach { .. } if self.mode != Mode::Forecast => {

@@ -265,3 +265,34 @@ fn a_job_that_lost_its_race_fails_only_if_no_write_of_it_can_still_land() {
         }
     }
 }
+
+#[test]
+fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
+    let finds: fn(&Question) -> bool =
+        |it| matches!(it, Question::StorageRequest(StorageRequest::FindCommit(_)));
+    let mut script = Script::publishing();
+    script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
+    script = script.with_next_leader();
+    let request = script.commands().find_map(|command| match command {
+        Command::Submit { request, .. } if request.name == "join" => Some(request.clone()),
+        _ => None,
+    });
+    let repeat = Request::Submit(request.unwrap());
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    let cleaned = Answer::Failed { file: None, fault: Fault::Unreadable("cleaned".into()) };
+    let found = Answer::Storage(StorageResponse::Committed(commit));
+    for answer in [Answer::Storage(StorageResponse::NoCommit), cleaned, found] {
+        assert!(matches!(script.ending(), Some((Outcome::Unknown(_), false))));
+        script.feed([ask(repeat.clone())]);
+        script.work_until(finds);
+        script.witness_and_confirm();
+        // The client is told to ask again, and the search goes on meanwhile.
+        script.read_slowly(2, 2);
+        script.feed([ask(repeat.clone())]);
+        script.answer_all(finds, answer);
+    }
+    let Some((Outcome::Committed(summary), false)) = script.ending() else { panic!("unknown") };
+    assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
+    script.reply_to(repeat).unwrap();
+    assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+}

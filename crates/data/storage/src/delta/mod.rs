@@ -25,7 +25,7 @@ use lazyjoin_protocol::Fault;
 pub(crate) use self::columns::declare_target;
 pub use self::input::{find_local_delta, list_delta};
 pub(crate) use self::statistics::{INDEXED_COLUMNS, statistics_json};
-pub(crate) use self::write::{intend, named_files, prepare, publish};
+pub(crate) use self::write::{find_commit, intend, named_files, prepare, publish};
 use crate::{Bucket, Result, blocking};
 
 const VERSION_DIGITS: usize = 20;

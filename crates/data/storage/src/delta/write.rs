@@ -257,6 +257,17 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     .await
 }
 
+pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
+    let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
+    let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
+    let (bucket, write) = (bucket.clone(), write.clone());
+    blocking(move || {
+        let log = Log::in_bucket(&bucket, &write.table, latest, action_bytes)?;
+        Ok(log.receipt(&write.job_name)?.and_then(|it| it.commit_of(write.job)))
+    })
+    .await
+}
+
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
 async fn earlier_run(
     bucket: &Bucket,

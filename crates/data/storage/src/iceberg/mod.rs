@@ -35,7 +35,7 @@ use lazyjoin_protocol::Fault;
 pub(crate) use self::config::add_s3_settings;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
-pub(crate) use self::write::{data_folder_of, intend, named_files, prepare, publish};
+pub(crate) use self::write::{data_folder_of, find_commit, intend, named_files, prepare, publish};
 use crate::{Buckets, Result};
 
 /// The limit on a file that is held whole, which is a metadata file or a manifest list.

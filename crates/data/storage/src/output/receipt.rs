@@ -6,11 +6,22 @@
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use lazyjoin_model::{Commit, Failure, JobId, Origin, Side, TableIdentity};
-use lazyjoin_protocol::objects::TableWrite;
+use lazyjoin_model::{Commit, Failure, JobId, Origin, OutputFormat, Side, TableIdentity};
+use lazyjoin_protocol::objects::{ForgottenWrite, TableWrite};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::Result;
+use crate::{Buckets, Result, delta, iceberg};
+
+impl Buckets {
+    /// The commit of this very job, and not of another of its name, if its table shows one.
+    pub async fn find_commit(&self, write: &ForgottenWrite) -> Result<Option<Commit>> {
+        match write.format {
+            OutputFormat::Delta => delta::find_commit(&self.of(&write.table)?, write).await,
+            OutputFormat::Iceberg => iceberg::find_commit(self, write).await,
+            OutputFormat::Files(_) => Ok(None),
+        }
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Receipt {
@@ -29,6 +40,10 @@ impl Receipt {
             fingerprint,
             commit: Commit { version, files, rows, bytes },
         })
+    }
+
+    pub fn commit_of(self, job: JobId) -> Option<Commit> {
+        (self.job == job).then_some(self.commit)
     }
 
     /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.

@@ -64,6 +64,11 @@ pub async fn run_storage_request(
             bucket(node, &orphans.folder).await?.delete_orphans(&orphans).await?;
             StorageResponse::OrphansDeleted
         }
+        StorageRequest::FindCommit(write) => {
+            bucket(node, &write.table).await.ok();
+            let commit = node.objects.buckets.find_commit(&write).await?;
+            commit.map_or(StorageResponse::NoCommit, StorageResponse::Committed)
+        }
         StorageRequest::DeleteUnnamed(write) => {
             bucket(node, &write.folder).await.ok();
             node.objects.buckets.delete_unnamed(&write).await?;

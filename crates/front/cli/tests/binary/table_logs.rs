@@ -160,6 +160,35 @@ fn a_job_past_its_intent_can_be_ended_by_force_and_its_write_may_still_land() {
 }
 
 #[test]
+fn a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown() {
+    for (into, format) in [("s3://lake/out", "delta"), (CATALOG_TABLE, "iceberg")] {
+        let Lake { s3, shell } = with_ids(lake_with_catalog());
+        let env = shell.env.clone();
+        let cluster = Cluster::start(ClusterSpec { env, ..spec(2) }).unwrap();
+        let lake = Lake { s3, shell: shell.on(&cluster) };
+        let line = copy_ids(into, &format!("--append --format {format} --job-id j"));
+        let join = held_at(&lake, Gate::Commit, &line);
+        lake.shell.fails("cancel j --force", 3, &["by force"]);
+        join.exits(3);
+        assert_eq!(lake.shell.fails(&line, 3, &["by force"])["state"], "unknown");
+
+        lake.release(ServerMode::Normal);
+        let read = match format {
+            "delta" => "holds(1, 2)",
+            _ => "expect(iceberg().scan().to_arrow(), [1, 2])",
+        };
+        wait_until(|| {
+            lake.s3.run_python(&lake.shell.path(""), &format!("{PRELUDE}{read}")).is_ok()
+        });
+        for line in [&line, &line, "job j"] {
+            let report = lake.shell.json(line);
+            assert_eq!((&report["state"], &report["rows"]), (&"committed".into(), &2.into()));
+        }
+        python(&lake, read);
+    }
+}
+
+#[test]
 fn files_that_are_vacuumed_after_the_intent_are_not_committed() {
     let lake = with_ids(lake_with_catalog());
     let join = held_at(&lake, Gate::Commit, &copy_ids(CATALOG_TABLE, "--stall-timeout 15s"));

@@ -127,7 +127,7 @@ pub(crate) async fn intend(
     updates.extend([json!({ "action": "add-snapshot", "snapshot": snapshot }), main]);
     // Properties are read with every load of the table, so only an id that a user chose gets one.
     if !write.is_name_generated {
-        let properties = json!({ receipt_property(write): receipt.to_string() });
+        let properties = json!({ receipt_property(&write.job_name): receipt.to_string() });
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     }
     let proposal = Proposal {

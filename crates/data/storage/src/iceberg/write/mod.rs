@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::intend::intend;
-pub(crate) use self::named::{data_folder_of, named_files};
+pub(crate) use self::named::{data_folder_of, find_commit, named_files};
 pub(crate) use self::prepare::prepare;
 pub(crate) use self::publish::publish;
 use super::metadata::Metadata;
@@ -69,7 +69,7 @@ fn snapshot_id(job: JobId) -> i64 {
 /// The commit of an earlier job of the same name, such as a run that a scheduler is retrying.
 fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<Commit>> {
     let identity = metadata.identity(MAIN_BRANCH);
-    if let Some(receipt) = receipt(write, &metadata.table) {
+    if let Some(receipt) = receipt(&write.job_name, &metadata.table) {
         return receipt.repeated_by(write, identity).map(Some);
     }
     let Some(snapshot) =
@@ -82,19 +82,23 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
     {
         return Err(Failure::JobNameTaken(write.job_name.clone()).into());
     }
+    Ok(Some(commit_in(snapshot)))
+}
+
+fn commit_in(snapshot: &Snapshot) -> Commit {
     let count = |name| summary(snapshot, name).and_then(|it| it.parse().ok()).unwrap_or(0);
     let (files, rows, bytes) =
         (count("added-data-files"), count("added-records"), count("added-files-size"));
-    Ok(Some(Commit { version: snapshot.snapshot_id() as u64, files, rows, bytes }))
+    Commit { version: snapshot.snapshot_id() as u64, files, rows, bytes }
 }
 
 /// The table's property that holds a job's receipt, which outlives its snapshot.
-fn receipt_property(write: &TableWrite) -> String {
-    format!("{JOB_NAME}.{}", write.job_name)
+fn receipt_property(job_name: &str) -> String {
+    format!("{JOB_NAME}.{job_name}")
 }
 
-fn receipt(write: &TableWrite, table: &TableMetadata) -> Option<Receipt> {
-    Receipt::parse(table.properties().get(&receipt_property(write))?)
+fn receipt(job_name: &str, table: &TableMetadata) -> Option<Receipt> {
+    Receipt::parse(table.properties().get(&receipt_property(job_name))?)
 }
 
 fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {

@@ -5,11 +5,11 @@ use std::collections::HashSet;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
+use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
 use super::prepare::data_folder;
-use super::snapshot_id;
+use super::{commit_in, receipt, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -38,6 +38,16 @@ pub(crate) async fn named_files(
         }
     }
     Ok(Some(named))
+}
+
+/// A job whose name was generated has no receipt, so only its snapshot shows its commit.
+pub(crate) async fn find_commit(
+    buckets: &Buckets,
+    write: &ForgottenWrite,
+) -> Result<Option<Commit>> {
+    let Some((Metadata { table, .. }, _)) = load(buckets, write).await? else { return Ok(None) };
+    let commit = receipt(&write.job_name, &table).and_then(|it| it.commit_of(write.job));
+    Ok(commit.or_else(|| table.snapshot_by_id(snapshot_id(write.job)).map(|it| commit_in(it))))
 }
 
 /// Where the table now has its data files, if it exists.

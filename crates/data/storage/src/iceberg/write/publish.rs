@@ -105,7 +105,7 @@ fn has_trace(write: &TableWrite, table: &TableMetadata) -> bool {
     let id = snapshot_id(write.job);
     table.snapshots().any(|it| it.snapshot_id() == id || it.parent_snapshot_id() == Some(id))
         || table.history().iter().any(|it| it.snapshot_id == id)
-        || receipt(write, table).is_some_and(|it| it.job == write.job)
+        || receipt(&write.job_name, table).is_some_and(|it| it.job == write.job)
 }
 
 impl Proposal {
