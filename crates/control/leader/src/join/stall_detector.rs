@@ -275,9 +275,12 @@ impl StallDetector {
     ) {
         use JobEvent::{ScanFailed, Scanned, TaskFailed};
         match event {
-            ScanFailed { split, .. } => {
+            ScanFailed { split, fault, .. } => {
                 self.watermarks.of_scan(*split, worker).end_attempt();
-                self.failed.insert(worker);
+                // That it lacks one file says nothing against its work on the others.
+                if *fault != Fault::Missing {
+                    self.failed.insert(worker);
+                }
             }
             TaskFailed(..) => _ = self.failed.insert(worker),
             // A quick scan is in no heartbeat, and adds nothing to the ledger after the first pass.

@@ -35,8 +35,8 @@ pub(crate) struct Finishing {
     started_at: Duration,
     stall_timeout: Duration,
     pub timer: StallTimer,
-    /// The job that last had the turn at the table, and how many races it had lost.
-    ahead: Option<(JobId, u32)>,
+    /// The job that last had the turn at the table, how many races it had lost, and whether it had an intent.
+    ahead: Option<(JobId, u32, bool)>,
     compacting: Compacting,
     inspection: HedgedRequest,
 }
@@ -97,10 +97,13 @@ impl Finishing {
         if !self.is_current(cluster) {
             return;
         }
-        // The job ahead advances with each try at a version, of which it has only so many.
+        // The job ahead advances with each step of a try at a version, and has only so many tries.
         let ahead = cluster.publish_turns.get(table).filter(|&&other| other != job);
-        let races = |&other| Some((other, cluster.catalog().jobs().writing(other)?.lost_races));
-        let ahead = ahead.and_then(races).filter(|_| self.compacting.is_done());
+        let step = |&other| {
+            let Writing { lost_races, intent, .. } = cluster.catalog().jobs().writing(other)?;
+            Some((other, *lost_races, intent.is_some()))
+        };
+        let ahead = ahead.and_then(step).filter(|_| self.compacting.is_done());
         if ahead.is_some() && std::mem::replace(&mut self.ahead, ahead) != ahead {
             self.timer.advance(cluster);
         }

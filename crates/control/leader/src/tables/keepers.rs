@@ -104,8 +104,10 @@ impl Keepers {
 
     pub fn answered(&mut self, worker: WorkerId, job: JobId, answer: &Answer) {
         if *answer == Answer::Synced {
-            self.kept.entry(worker).or_default().insert(job);
-            self.asked_at.remove(&job);
+            // A worker that is leaving may be asked for one that it has, which gains nothing.
+            if self.kept.entry(worker).or_default().insert(job) {
+                self.asked_at.remove(&job);
+            }
         } else if self.failing.insert(worker) {
             self.asked_at.remove(&job);
         }
@@ -222,8 +224,11 @@ pub(crate) fn ask_keepers(
         };
         let candidates = fleet.live().filter(|worker| !keepers.contains(worker));
         let Some(keeper) = candidates.min_by_key(penalty) else { break };
-        let question = Question::StoreManifest { job, manifest: manifest.clone() };
-        outbox.ask(keeper, question, Topic::Keep(job));
+        // A worker whose disk hangs would hold every one that it is sent in memory.
+        if !outbox.is_asking(keeper, |topic| *topic == Topic::Keep(job)) {
+            let question = Question::StoreManifest { job, manifest: manifest.clone() };
+            outbox.ask(keeper, question, Topic::Keep(job));
+        }
         keepers.push(keeper);
     }
     keepers

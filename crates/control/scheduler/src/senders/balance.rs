@@ -39,7 +39,8 @@ impl Senders {
         let jammed = Vec::from_iter(jammed);
         let is_able = |state: &SplitState, worker| {
             let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
-            let can_serve = view.fleet.state(worker) == WorkerState::Up;
+            let can_serve = view.fleet.state(worker) == WorkerState::Up
+                && !(view.stands_still() && view.fleet.serves_nobody(worker));
             let is_hung = |work| work == Computation::Scan(job, state.id);
             let can_scan = view.fleet.takes_work(worker)
                 && !jammed.contains(&worker)

@@ -20,11 +20,13 @@ impl Senders {
             return;
         }
         let is_good = |worker| {
-            view.fleet.is_live(worker)
+            view.fleet.delivers(worker)
                 && shares.speed(view.fleet, worker, Direction::Outbound) >= speed_min
         };
         let mut sources = state.scanned_by.clone();
-        sources.sort_by_key(|&worker| (Some(worker) != state.assignee, !is_good(worker)));
+        sources.sort_by_key(|&worker| {
+            (view.fleet.serves_nobody(worker), Some(worker) != state.assignee, !is_good(worker))
+        });
         // Leaving a bad source out makes receivers give up the pulls that are stuck on it.
         if let Some(&first) = sources.first().filter(|&&first| is_good(first)) {
             let is_needed = self.workers[first].is_unreachable_for_some;
