@@ -100,6 +100,27 @@ fn a_join_whose_two_workers_are_cut_fails_one_stall_timeout_after_a_transfer_has
 }
 
 #[test]
+fn a_manifest_is_sent_to_a_hung_disk_once_and_to_a_retiring_worker_seldom() {
+    let report = run_script(&timed("manifests-pile-up-at-a-hung-disk"), true).unwrap();
+    assert_eq!(report.violation, None);
+    let sent_to = |worker| {
+        let is_sent = |line: &&String| line.contains(worker) && line.contains("StoreManifest");
+        report.trace.iter().filter(is_sent).count()
+    };
+    // There are two tables. The retirement lasts for under a minute.
+    assert_eq!(sent_to("-> w3"), 2);
+    assert!(sent_to("-> w1") <= 8, "{} were sent", sent_to("-> w1"));
+}
+
+#[test]
+fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_a_worker_that_serves_nobody() {
+    known_issue("F1", "no progress for", || {
+        let script = fs::read_to_string(format!("{FOLDER}/source-serves-nobody.txt")).unwrap();
+        lines_with(&script.replace("stall_timeout=9s", "stall_timeout=5s"), ["LOG Commit"]);
+    });
+}
+
+#[test]
 fn a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout() {
     known_issue("A7", "fails late", || {
         let [(cut_at, _), (failed_at, _)] =

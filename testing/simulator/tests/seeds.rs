@@ -80,10 +80,51 @@ fn a_job_waits_its_turn_at_a_table_while_the_job_ahead_advances() {
     assert_eq!(run(410_002_058, false).violation, None);
 }
 
+/// The job ahead loses a race, and its next inspection first goes to a worker whose disk hangs.
+#[test]
+fn a_job_waits_its_turn_at_a_table_while_the_job_ahead_takes_a_step_within_one_try() {
+    assert_eq!(run(412_010_006, false).violation, None);
+}
+
+#[test]
+fn the_merging_of_files_moves_from_a_worker_whose_disk_hangs() {
+    assert_eq!(run(413_000_428, false).violation, None);
+}
+
+/// The worker restarts with an empty store during a long scan, which it then has to do again.
+#[test]
+fn a_scan_that_is_redone_is_progress_though_its_worker_has_lacked_another_file() {
+    assert_eq!(run(1_012_011_894, false).violation, None);
+}
+
 #[test]
 fn a_join_with_a_short_stall_timeout_is_not_failed_for_one_worker_that_delivers_no_data() {
-    lazyjoin_testbed::known_issue("F1", "no progress for", || {
-        let violation = run(12_001_960, false).violation;
-        assert!(violation.is_none(), "{violation:?}");
-    });
+    for seed in [12_001_960, 512_003_705, 712_007_560] {
+        assert_eq!(run(seed, false).violation, None, "seed {seed}");
+    }
+}
+
+#[track_caller]
+fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
+    lazyjoin_testbed::known_issue(number, reason, || assert_eq!(run(seed, false).violation, None));
+}
+
+#[test]
+fn a_retirement_is_not_held_up_by_joins_and_repairs_on_slow_disks_or_uplinks() {
+    is_known_to_fail("Late retirements", "never retires", 812_008_696);
+}
+
+#[test]
+fn a_join_behind_scarce_uplinks_has_a_segment_accepted_soon() {
+    is_known_to_fail("A8", "hangs", 812_013_517);
+}
+
+#[test]
+fn joins_on_a_slow_disk_end_in_time() {
+    is_known_to_fail("A8", "have not ended", 812_009_913);
+}
+
+#[test]
+fn a_request_to_retire_is_answered_though_most_workers_are_lost() {
+    is_known_to_fail("N4", "too slow", 812_004_982);
 }

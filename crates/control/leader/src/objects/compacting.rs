@@ -12,6 +12,7 @@ use lazyjoin_model::{Compaction, Direction, Encodings, Failure, JobId, Output, W
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{CompactionTask, StorageRequest};
 use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_scheduler::Fleet;
 
 use super::file_sizes::Slice;
 use crate::Cluster;
@@ -103,7 +104,7 @@ impl Compacting {
             for &worker in &workers {
                 let own = loads.entry(worker).or_default();
                 if *own == load
-                    && let Some(task) = self.next_task(load == 0, cluster.fleet.now())
+                    && let Some(task) = self.next_task(load == 0, &cluster.fleet)
                 {
                     *own += 1;
                     self.ask(worker, task, cluster);
@@ -139,11 +140,13 @@ impl Compacting {
         Ok(false)
     }
 
-    fn next_task(&mut self, is_idle: bool, now: Duration) -> Option<u32> {
+    fn next_task(&mut self, is_idle: bool, fleet: &Fleet) -> Option<u32> {
         self.waiting.pop_front().or_else(|| {
             let after = self.longest.map_or(RACE_AFTER_UNKNOWN, |it| RACE_AFTER_MIN.max(2 * it));
-            let is_overdue =
-                |it: &Running| now > it.asked_at + after && it.workers.len() < RACERS_MAX;
+            let is_overdue = |it: &Running| {
+                let is_stalled = it.workers.iter().all(|&worker| fleet.is_disk_stalled(worker));
+                (is_stalled || fleet.now() > it.asked_at + after) && it.workers.len() < RACERS_MAX
+            };
             let mut running = is_idle.then_some(&self.running)?.iter();
             running.find(|(_, it)| is_overdue(it)).map(|(&task, _)| task)
         })
