@@ -104,13 +104,33 @@ The one broken promise of safety was that of seed 503003334 above. Nine of the t
 | 806004784, 1009001539 | A join whose workers have lasting faults goes on for longer than the oracle allows. The first is [A7](bug-a7-a-doomed-join-fails-late.md#what-is-still-open), and the second was not read. |
 | 709000981, 710004688 | A client is still waiting after 30 s, with no job running. In the first, every worker but a new one was lost. |
 | 810001158 | The oracle finds that a join with no lasting fault hangs, although it then has a segment accepted. It was not read further. |
-| 511001339 | Manifests are sent again and again to a worker whose disk hangs, and pile up there. |
 
-After the last of these fixes, 98,000 fresh seeds ran in a release build: 14,000 of each family, from 12,000,000 past its first seed. None broke a promise of safety, and these 14 failed.
-They were not read. All but 512003705 and 812008696 also fail without these fixes.
+## The last failing seeds
 
-| Seeds | What the oracle says |
-|---|---|
-| 12001960, 512003705, 712007560, 1012011894, 412010006 | A join with a stall timeout under 20 s fails though it has enough workers. The last waited for its turn at a table. |
-| 812002219, 812002457, 812008696 | A retirement is late. |
-| 812004982, 812005756, 812009913, 812010422, 812012719, 812013517 | Jobs take too long, where disks or uplinks set the pace. |
+After the last of these fixes, 98,000 fresh seeds ran in a release build: 14,000 of each family, from 12,000,000 past its first seed. None broke a promise of safety, and 14 failed.
+Those, seed 511001339 and three from later runs were then read. The oracle was not changed. Each test below fails on the engine from before its fix.
+
+| Seeds | The cause | The fix | The test |
+|---|---|---|---|
+| 512003705 | The last holder of a segment was known to serve nobody. So no copy was tried and none failed, and only failures had a segment joined again. | While a join stands still, a segment whose holders are all gone or serve nobody is joined again. | `last-holder-serves-nobody` |
+| 12001960, 712007560 | A worker that served nobody kept its splits, and stayed first in their lists of sources. Every new task waited for it. | It comes last in those lists, and leaves them if the first source is good. While the join stands still, its splits go to other holders. | `source-serves-nobody` |
+| 1012011894 | A worker had found one file missing, so it counted as failing. Its long scan of another file, redone after a restart, was then no progress. | A missing file does not count against a worker's other work. | The seed |
+| 412010006 | The job ahead at a table took longer than the waiting job's stall timeout over one try. | The intent of the job ahead restarts the timer too. | The seed |
+| 413000428 | A merge of result files was on a worker whose disk hung, and would not have been raced for 60 s. | It is raced as soon as that disk is reported as stalled. | The seed |
+| 511001339 | Tables stayed short of keepers, because one worker's disk hung. A retiring worker was sent manifests that it had, and each answer made the leader ask both again. Four a second piled up at the hung disk. | A worker that still owes the answer is not asked again, and only a new keeper ends the pause of 30 s. | `manifests-pile-up-at-a-hung-disk` |
+
+The cost is that a segment may be joined again, a split scanned again or a merge done twice, for a worker that would have recovered. No format or message changes.
+No attempt has yet been made to break these fixes.
+
+These stay open. No fix was tried for them. The first seed of each row, except the last two rows, is a test that is expected to fail.
+
+| Seeds | What happens | Known issue |
+|---|---|---|
+| 812008696, 812002219, 812002457 | A retirement's copies advance, but share their way with other work. In the first, a running join's segments all go to one slow disk, and the last checks of the retirement begin just as it is called off, after 78 s. In the second, well over a hundred copies are ordered at once behind uplinks of 66 kB/s. In the third, three machines were lost at once, and 194 copies are made in the 58 s allowed. | Late retirements |
+| 812009913, 812005756, 812010422, 812012719 | Joins have not ended at the cap of 1,500 s. Each run has a disk at a tenth of its speed for good, and had a segment accepted in its last 90 s. The second and the fourth use `--placement even` and several passes. In the third, faulty hardware spoils two checksums. | A8 |
+| 812013517, 814001370 | Behind uplinks of 82 and 34 kB/s, no segment is accepted for longer than the oracle allows. In the first, 61 copies share them with the fetches of 104 tasks. In the second, a task is raced, and both copies of 3.8 MB go to one worker. | A8 |
+| 812004982 | Both witnesses are lost for good, so a request to retire one is never answered. No job is running. | N4 |
+| 511001339 | The manifests no longer pile up, but the seed still fails. Of three workers, one has a hung disk and one is retiring. The change of witnesses never ends, and the request to retire is repeated until the cap. | N4 |
+| 614000571 | In a cluster whose second worker has a hung disk, a load's client is not answered and keeps submitting. The load fails, and the error wrongly says that the client is gone. It looks like the wait for witnesses, but that was not proved. | N4 |
+
+Seed 812008696 passed on an earlier engine. Its trace shows nothing but a join that is still running when the retirement begins, and which change shifted its timing was not traced.
