@@ -72,7 +72,7 @@ It also calls `confirm` between a worker's hello and its welcome. A worker keeps
 mark that it holds once it has connected.
 
 A founding needs n - w + 1 vouchers, so one of them would have to be a witness of any commit that the log lacks, and that one objects. A worker
-whose machine has restarted has only its disk to go by, which may be old too. So with such vouchers it takes one more, if the set has one more.
+that has restarted has only its disk to go by, which may be old too. So with such vouchers it takes one more, if the set has one more.
 
 The set changes as Raft's own configuration does. A first entry names the next set, and is confirmed like a commit by both sets. Only then does a second entry put the
 next set in force, and between the two everything needs both. So an old log with an old set is exposed too: the first change that it lacks was
@@ -86,8 +86,8 @@ Two fifths is the most that lets two workers of five finish a join. Any fewer wo
 | Witnesses | 1 | 2 | 3 | 4 | 5 | 8 | 10 | 400 |
 |---|---|---|---|---|---|---|---|---|
 | To confirm a commit, or to change the set | 1 | 1 | 2 | 2 | 2 | 4 | 4 | 160 |
-| For a majority of the coordinators to restart, if the workers' machines ran on | 1 | 2 | 2 | 3 | 4 | 5 | 7 | 241 |
-| If those rebooted too | 1 | 2 | 3 | 4 | 5 | 6 | 8 | 242 |
+| For a majority of the coordinators to restart, if the workers ran on | 1 | 2 | 2 | 3 | 4 | 5 | 7 | 241 |
+| If the workers restarted too | 1 | 2 | 3 | 4 | 5 | 6 | 8 | 242 |
 
 Workers that had been lost for a second or two under the last leader are no longer witnesses, provided that enough others were up to let them go.
 A minority of the coordinators returns with no worker's help.
@@ -97,7 +97,7 @@ No safe rule does without these waits.
 - A lone coordinator restarts while two workers of four are dead. Those two may have witnessed a commit while the others were away, and the
   coordinator's disk may be older than that commit. Nothing that it can hear differs from the harmless case.
 - Two machines of three return, each with a coordinator and a worker. One may have been off during a commit, and the other may be on an old disk.
-- Every machine reboots but for one worker of three. That one and another may have witnessed a commit, and the other and the coordinators may be on old disks.
+- Everything restarts but for one worker of three. That one and another may have witnessed a commit, and the other and the coordinators may be on old disks.
 - Three workers of four die at once, and the fourth is asked to confirm a commit. If it did, coordinators that go back could later be
   vouched for by the other three.
 

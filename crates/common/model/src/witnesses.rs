@@ -71,7 +71,7 @@ impl<W: Ord> WitnessSets<W> {
 /// How a worker knows that its position is the newest that it has ever witnessed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vouching {
-    /// A leader gave the position to the process that still runs, or its machine remembers it.
+    /// A leader gave the position to the process that still runs.
     FromMemory,
     FromDisk,
 }

@@ -28,7 +28,6 @@ mod filtering;
 mod folder_pool;
 mod input;
 mod inspection;
-mod machine_memory;
 mod metrics;
 mod mount;
 mod node;

@@ -6,9 +6,6 @@
 //! `mark-CLUSTER-TERM-INDEX-CHECKSUM`. The file is created at the first start and only renamed from
 //! then on. A rename is atomic and needs no free space, so a worker whose disk is full can still
 //! witness a commit.
-//!
-//! The position is also noted in the [machine's memory](MachineMemory) before the leader is told that it
-//! is synced. A later process that finds as much on its disk thus knows that the disk is not old.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,7 +18,6 @@ use lazyjoin_protocol::Fault;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Disk, unless_absent, write_fault};
-use crate::machine_memory::MachineMemory;
 use crate::pool::lock;
 
 /// The file's name until there is a position. Release 0.1 kept the position in this file's
@@ -35,7 +31,6 @@ pub struct Witness {
     /// The file's current name. Unlike `newest`, this lock is held across the rename, so that an
     /// older position never replaces a newer one.
     path: Mutex<PathBuf>,
-    memory: Option<MachineMemory>,
 }
 
 impl Witness {
@@ -62,24 +57,14 @@ impl Witness {
             File::create_new(&path).ok();
         }
         let (newest, has_witnessed) = (Mutex::new(position), AtomicBool::new(false));
-        Ok(Witness { disk, newest, has_witnessed, path: Mutex::new(path), memory: None })
-    }
-
-    /// Call this before any sync. Blocks.
-    pub fn use_memory(&mut self, memory: Option<MachineMemory>) {
-        let is_intact = self.newest().zip(memory.as_ref()).is_some_and(|(on_disk, memory)| {
-            let noted = memory.read(on_disk.cluster).and_then(|text| decode(&text));
-            noted.is_some_and(|noted| noted <= on_disk)
-        });
-        (self.has_witnessed, self.memory) = (AtomicBool::new(is_intact), memory);
+        Ok(Witness { disk, newest, has_witnessed, path: Mutex::new(path) })
     }
 
     pub fn newest(&self) -> Option<WitnessedPosition> {
         *lock(&self.newest)
     }
 
-    /// Whether this process has been given a position, or its machine remembers the last one that an
-    /// earlier process was given. Ask before [`Witness::newest`].
+    /// Whether this process has been given a position. Ask before [`Witness::newest`].
     pub fn has_witnessed(&self) -> bool {
         self.has_witnessed.load(Ordering::SeqCst)
     }
@@ -118,9 +103,7 @@ impl Witness {
         });
         placed.map_err(write_fault)?;
         *path = next;
-        self.disk.sync_upwards(&self.disk.data).map_err(write_fault)?;
-        let note = |memory: &MachineMemory| memory.write(newest.cluster, &encode(newest));
-        self.memory.as_ref().map_or(Ok(()), note).map_err(write_fault)
+        self.disk.sync_upwards(&self.disk.data).map_err(write_fault)
     }
 }
 
@@ -164,25 +147,6 @@ mod tests {
         load().sync(later).unwrap();
         assert_eq!(load().newest(), Some(later));
         assert_eq!(fs::read_dir(data.path()).unwrap().count(), 1);
-    }
-
-    #[test]
-    fn a_disk_is_known_to_be_intact_only_while_the_machine_remembers_no_later_position() {
-        let [shared, data, backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let start = |data: &tempfile::TempDir, boot, address: &str| {
-            let mut witness = Witness::load(Arc::new(Disk::new(data.path().into()))).unwrap();
-            let address = lazyjoin_model::Address(address.into());
-            witness.use_memory(Some(MachineMemory::within(shared.path(), boot, &address)));
-            witness
-        };
-        assert!(!start(&data, "first", "a:1").has_witnessed());
-        start(&backup, "first", "a:1").sync(POSITION).unwrap();
-        start(&data, "first", "a:1").sync(WitnessedPosition { index: 1235, ..POSITION }).unwrap();
-
-        assert!(start(&data, "first", "a:1").has_witnessed());
-        assert!(!start(&backup, "first", "a:1").has_witnessed());
-        assert!(!start(&data, "second", "a:1").has_witnessed());
-        assert!(!start(&data, "first", "b:1").has_witnessed());
     }
 
     #[test]

@@ -16,7 +16,6 @@ use crate::budget::Budget;
 use crate::data_lock::{self, Held};
 use crate::disk::Disk;
 use crate::dispatch::Dispatcher;
-use crate::machine_memory::MachineMemory;
 use crate::node::{Node, Notice};
 use crate::session::Sessions;
 use crate::transfer::Connections;
@@ -76,10 +75,7 @@ impl Worker {
         let listen = Address(config.listen);
         let listener = Listener::bind(&listen, security.clone()).await?;
         let picked = || listen.0.ends_with(":0").then(|| listener.local_address());
-        // A worker on a port that was picked for it never returns at the same address.
-        let may_return = config.advertise.is_some() || picked().is_none();
         let address = config.advertise.or_else(picked).unwrap_or(listen);
-        node.witness.use_memory(may_return.then(|| MachineMemory::open(&address)).flatten());
         let machine = config.machine.unwrap_or_else(|| address.host().to_owned());
         let hello = Hello {
             address,

@@ -53,8 +53,8 @@ pub struct LogReport {
 pub struct WorkerReport {
     /// The newest position that the worker has witnessed.
     pub position: Option<WitnessedPosition>,
-    /// Whether the process that reports, or its machine, remembers the last position that a leader
-    /// gave it, so that the report does not depend on the worker's disk.
+    /// Whether a leader has given a position to the process that reports, so that the report does
+    /// not depend on the worker's disk.
     pub is_from_memory: bool,
 }
 

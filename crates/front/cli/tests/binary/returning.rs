@@ -2,7 +2,6 @@
 //! a cluster that must wait says for whom.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 
 use lazyjoin_testbed::network::{Cut, Links, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
@@ -162,42 +161,17 @@ fn a_restart_waits_for_absent_witnesses_until_an_operator_recovers_without_them(
     shell.ok("load parcels parcels --stall-timeout 10m");
 }
 
-/// Restarts every node but one worker of three. If the machines have rebooted, the workers have only
-/// their disks to go by.
-fn restart_all_but_one_worker(have_rebooted: bool) -> (Cluster, Shell) {
+/// The workers that return cannot know that another machine did not serve at one of their addresses
+/// meanwhile, and confirm a commit with the third. So the coordinators must not go on.
+#[test]
+fn every_process_restarts_and_one_worker_stays_away() {
     let (cluster, shell) = cluster(3);
     shell.ok("load parcels parcels --stall-timeout 10m");
     cluster.wait_until_up().unwrap();
     // The leader must not let any of the workers go.
     cluster.coordinators().for_each(|node| cluster.kill(node));
-    let [first, second] = [0, 1].map(Node::Worker);
-    (0..3).for_each(|worker| cluster.kill(Node::Worker(worker)));
-    if have_rebooted {
-        let position = position_of(&cluster, first).unwrap();
-        let id = position.split('-').nth(1).unwrap();
-        let folder = format!(
-            "/dev/shm/lazyjoin-marks-{}",
-            cluster.data_dir(first).metadata().unwrap().uid()
-        );
-        let notes = entries(folder.as_ref()).into_iter();
-        let notes = notes.filter(|note| note.to_str().unwrap().contains(id));
-        notes.for_each(|note| fs::remove_file(note).unwrap());
-    }
-    start(&cluster, cluster.coordinators().chain([first, second]));
-    (cluster, shell)
-}
-
-#[test]
-fn every_process_restarts_and_one_worker_stays_away() {
-    let (_cluster, shell) = restart_all_but_one_worker(false);
-    wait_until(|| shell.command("tables").output().unwrap().status.success());
-    shell.ok("load scans scans --stall-timeout 10m");
-    assert_eq!(shell.tables(), ["parcels", "scans"]);
-}
-
-#[test]
-fn every_machine_reboots_and_one_worker_stays_away() {
-    let (cluster, shell) = restart_all_but_one_worker(true);
+    cluster.workers().for_each(|node| cluster.kill(node));
+    start(&cluster, cluster.coordinators().chain([0, 1].map(Node::Worker)));
     waits_for(&cluster, &[Node::Worker(2)]);
     lazyjoin_testbed::known_issue("N4", "they wait", || {
         assert!(shell.command("tables").output().unwrap().status.success(), "they wait");
