@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use lazyjoin_model::{JobId, JobRequest, Work};
+use lazyjoin_model::JobId;
 
 use crate::{Tables, Version};
 
@@ -103,12 +103,5 @@ impl<'a> Visible<'a> {
 
     pub fn hides_only_after(self, sequence: u64) -> bool {
         self.hidden.iter().all(|change| change.sequence > sequence)
-    }
-
-    /// Whether a table that the job reads or writes has a hidden change.
-    pub fn hides_a_table_of(self, request: &JobRequest) -> bool {
-        let is_hidden = |name: &String| self.changed().any(|(changed, _)| changed == name);
-        is_hidden(&request.into)
-            || matches!(&request.work, Work::Join(it) if is_hidden(&it.tables.left) || is_hidden(&it.tables.right))
     }
 }

@@ -401,11 +401,11 @@ impl Leader {
             Request::Overview(name) => {
                 let overview = Reporter { jobs, cluster }.overview(name);
                 let reply = overview.map(|it| Response::Overview(it.into()));
-                return cluster.reply_to_read(ticket, reply.map_err(Refusal::from));
+                return cluster.reply_with_failures(ticket, reply.map_err(Refusal::from));
             }
             Request::Jobs(count) => {
                 let listed = Reporter { jobs, cluster }.list(count);
-                return cluster.reply_to_read(ticket, Ok(Response::Jobs(listed)));
+                return cluster.reply_with_failures(ticket, Ok(Response::Jobs(listed)));
             }
             Request::Tables => {
                 let tables = status::table_statuses(maintenance, cluster);

@@ -35,7 +35,7 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             let lacks_witnesses = job.request.destination().is_some()
                 && obstacles.iter().any(|it| it.contains("cannot be confirmed"))
                 && (world.hosts.iter().filter(|host| host.is_healthy()).count() < 2
-                    || shortages::is_short_of_witnesses(world, Host::is_healthy));
+                    || is_behind_an_unconfirmed_commit(world));
             // A worker that is retiring takes no new copy.
             let roster = world.quorum.catalog.roster();
             let is_retiring = |host: &Host| {
@@ -56,8 +56,8 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
         (Failure::Stuck { .. }, Work::Load { .. }) if history.abandoned.contains(&job.id) => true,
         // Its client is not told to begin while an earlier commit lacks its witnesses.
         (Failure::Stuck { .. }, Work::Load { .. })
-            if world.quorum.catalog.unwitnessed_decision().is_some()
-                && shortages::is_short_of_witnesses(world, Host::is_healthy) =>
+            if is_behind_an_unconfirmed_commit(world)
+                && history.written.keys().all(|id| id.job != job.id) =>
         {
             true
         }
@@ -90,6 +90,11 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
     if !is_true {
         world.env.violate(Promise::Justified, format!("`{name}` failed: {failure}"));
     }
+}
+
+fn is_behind_an_unconfirmed_commit(world: &World) -> bool {
+    world.quorum.catalog.unwitnessed_decision().is_some()
+        && shortages::is_short_of_witnesses(world, Host::is_healthy)
 }
 
 pub(super) fn has_never_enrolled(world: &World, host: &Host) -> bool {

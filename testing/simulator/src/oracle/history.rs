@@ -117,6 +117,11 @@ pub(super) struct TableVersion {
 }
 
 impl History {
+    /// The version that reads fall back on while a later one lacks its witnesses.
+    pub(super) fn confirmed_version(&self, table: &str) -> Option<JobId> {
+        self.versions.get(table)?.iter().rfind(|it| it.confirmed_at.is_some())?.job
+    }
+
     pub fn record_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
         self.written.entry(id).or_default().push(Timed { value: content, at: now });
     }

@@ -166,6 +166,9 @@ pub fn check_deletion(
     };
     let plans = catalog.jobs().all_running().iter().flat_map(|job| &job.join).map(|it| &it.plan);
     let is_read = plans.flat_map(|plan| [plan.inputs.left, plan.inputs.right]).any(|it| it == job);
+    let history = &env.history;
+    let is_shown = history.versions.keys().any(|it| history.confirmed_version(it) == Some(job));
+    let is_read = is_read || is_shown;
     if !is_garbage || catalog.jobs().running(job).is_some() || (is_read && segment.is_none()) {
         env.violate(Promise::Kept, format!("{segment:?} of job {job} is deleted while needed"));
     }

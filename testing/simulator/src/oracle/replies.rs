@@ -21,6 +21,7 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (Request::Table(name), Ok(Response::Table(table, _))) => was(name, Some(table.job)),
         (Request::Drop { table, version }, Ok(Response::Dropped)) => {
             world.quorum.catalog.tables().named(table).is_none_or(|it| it.table.job != *version)
+                && world.env.history.confirmed_version(table) != Some(*version)
         }
         (_, Err(Refusal::Unconfirmed(_))) => {
             world.env.history.has_seen_faults && shortages::may_lack_witnesses(world)
@@ -91,6 +92,10 @@ fn is_true_of_job(world: &World, status: &JobStatus, sent_at: Duration) -> bool 
             JobState::Ended(told) => {
                 logged == Some(told)
                     && ended.is_some_and(|end| is_witnessed(world, told, end.value))
+                    // From now on no read may leave its table out.
+                    && (!matches!(told, Outcome::Committed(_))
+                        || job.request.destination().is_some()
+                        || was_current(world, &job.request.into, Some(job.id), Duration::ZERO))
             }
         }
 }

@@ -152,7 +152,7 @@ impl Reporter<'_> {
 
     /// A job counts as running until its outcome may be shown.
     fn visible<'o>(&self, job: &Job, outcome: Option<&'o Outcome>) -> Option<&'o Outcome> {
-        outcome.filter(|outcome| self.cluster.shows(job, outcome))
+        outcome.filter(|_| !self.cluster.visible().hides_end_of(job.id))
     }
 
     /// A running join's own history is newer than the one in the catalog.

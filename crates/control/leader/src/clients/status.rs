@@ -91,23 +91,15 @@ fn table_status(
 
 /// Tells a client of a job. An outcome that is not visible waits for its witnesses.
 pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Cluster) {
-    send_job(ticket, name, job_reply(name, jobs, cluster), cluster);
-}
-
-/// Answers a submission. That waits for the witnesses, so that no client uploads files for a job that
-/// may be forgotten, unless the job is to fail for lack of workers and its tables are not changing.
-pub fn answer_submission(ticket: Ticket, reply: Reply, cluster: &mut Cluster) {
-    let Ok(Response::Job(status)) = &reply else { return cluster.reply(ticket, reply) };
-    match cluster.lack_of_workers().is_none() || cluster.visible().hides_a_table_of(&status.request)
-    {
-        true => cluster.reply(ticket, reply),
-        false => send_job(ticket, &status.request.name.clone(), reply, cluster),
-    }
-}
-
-fn send_job(ticket: Ticket, name: &str, reply: Reply, cluster: &mut Cluster) {
+    let reply = job_reply(name, jobs, cluster);
     match cluster.catalog().jobs().named(name) {
-        Some((job, Some(outcome))) if !cluster.shows(job, outcome) => cluster.reply(ticket, reply),
+        // No worker is asked to witness what follows an unconfirmed decision, so even a failure waits.
+        Some((job, Some(_))) if cluster.visible().hides_end_of(job.id) => {
+            cluster.reply(ticket, reply)
+        }
+        Some((_, Some(Outcome::Failed(_) | Outcome::Unknown(_)))) => {
+            cluster.reply_with_failures(ticket, reply)
+        }
         _ => cluster.reply_to_read(ticket, reply),
     }
 }

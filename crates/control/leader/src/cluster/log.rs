@@ -51,6 +51,8 @@ pub(crate) struct Log {
     position: Option<WitnessedPosition>,
     /// The sequence of the latest command that needs witnesses.
     to_witness: u64,
+    /// What `to_witness` was before the oldest decision that has been pending ever since.
+    before_decisions: u64,
     /// Enough workers have witnessed the log up to this sequence.
     witnessed: u64,
     /// The round that is to begin once its manifests are stored.
@@ -122,6 +124,9 @@ impl Log {
                  {MESSAGE_BYTES_MAX}; use fewer, larger files"
             ))));
         }
+        if self.catalog.unwitnessed_decision().is_none() {
+            self.before_decisions = self.to_witness;
+        }
         let verdict = self.catalog.apply(command.clone());
         let sequence = self.catalog.sequence();
         if verdict.is_ok() && command.needs_witnesses() {
@@ -176,12 +181,13 @@ impl Log {
         self.catalog.confirmed().filter(|_| self.obstacle(fleet).is_some())
     }
 
-    /// Whether a job's failure may be told while a round is overdue. It must be witnessed like a commit
-    /// if a quorum of the witnesses is there.
+    /// Whether the failures from before the unconfirmed decisions may be told while a round is overdue.
+    /// The round must cover them, and have its quorum unless that is out of reach.
     pub fn may_tell_failures(&self, fleet: &Fleet) -> bool {
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
         self.round.as_ref().is_some_and(|Round { witnesses, .. }| {
-            witnesses.shortfall(context) > 0 || self.to_witness <= witnesses.sequence
+            self.before_decisions <= witnesses.sequence
+                && (witnesses.shortfall(context) == 0 || witnesses.is_out_of_reach(context))
         })
     }
 

@@ -9,8 +9,8 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command, Denial, Job, Visible};
-use lazyjoin_model::{Address, Failure, JobId, Outcome, Timestamp, Url, WorkerId};
+use lazyjoin_catalog::{Catalog, Command, Denial, Visible};
+use lazyjoin_model::{Address, Failure, JobId, Timestamp, Url, WorkerId};
 use lazyjoin_protocol::client::{Refusal, Reply};
 use lazyjoin_scheduler::{Fleet, Step, View};
 use rand::SeedableRng;
@@ -90,14 +90,11 @@ impl Cluster {
         self.log.confirmed_instead(&self.fleet).is_some()
     }
 
-    /// Whether a reply through [`Cluster::reply_to_read`] may show this outcome.
-    pub fn shows(&self, job: &Job, outcome: &Outcome) -> bool {
-        let Some(visible) = self.log.confirmed_instead(&self.fleet) else { return true };
-        match outcome {
-            Outcome::Committed(_) => !visible.hides_end_of(job.id),
-            _ if !visible.hides_end_of(job.id) => self.log.may_tell_failures(&self.fleet),
-            // A hidden change of one of its tables may be what caused it.
-            _ => !visible.hides_a_table_of(&job.request) && self.lack_of_workers().is_some(),
+    /// As [`Cluster::reply_to_read`], for a reply that may show a job's failure.
+    pub fn reply_with_failures(&mut self, ticket: Ticket, reply: Reply) {
+        match self.log.may_tell_failures(&self.fleet) {
+            true => self.reply_to_read(ticket, reply),
+            false => self.reply(ticket, reply),
         }
     }
 

@@ -123,17 +123,18 @@ impl Witnesses {
     }
 
     pub fn are_enough(&self, context: Context) -> bool {
-        let Context { fleet, catalog, awaited } = context;
-        let is_out_of_reach = || {
-            let may_sync =
-                |&it: &WorkerId| self.counts(it, context) || self.may_answer(it, context);
-            let on_their_way =
-                if fleet.now() < self.began_at + WITNESS_TIMEOUT { awaited } else { 0 };
-            catalog.witnesses().shortfall(may_sync) > on_their_way
-        };
+        let catalog = context.catalog;
         self.count(catalog.roster()) >= self.needed(context)
             && (self.shortfall(context) == 0
-                || catalog.unwitnessed_decision().is_none() && is_out_of_reach())
+                || catalog.unwitnessed_decision().is_none() && self.is_out_of_reach(context))
+    }
+
+    /// Whether too few of the catalog's witnesses can still answer to make their quorum.
+    pub fn is_out_of_reach(&self, context: Context) -> bool {
+        let Context { fleet, catalog, awaited } = context;
+        let may_sync = |&it: &WorkerId| self.counts(it, context) || self.may_answer(it, context);
+        let on_their_way = if fleet.now() < self.began_at + WITNESS_TIMEOUT { awaited } else { 0 };
+        catalog.witnesses().shortfall(may_sync) > on_their_way
     }
 
     /// How many more of the catalog's witnesses it takes to make their quorum.

@@ -22,7 +22,7 @@ pub use self::analysis::{Analysis, Analyzed};
 use self::forecast::forecast;
 use self::planning::{PlanQuestion, Planned, Planning};
 use self::relisting::Relistings;
-use crate::clients::status::{answer_submission, job_reply};
+use crate::clients::status::job_reply;
 use crate::cluster::ARRIVAL_TIME;
 use crate::cluster::outbox::Topic;
 use crate::jobs::Jobs;
@@ -164,7 +164,7 @@ impl Submissions {
             let is_ready = submission.advance(&mut self.relistings, &mut self.searches, cluster);
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
-                answer_submission(submission.ticket, reply, cluster);
+                cluster.reply(submission.ticket, reply);
                 cancel_questions(submission.ticket, cluster);
             }
             !is_ready

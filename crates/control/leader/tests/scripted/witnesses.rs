@@ -197,8 +197,9 @@ fn a_commit_that_was_confirmed_while_a_later_one_waited_is_not_left_out() {
     assert_eq!(tables(&mut script), [("t".into(), first)]);
 }
 
+/// No worker is asked to witness it, so coordinators on old disks could run the job again.
 #[test]
-fn behind_an_unconfirmed_commit_a_failure_is_told_only_if_too_few_workers_are_left() {
+fn behind_an_unconfirmed_commit_no_later_failure_is_told() {
     let (mut script, _) = with_a_table();
     upload(&mut script, "second", "t");
     commit(&mut script);
@@ -214,7 +215,50 @@ fn behind_an_unconfirmed_commit_a_failure_is_told_only_if_too_few_workers_are_le
     assert!(matches!(job(&mut script, "third"), Some(Err(Refusal::Unconfirmed(_)))));
     lose(&mut script, 1);
     pass(&mut script, 3, 1);
-    assert!(matches!(outcome(&mut script, "third"), Some(Outcome::Failed(_))));
+    assert!(matches!(job(&mut script, "third"), Some(Err(Refusal::Unconfirmed(_)))));
+}
+
+#[test]
+fn a_failure_waits_for_witnesses_that_are_only_slow_although_a_commit_has_followed_it() {
+    let (mut script, first) = with_a_table();
+    upload(&mut script, "second", "u");
+    script.feed([ask(Request::Cancel("second".into()))]);
+    upload(&mut script, "third", "t");
+    commit(&mut script);
+    pass(&mut script, 4, 6);
+    assert_eq!(tables(&mut script), [("t".into(), first)]);
+    assert!(matches!(job(&mut script, "second"), Some(Err(Refusal::Unconfirmed(_)))));
+}
+
+#[test]
+fn a_failure_that_came_between_a_round_and_the_commit_that_holds_it_up_is_not_told() {
+    let (mut script, first) = with_a_table();
+    for name in ["second", "third"] {
+        upload(&mut script, name, name);
+        script.feed([ask(Request::Cancel(name.into()))]);
+    }
+    upload(&mut script, "fourth", "t");
+    commit(&mut script);
+    lose_all_but_two(&mut script);
+    script.witness_and_confirm();
+    pass(&mut script, 4, 2);
+    assert_eq!(tables(&mut script), [("t".into(), first)]);
+    assert!(matches!(job(&mut script, "third"), Some(Err(Refusal::Unconfirmed(_)))));
+    let listed = script.reply_without_witnesses(Request::Jobs(10));
+    assert!(matches!(listed, Some(Err(Refusal::Unconfirmed(_)))), "{listed:?}");
+}
+
+#[test]
+fn an_earlier_failure_is_still_told_behind_an_unconfirmed_commit() {
+    let (mut script, _) = with_a_table();
+    upload(&mut script, "second", "u");
+    script.reply_to(Request::Cancel("second".into())).unwrap();
+    upload(&mut script, "third", "t");
+    commit(&mut script);
+    lose_all_but_two(&mut script);
+    script.answer_all(keeps, Answer::Synced);
+    pass(&mut script, 4, 2);
+    assert_eq!(outcome(&mut script, "second"), Some(Outcome::Failed(Failure::Cancelled)));
 }
 
 /// Its heartbeats arrive, so it is neither lost nor stalled.
