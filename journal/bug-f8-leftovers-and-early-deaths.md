@@ -38,8 +38,8 @@ It left one leak: the unpublished data files in object storage of a job that ran
 
 The catalog may have forgotten a commit of such a job, but the store has forgotten nothing. So when the job ends, a worker lists its folder and then asks the table (`storage/output/unnamed.rs`).
 
-- **Delta** keeps a receipt for good. With none, the job has never committed. With one, the files of that version are kept, provided that they are as many as the receipt says.
-- **Iceberg** may have lost its history, so every file that any remaining snapshot names is kept. A table whose data folder is not the job's proves nothing. This assumes, as `remove_orphan_files` does, that no two tables share a location.
+- **Delta** keeps a receipt for good. With one, the files of that version are kept, provided that they are as many as the receipt says. So is every other file that the log names. A folder with no log proves nothing.
+- **Iceberg** keeps every file that any snapshot names. A table proves nothing if it is in a catalog, if its data folder is not the job's, or if it lacks the job's snapshot and may have expired it.
 - **Unless the table has the job's commit,** a write that the catalog has forgotten could still be on its way. Such a write is made from the lists in the job's folder, so those lists and their files are kept.
 - If the table cannot be read, no data file is deleted.
 
@@ -49,4 +49,19 @@ The tests are in `cli/tests/binary/restoring.rs`. `a_job_that_outlasts_a_restart
 The protocol has one more request, and no stored type has changed. After such a job, one worker reads every manifest of an Iceberg table once.
 
 What stays is a known issue: the listed files of a job that fails, and all data files if there is no table to ask. Only a commit in the intended version could rule out the late write, and a job that fails must make none.
-`a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed` demands that other files go, and is expected to fail for those. No independent attempt to break this part has been made yet.
+`a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed` demands that other files go, and is expected to fail for those.
+
+### The attempt to break that
+
+An independent review let a job commit, changed the table, and restored every disk of the cluster to before the commit. The clean-up then **deleted committed files** in three ways:
+
+- An Iceberg table was renamed in its catalog, and a new one was made under the old name. Both had the same location, and the new one named none of the files.
+- A Delta log was removed, which is how a table is turned into plain Parquet.
+- A Delta table was made again from its own files, as by `CONVERT TO DELTA`. It named them, but had no receipt.
+
+Each took the lack of a trace for proof that the job had never committed. By reading, the same held for an Iceberg snapshot that expired after another table had taken over its files.
+The rules above are the mended ones. The four tests are named `the_files_of_a_forgotten_commit_...`, and those of the three ways were seen to fail before the fix.
+The cost is that more files stay: those of any such job in a catalog, and those of a failed job that was to create a Delta table. A Delta log is also read once more.
+
+One case was only read. If the log was removed and the restored job runs again and commits, the files of its first commit are deleted, and the folder holds its second result.
+The helper that lists a table's data files in these tests now leaves out checkpoints. The test that had been expected to fail is as strict: it demands that the table reads back, and has exactly the committed files.

@@ -32,6 +32,10 @@ class Catalog:
                 return 200, {"defaults": {}, "overrides": {}}
             if name == "tables":
                 return 200, self.stage(CreateTableRequest.model_validate({"location": None, "partition-spec": None, "write-order": None} | json.loads(body)))
+            if name == "rename":
+                source, destination = (json.loads(body)[it]["name"] for it in ["source", "destination"])
+                self.tables[destination] = self.tables.pop(source)
+                return 200, {}
             if body:
                 try:
                     self.commit(name, CommitTableRequest.model_validate({"identifier": {"namespace": ["db"], "name": name}} | json.loads(body)))

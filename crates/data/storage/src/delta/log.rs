@@ -155,17 +155,32 @@ impl Log {
         if NAME_EXPANSION_MAX * self.commits_bytes() <= list_bytes_max() as u64 {
             return Ok(0);
         }
+        let mut total = 0;
+        self.visit_names(false, |(_, bytes)| total += bytes).map(|()| total)
+    }
+
+    /// Visits the path of every file that is live, or that the log remembers to have removed.
+    pub fn visit_paths(&self, mut visit: impl FnMut(&str)) -> Result<()> {
+        self.visit_names(true, |(path, _)| visit(path))
+    }
+
+    /// Visits the [`bounded::name`] of each action on a file.
+    fn visit_names(
+        &self,
+        with_checkpoint: bool,
+        mut visit: impl FnMut((&str, usize)),
+    ) -> Result<()> {
         let schema = guarded(|| get_commit_schema().project(&[ADD_NAME, REMOVE_NAME]))?;
-        let actions = guarded(|| self.snapshot.log_segment().read_actions(&*self.engine, schema));
-        let (mut batches, mut bytes) = (actions?, 0);
-        while let Some(batch) = guarded(|| batches.next().transpose())?.filter(|it| it.is_log_batch)
+        let segment = self.snapshot.log_segment();
+        let mut batches = guarded(|| segment.read_actions(&*self.engine, schema))?;
+        while let Some(batch) = guarded(|| batches.next().transpose())?
+            && (batch.is_log_batch || with_checkpoint)
         {
             let actions = guarded(|| ArrowEngineData::try_from_engine_data(batch.actions))?;
             let (actions, rows) = (actions.record_batch(), actions.record_batch().num_rows());
-            bytes +=
-                (0..rows).filter_map(|row| Some(bounded::name(actions, row)?.1)).sum::<usize>();
+            (0..rows).filter_map(|row| bounded::name(actions, row)).for_each(&mut visit);
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Visits the kernel's scan rows for the live files, a batch at a time.

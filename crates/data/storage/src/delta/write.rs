@@ -229,30 +229,35 @@ async fn committed_version(
     .await
 }
 
-/// The files that the job's commit has added, or `None` if the log no longer shows them all. A receipt
-/// stays for good, so a table without one has never had such a commit.
+/// The files that the job's commit has added, and any others of the job that the log names: a table that
+/// was made again from its files has no receipt. `None` if the log no longer shows all of the commit, or
+/// if there is no log, since it may have been removed from files that are still in use.
 pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Named>> {
-    let Some(latest) = bucket.latest_version(&write.table).await? else {
-        return Ok(Some(Named::default()));
-    };
+    let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
     let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
     let (bucket, write) = (bucket.clone(), write.clone());
     blocking(move || {
-        let receipt = Log::in_bucket(&bucket, &write.table, latest, action_bytes)?
-            .receipt(&write.job_name)?;
-        let mut named = Named::default();
+        let open = |version| Log::in_bucket(&bucket, &write.table, version, action_bytes);
+        let (log, folder) = (open(latest)?, format!("{JOB_FOLDER_PREFIX}{}/", write.job));
+        let (receipt, mut named) = (log.receipt(&write.job_name)?, Named::default());
         named.is_final = receipt.is_some();
-        let Some(Receipt { commit, .. }) = receipt.filter(|it| it.job == write.job) else {
-            return Ok(Some(named));
-        };
-        let folder = format!("{JOB_FOLDER_PREFIX}{}/", write.job);
-        Log::in_bucket(&bucket, &write.table, commit.version, action_bytes)?.visit_adds(|add| {
-            if add.file.path.contains(&folder) {
-                named.add(&add.file.path);
+        if let Some(Receipt { commit, .. }) = receipt.filter(|it| it.job == write.job) {
+            open(commit.version)?.visit_adds(|add| {
+                if add.file.path.contains(&folder) {
+                    named.add(&add.file.path);
+                }
+                Ok(())
+            })?;
+            if named.len() != commit.files {
+                return Ok(None);
             }
-            Ok(())
+        }
+        log.visit_paths(|path| {
+            if path.contains(&folder) {
+                named.add(path);
+            }
         })?;
-        Ok(Some(named).filter(|it| it.len() == commit.files))
+        Ok(Some(named))
     })
     .await
 }

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{DataFile, OutputFormat};
+use lazyjoin_model::{DataFile, ICEBERG_PREFIX, OutputFormat};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ForgottenWrite;
 
@@ -56,7 +56,9 @@ impl Buckets {
                 kept.as_ref().is_some_and(|it| !it.names.contains(file_name(relative)));
             relative.starts_with(STAGING) || (relative.ends_with(".parquet") && is_unnamed)
         });
-        if !kept.is_some_and(|it| it.is_final) {
+        // No later request will need the lists of a table that is never asked.
+        if !kept.is_some_and(|it| it.is_final) && !write.table.as_str().starts_with(ICEBERG_PREFIX)
+        {
             lists.clear();
         }
         for entries in [unwanted, lists] {

@@ -1,10 +1,14 @@
 //! A cluster that goes back to a backup, with no node to say so, deletes nothing that was committed.
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
-use crate::harness::{Running, Shell, cluster, contents, copy_folder, parquet_files, wait_until};
+use crate::harness::{
+    Running, Shell, cluster, contents, copy_folder, parquet_files, spec, wait_until,
+};
 use crate::s3::{JOIN, Lake};
+use crate::table_logs::{held_at, python};
+use crate::writing::lake_with_catalog;
 
 /// Stops every node, copies its `--data` into the shell's folder, and starts it again.
 fn back_up(cluster: &Cluster, shell: &Shell) {
@@ -116,7 +120,7 @@ fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
 
 fn data_keys(lake: &Lake) -> Vec<String> {
     let keys = lake.s3.keys("out").unwrap().into_iter();
-    keys.filter(|key| key.ends_with(".parquet")).collect()
+    keys.filter(|key| key.ends_with(".parquet") && !key.contains("_delta_log")).collect()
 }
 
 /// Restarts every node during a join, and returns the key of a file that the join will not publish.
@@ -193,4 +197,64 @@ fn a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotte
         let read = format!("join s3://lake/out@{version} s3://lake/parcels --on id --how semi");
         assert_eq!(shell.json(&format!("{read} --into read"))["rows"], summary["rows"]);
     }
+}
+
+/// A join commits `into`, Python runs `change`, and the cluster goes back to before the commit.
+fn check_that_files_outlast(into: &str, change: &str) {
+    let Lake { s3, shell } = lake_with_catalog();
+    let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(3) }).unwrap();
+    let lake = Lake { s3, shell: shell.on(&cluster) };
+    let Lake { shell, s3 } = &lake;
+    let is_cleaned = || !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging"));
+    let line = format!("join s3://lake/scans s3://lake/parcels --on id --into {into}");
+    let join = held_at(&lake, Gate::Inspection, &format!("{line} --stall-timeout 10m"));
+    back_up(&cluster, shell);
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+    wait_until(is_cleaned);
+    let published = data_keys(&lake);
+    python(&lake, change);
+
+    restore(&cluster, shell);
+    // This object goes once the job has ended and the table has been asked.
+    let staged = format!("{}/_staging/pack", published[0].rsplit_once('/').unwrap().0);
+    s3.put(&parquet_files(&shell.path("scans"))[0], &staged).unwrap();
+    start(&cluster);
+    wait_until(is_cleaned);
+    assert_eq!(data_keys(&lake), published);
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_outlast_the_removal_of_their_delta_log() {
+    check_that_files_outlast("s3://lake/out", "delete(keys('out/_delta_log/'))");
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_stay_in_a_delta_table_that_was_made_again_from_them() {
+    let convert = "entry = f'out/_delta_log/{0:020}.json'
+lines = s3.get_object(Bucket='lake', Key=entry)['Body'].read().splitlines()
+lines = [it for it in lines if not json.loads(it).keys() & {'txn', 'commitInfo'}]
+s3.put_object(Bucket='lake', Key=entry, Body=b'\\n'.join(lines))
+# Only an earlier version names them now.
+delta().delete()
+delta().create_checkpoint()";
+    check_that_files_outlast("s3://lake/out", convert);
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_stay_in_a_renamed_iceberg_table_whose_name_is_taken_again() {
+    let rename = "catalog = iceberg().catalog
+names = {'source': {'name': 'out'}, 'destination': {'name': 'kept'}}
+catalog._session.post(f'{uri}/catalog/v1/tables/rename', json=names).raise_for_status()
+catalog.create_table_transaction('db.out', pa.schema({'id': pa.int64()})).commit_transaction()";
+    check_that_files_outlast("iceberg:lake.db.out", rename);
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_outlast_its_iceberg_snapshot() {
+    let expire = "key = 'out/metadata/v1.metadata.json'
+table = json.load(s3.get_object(Bucket='lake', Key=key)['Body'])
+table |= {'snapshots': [], 'snapshot-log': [], 'refs': {}, 'current-snapshot-id': -1}
+s3.put_object(Bucket='lake', Key=key, Body=json.dumps(table))";
+    check_that_files_outlast("s3://lake/out --format iceberg", expire);
 }

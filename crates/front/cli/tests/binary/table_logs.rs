@@ -37,7 +37,7 @@ def holds(*ids):
 "#;
 
 #[track_caller]
-fn python(lake: &Lake, code: &str) {
+pub fn python(lake: &Lake, code: &str) {
     lake.s3.run_python(&lake.shell.path(""), &format!("{PRELUDE}{code}")).unwrap();
 }
 
@@ -53,7 +53,7 @@ fn copy_ids(into: &str, flags: &str) -> String {
     format!("join s3://lake/ids s3://lake/ids --on id --into {into} {flags}")
 }
 
-fn held_at(lake: &Lake, gate: Gate, line: &str) -> Running {
+pub fn held_at(lake: &Lake, gate: Gate, line: &str) -> Running {
     lake.s3.set_gate(Some(gate)).unwrap();
     let mut join = lake.shell.spawn(line);
     join.until(|_| lake.s3.counts().unwrap().is_holding);

@@ -1,5 +1,5 @@
-//! Finds which of a job's files a table names. Its history can expire, so the question is not what the job
-//! has committed, but what any snapshot that can still be read has.
+//! Finds which of a job's files a table names. Every snapshot counts, since a table can be made again
+//! from the files of another.
 
 use std::collections::HashSet;
 use std::pin::pin;
@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
-use super::prepare::data_folder;
+use super::prepare::{data_folder, has_every_snapshot};
 use super::{commit_in, receipt, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
@@ -16,16 +16,21 @@ use crate::iceberg::table::Table;
 use crate::output::Named;
 use crate::{Buckets, Result};
 
-/// `None` if the table that the job wrote may have another name by now.
+/// `None` if the table that the job wrote may have another name by now, or may have lost its commit.
 pub(crate) async fn named_files(
     buckets: &Buckets,
     write: &ForgottenWrite,
 ) -> Result<Option<Named>> {
-    let Some((metadata, _)) = load(buckets, write).await?.filter(|it| it.1 == write.folder) else {
+    let Some((metadata, _)) = load_owner(buckets, write).await?.filter(|it| it.1 == write.folder)
+    else {
         return Ok(None);
     };
     let (mut named, mut seen) = (Named::default(), HashSet::new());
     named.is_final = metadata.table.snapshot_by_id(snapshot_id(write.job)).is_some();
+    // The job's snapshot may have expired, after another table took over its files.
+    if !named.is_final && !has_every_snapshot(&metadata.table) {
+        return Ok(None);
+    }
     let (folder, no_columns) = (format!("/{JOB_FOLDER_PREFIX}{}/", write.job), ColumnTypes::new());
     for snapshot in Vec::from_iter(metadata.table.snapshots()) {
         let mut manifests = manifest::read_list(buckets, Some(snapshot)).await?;
@@ -50,12 +55,21 @@ pub(crate) async fn find_commit(
     Ok(commit.or_else(|| table.snapshot_by_id(snapshot_id(write.job)).map(|it| commit_in(it))))
 }
 
-/// Where the table now has its data files, if it exists.
+/// Where the table now has its data files, if it exists and can be asked.
 pub(crate) async fn data_folder_of(
     buckets: &Buckets,
     write: &ForgottenWrite,
 ) -> Result<Option<Url>> {
-    Ok(load(buckets, write).await?.map(|(_, folder)| folder))
+    Ok(load_owner(buckets, write).await?.map(|(_, folder)| folder))
+}
+
+/// A table in a catalog keeps its location when it is renamed, and the next table of its old name may get
+/// the same one. So only a table in a folder can speak for all the files there.
+async fn load_owner(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<(Metadata, Url)>> {
+    match write.table.as_str().starts_with(ICEBERG_PREFIX) {
+        true => Ok(None),
+        false => load(buckets, write).await,
+    }
 }
 
 async fn load(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<(Metadata, Url)>> {

@@ -56,6 +56,12 @@ pub(super) fn data_folder(location: &str, data_path: Option<String>) -> Result<U
     url(data_path.unwrap_or_else(|| format!("{location}/data")).trim_end_matches('/'))
 }
 
+/// Whether it is sure that no snapshot has expired.
+pub(super) fn has_every_snapshot(table: &iceberg::spec::TableMetadata) -> bool {
+    table.format_version() > FormatVersion::V1
+        && table.snapshots().len() as i64 >= table.last_sequence_number()
+}
+
 /// Looks in the table, and if some of its snapshots have expired, in the earlier metadata files that
 /// it still lists.
 async fn find_earlier_run(
@@ -64,10 +70,8 @@ async fn find_earlier_run(
     metadata: &Metadata,
 ) -> Result<Option<Commit>> {
     let table = &metadata.table;
-    let has_all = table.format_version() > FormatVersion::V1
-        && table.snapshots().len() as i64 >= table.last_sequence_number();
     let found = committed_earlier(write, metadata)?;
-    if found.is_some() || has_all {
+    if found.is_some() || has_every_snapshot(table) {
         return Ok(found);
     }
     let name = json!(write.job_name).to_string();
