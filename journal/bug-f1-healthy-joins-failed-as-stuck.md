@@ -54,7 +54,7 @@ The first two were found by seeds that the review below left open.
 | A writer in no rack needs two copies. The worker with the first retired and enrolled again, and still counted as its holder, so it was never given the copy (708000347). This lasted for any stall timeout. | A worker that begins a session stops counting as a holder of a segment that is not yet accepted. | `holder-of-a-first-copy-enrols-again` |
 | It waited for its turn at a table in object storage, behind a job that kept losing races to other writers. | Each new try of the job ahead restarts its timer. | None, but seed 410002058 is a test. |
 
-Each script fails without its fix. The cost is that such a holder's segments may be joined again for nothing. No attempt has yet been made to break these fixes.
+Each script fails without its fix. The cost is that such a holder's segments may be joined again for nothing. An independent review read the last of these fixes, and found no fault: a copy whose writer returns is forgotten with its task, and the holders of an accepted one are set again at the next review. The others have had no such review.
 
 One check of the oracle was corrected (803008268). It took a ledger that does not change for a join that does not advance, unless some host had been slowed. But a split that is scanned again after a power loss
 adds no entry, since its totals are known. One such scan of each split, after each disturbance, now counts as its first scan did.

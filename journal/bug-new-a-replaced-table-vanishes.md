@@ -16,11 +16,18 @@ A round of witnessing that carries such a record begins only once the keepers ha
 If the new version has itself been replaced already, the round waits until that is logged too, and stores the latest manifest.
 A power cut in between now leaves both manifests, and the older version comes back as `NAME.VERSION`.
 
-The round still goes on if every keeper fails or falls silent, since replacing a table is one way to free full disks. Other keepers are then asked.
+A keeper that fails or falls silent has stored nothing. So no round ends, and none with such a record begins, until one worker has each of its manifests, and the workers are asked in turn (`cluster/first_manifests.rs`).
+After three seconds, clients and `status` are told what is awaited, and reads are answered from the tables as they were.
+
+## What is still open
+
+A drop frees full disks, and it would wait behind such a round. So once every worker has refused, two kinds of commit are still confirmed with no manifest: that of an attached table, which can be attached again,
+and one that replaces nothing, if every refusal was for lack of room. The manifest is stored within 30 s of there being room. If every coordinator's disk is lost before that, `recover` lists the table's files as leftovers.
+To hold these commits too would leave no way to free the disks through lazyjoin. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` is expected to fail.
 
 ## The tests
 
-`no_worker_records_a_replacement_before_the_new_manifest_is_stored`, among the leader's scripted tests. With the fix, the experiment above lost the table in none of 12 tries.
+`no_worker_records_a_replacement_before_the_new_manifest_is_stored`, among the leader's scripted tests, and `a_replacement_waits_until_some_worker_can_store_its_manifest`. With the fix, the experiment above lost the table in none of 12 tries.
 
 Four random runs of four minutes then replaced tables from four clients at once, and killed every node 150 times in all. After each time, all coordinators' disks were emptied, or one disk was old, cloned from
 another node or damaged, or two had changed places, or nothing more happened. Every table came back whole, and in a version no older than its last confirmed one.
@@ -28,7 +35,13 @@ another node or damaged, or two had changed places, or nothing more happened. Ev
 ## What it cost
 
 A commit that replaces a table waits for the two steps one after the other, which is one more round trip and sync. That was not measured. No format or message has changed.
+If every disk fills between the last copy of a replacement and its manifest, nothing more is confirmed, not even a drop, until one worker has room for that manifest.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review broke the first fix, which went on when every keeper had failed. Five workers ran replacing loads and joins, with a retirement or a wiped disk, while some of them had full disks, failing writes and syncs, or cut links.
+Then every node was killed, the coordinator lost its disk, and `recover` ran, in half the runs under a fault of its own. In one of 16 runs, three keepers had full disks, a worker with room recorded the replacement, and neither version came back.
+By reading, keepers that were cut off did the same, and a first commit was confirmed with no manifest although other workers had room. The fix above now covers those.
+With it, 75 such runs lost nothing. They had 2,094 replacements, 33 finished retirements, 72 spells of full disks, 76 of failing disks and 42 cuts. 2,500 fresh seeds of the simulator passed too.
+
+The scripted test was made stricter: two keepers fail, and the record must wait for a third. No other check has changed.

@@ -24,4 +24,7 @@ To load the files of a store on purpose, copy them out of `--data` first.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review attached the folder, the store, globs over both, and one segment by its name. None took in a stored file.
+It broke the fix with a `store` that was a link into `--input`: no stamp lay above the real folder, and the attach exited with 0 and had 900 rows instead of 300.
+A store that is a link, or on another device than `--data`, now holds the file `.lazyjoin-claim`, by which the search knows it. A draft is known by its name alone.
+The test is `a_store_that_is_a_link_into_the_input_is_no_part_of_a_table_there`. The test that a45083c changed now compares the tables' bytes, which is as strict as the refusal that it demanded before.

@@ -22,4 +22,5 @@ Manifests of format 2 have one more optional field. One that was written without
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the ranking and the two places that use it, and found no way past it for a manifest that names its cluster. It upgraded a cluster from 659d62f, replaced one of two tables, and lost every coordinator.
+`recover` brought back the latest version of both, from manifests with and without the field, and a job id that 659d62f had spent stayed refused. It did not try another cluster's disk beyond the test above.

@@ -27,4 +27,7 @@ A table that has lost a file for good holds up every unforced retirement until i
 
 ## The attempt to break it
 
-Not yet made.
+An independent review did not break it. With both copies of a file deleted, `retire` exited with 1 and named the table. `--force` went through, and so did a plain retirement after the table was dropped.
+A worker that returned after a recovery with the manifest of a replaced version held up a retirement until `recover` was run again, as the error advised.
+Retirements also ran under [disk faults and cuts](bug-new-a-replaced-table-vanishes.md#the-attempt-to-break-it), and none lost a file.
+The test that d698aac rewrote ends with an export where it had a join, since only one worker is left running. It still demands that every file counts again.

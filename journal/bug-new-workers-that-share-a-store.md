@@ -14,14 +14,19 @@ So a `--data` that was removed and made again could be taken by a second worker 
 A worker locks `--data`, its `store` and the stamp of its format, which is a plain file (`worker/data_lock.rs`). It does not start if another process holds one of them. It looks again every second, and before it stores, confirms or trims a copy,
 and takes a lock anew if its path has come to name something else. While another process holds one, it does none of those things, and after some seconds it exits with 1.
 
+Locks may not reach the other worker. So on any file system but ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs, or if a second lock is not refused, each process also keeps a token in `store/.lazyjoin-claim` (`worker/claim.rs`).
+A token that it finds at its start is that of an earlier process. Any later one counts as another's lock for three seconds, and is overwritten. A rival goes on writing its own, so one of the two exits, or both do.
+
 ## The tests
 
-`a_worker_does_not_start_on_the_store_of_another` and `running_workers_that_come_to_share_a_store_delete_nothing_from_it`. No NFS server was tried: a link to the stamp stands for it.
+`a_worker_does_not_start_on_the_store_of_another` and `running_workers_that_come_to_share_a_store_delete_nothing_from_it`. `workers_that_share_a_store_without_locks_are_found_out` makes every lock succeed.
+No NFS server was tried: a link to the stamp stands for it.
 
 ## What it cost
 
-Three files are opened every second, and for each copy that is stored. A shared file system with no locks at all is still not noticed.
+Three files are opened every second, and for each copy that is stored. On those other file systems the store has one more small file, and a worker whose store is put back from a backup while it runs stores nothing for three seconds.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review added the claim, since the first fix did nothing where locks do not work. It found no ordinary use that the locks refuse. It restarted workers 24 times during joins, at once after SIGKILL or SIGTERM,
+put a backup in place of a running worker's folder, swapped the folders of two running workers, and started on the folders of 659d62f. The fix changed no existing test.

@@ -9,6 +9,9 @@ use crate::JOB_FOLDER_PREFIX;
 /// The empty file that marks a folder as a worker's `--data`.
 pub const WORKER_STAMP: &str = "worker-format-1";
 
+/// The file that marks a worker's store if that lies outside its `--data`, or where locks may not work.
+pub const STORE_CLAIM: &str = ".lazyjoin-claim";
+
 /// How many of a file's first bytes [`is_table_file`] needs.
 pub const MARKER_BYTES: u64 = 4;
 

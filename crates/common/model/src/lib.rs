@@ -53,8 +53,8 @@ pub use effort::Effort;
 pub use estimate::Estimate;
 pub use failure::{Failure, ForgottenState, abridge};
 pub use folders::{
-    MARKER_BYTES, WORKER_STAMP, is_hidden, is_job_folder, is_left_out, is_named_parquet,
-    is_parquet, is_table_file,
+    MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, is_hidden, is_job_folder, is_left_out,
+    is_named_parquet, is_parquet, is_table_file,
 };
 pub use formats::{TableFormat, split_version};
 pub use ids::{

@@ -332,7 +332,7 @@ impl Leader {
             Topic::Submission(ticket, inquiry) => {
                 self.submissions.answer(ticket, inquiry, worker, answer, jobs, cluster)
             }
-            Topic::Keep(job) => self.keepers.answered(worker, job, &answer),
+            Topic::Keep(job) => self.keepers.answered(worker, job, &answer, cluster),
             Topic::Manifests => self.keepers.listed(worker, answer, cluster),
             Topic::DeleteOrphans(job) => self.cleanup.answer(worker, job, answer, cluster),
             Topic::Retirement(leaver) => {

@@ -4,7 +4,7 @@
 //! Three things are locked: `--data`, its `store`, which may be a link or a mount of its own, and the
 //! stamp of its format, since on NFS only the lock of a plain file reaches other machines. No lock
 //! takes any space. A lock stays with what was opened, so it is taken again whenever its path has come
-//! to name something else.
+//! to name something else. Where locks may not reach the other worker, the store has a [`Claim`] too.
 
 use std::fs::{File, Metadata, TryLockError};
 use std::os::unix::fs::MetadataExt;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use lazyjoin_model::WORKER_STAMP;
 
 use crate::WorkerError;
+use crate::claim::Claim;
 use crate::disk::{Disk, unless_absent};
 use crate::pool::lock;
 
@@ -22,7 +23,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// Workers whose folders have changed places hold each other's locks until both have looked.
 const CONFLICTS_MAX: u32 = 5;
 
-pub struct DataLock(Mutex<Vec<(PathBuf, Option<File>)>>);
+pub struct DataLock(Mutex<Vec<(PathBuf, Option<File>)>>, Mutex<Claim>);
 
 /// Gives up the locks when it is dropped, though threads may still have the [`Disk`].
 pub struct Held(pub Arc<Disk>);
@@ -36,16 +37,21 @@ impl Drop for Held {
 impl DataLock {
     pub fn new(data: &Path) -> DataLock {
         let paths = [data.to_owned(), data.join("store"), data.join(WORKER_STAMP)];
-        DataLock(Mutex::new(paths.map(|path| (path, None)).into()))
+        DataLock(
+            Mutex::new(paths.map(|path| (path, None)).into()),
+            Mutex::new(Claim::new(data.join("store"))),
+        )
     }
 
     /// Fails if another process holds any of the locks. What cannot be opened is left for the next
     /// call. Blocks.
     pub fn hold(&self) -> Result<(), WorkerError> {
         let paths = Vec::from_iter(lock(&self.0).iter().map(|(path, _)| path.clone()));
+        let is_held = !paths.is_empty();
         // All are looked at even after a conflict, so that no lock of a former folder is kept.
         let outcomes = paths.into_iter().enumerate().map(|(at, path)| self.hold_one(at, path));
-        outcomes.fold(Ok(()), Result::and)
+        outcomes.fold(Ok(()), Result::and)?;
+        if is_held { lock(&self.1).renew() } else { Ok(()) }
     }
 
     fn hold_one(&self, at: usize, path: PathBuf) -> Result<(), WorkerError> {

@@ -17,6 +17,7 @@
 
 mod authorization;
 mod budget;
+mod claim;
 mod compute;
 mod config;
 mod coordinators;

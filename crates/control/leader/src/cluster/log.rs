@@ -20,16 +20,17 @@ use std::collections::{BTreeSet, VecDeque};
 
 use lazyjoin_catalog::{Batch, Catalog, Command, Denial, Visible};
 use lazyjoin_model::{Fact, Failure, JobId, WitnessSets, WitnessedPosition, WorkerId};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes, leading_within};
 use lazyjoin_scheduler::Fleet;
 
+use super::first_manifests::FirstManifests;
 use super::witness_changes::{Review, Stage, Step, WitnessChanges};
 use super::witnesses::{Context, Witnesses, absence};
 use crate::Action;
 use crate::cluster::outbox::{Outbox, Topic};
-use crate::tables::keepers::ask_keepers;
 
 const BATCH_COMMANDS_MAX: usize = 10_000;
 
@@ -73,9 +74,7 @@ pub(crate) struct Log {
 /// One attempt to have the workers witness the log. It also stores the manifests of new tables.
 struct Round {
     witnesses: Witnesses,
-    /// The tables whose manifests are being stored, and who stores them.
-    tables: Vec<JobId>,
-    keepers: Vec<WorkerId>,
+    manifests: FirstManifests,
 }
 
 /// A record that a version was replaced keeps any recovery from bringing it back. So workers are asked
@@ -83,8 +82,7 @@ struct Round {
 struct NextRound {
     position: WitnessedPosition,
     sequence: u64,
-    tables: Vec<JobId>,
-    keepers: Vec<WorkerId>,
+    manifests: FirstManifests,
 }
 
 /// An action that waits until the log is logged and witnessed up to these sequences.
@@ -168,7 +166,24 @@ impl Log {
     /// Why the log has not been witnessed, if that is overdue.
     pub fn obstacle(&self, fleet: &Fleet) -> Option<String> {
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
-        self.round.as_ref()?.witnesses.obstacle(context)
+        let next = self.next_round.as_ref().map(|next| &next.manifests);
+        let manifests = self.round.as_ref().map(|round| &round.manifests).or(next)?;
+        let witnesses = self.round.as_ref().and_then(|round| round.witnesses.obstacle(context));
+        witnesses.or_else(|| manifests.obstacle(&self.catalog, fleet))
+    }
+
+    fn first_manifests(&mut self) -> Option<&mut FirstManifests> {
+        let next = self.next_round.as_mut().map(|next| &mut next.manifests);
+        self.round.as_mut().map(|round| &mut round.manifests).or(next)
+    }
+
+    /// Call it whenever a worker has stored a manifest, has failed to, or has listed its own.
+    pub fn note_kept(&mut self, is_kept: impl Fn(JobId) -> bool) {
+        self.first_manifests().into_iter().for_each(|it| it.note_kept(&is_kept));
+    }
+
+    pub fn manifest_refused(&mut self, worker: WorkerId, job: JobId, fault: &Fault) {
+        self.first_manifests().into_iter().for_each(|it| it.refused(worker, job, fault));
     }
 
     /// Why no commit and no drop could be confirmed now.
@@ -267,6 +282,7 @@ impl Log {
     /// actions. `awaited` is the number of workers that have not found this leader yet, but are
     /// expected to.
     pub fn advance(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
+        self.abandon_overtaken_round();
         self.end_round(fleet, awaited, outbox);
         // A manifest that the last leader left unstored needs its holders to have found this one.
         let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
@@ -274,6 +290,11 @@ impl Log {
         if self.round.is_none() && (is_due || self.next_round.is_some()) {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
+        }
+        if self.held.iter().any(|held| held.is_reply_beyond(self.witnessed))
+            && let Some(obstacle) = self.obstacle(fleet)
+        {
+            self.refuse_held_replies(&obstacle, outbox);
         }
         self.change_witnesses(fleet, awaited, outbox);
         if self.logging.is_none() && self.logged < self.due {
@@ -326,24 +347,41 @@ impl Log {
         }
     }
 
+    /// A version that is gone can have no manifest, so another round must take in what ended it.
+    fn abandon_overtaken_round(&mut self) {
+        let round = self.round.take_if(|it| it.manifests.is_overtaken(&self.catalog));
+        let next = self.next_round.take_if(|it| it.manifests.is_overtaken(&self.catalog));
+        let round = round.map(|it| (it.witnesses.sequence, it.manifests));
+        if let Some((sequence, manifests)) = round.or(next.map(|it| (it.sequence, it.manifests))) {
+            manifests.tables.iter().for_each(|&job| self.manifests.push_front((sequence, job)));
+            self.flush();
+        }
+    }
+
     /// Does nothing more than ask for the manifests, if those must come first. Call it again then.
     fn begin_round(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
-        let Some(next) = self.next_round.take().or_else(|| self.store_manifests(fleet, outbox))
-        else {
+        let Some(mut next) = self.next_round.take().or_else(|| self.plan_round(fleet)) else {
             return;
         };
         let has_drops = !self.catalog.recovery().unrecorded_drops(next.sequence).is_empty();
-        if has_drops && is_storing(&next.keepers, fleet, outbox) {
+        let replaces = self.has_unwitnessed_drops(next.sequence);
+        next.manifests.advance(replaces, &self.catalog, fleet, outbox);
+        if has_drops && !next.manifests.are_stored(fleet, outbox) {
             self.next_round = Some(next);
             return;
         }
-        let NextRound { position, sequence, tables, keepers } = next;
+        let NextRound { position, sequence, manifests } = next;
         let facts = self.facts(sequence, self.catalog.recovery().has_unrecorded_revocation());
         let witnesses = Witnesses::ask(position, facts, sequence, fleet.now(), outbox);
-        self.round = Some(Round { witnesses, tables, keepers });
+        self.round = Some(Round { witnesses, manifests });
     }
 
-    fn store_manifests(&mut self, fleet: &Fleet, outbox: &mut Outbox) -> Option<NextRound> {
+    fn has_unwitnessed_drops(&self, sequence: u64) -> bool {
+        let count = |up_to| self.catalog.recovery().unrecorded_drops(up_to).len();
+        count(sequence) > count(self.witnessed)
+    }
+
+    fn plan_round(&mut self, fleet: &Fleet) -> Option<NextRound> {
         let (position, sequence) = (self.position?, self.logged);
         // A version that is gone already has no manifest, so the round must take in what ended it.
         let is_gone =
@@ -351,39 +389,23 @@ impl Log {
         if sequence < self.to_witness && self.manifests.iter().any(is_gone) {
             return None;
         }
-        let (mut tables, mut keepers) = (Vec::new(), Vec::new());
-        while let Some((_, job)) = self.manifests.pop_front_if(|(at, _)| *at <= sequence) {
-            tables.push(job);
-            let (present, failing, catalog) = (Vec::new(), BTreeSet::new(), &self.catalog);
-            keepers.extend(ask_keepers(
-                job,
-                position.cluster,
-                present,
-                &failing,
-                catalog,
-                fleet,
-                outbox,
-            ));
-        }
-        Some(NextRound { position, sequence, tables, keepers })
+        let due = std::iter::from_fn(|| self.manifests.pop_front_if(|(at, _)| *at <= sequence));
+        let tables = due.map(|(_, job)| job).collect();
+        let manifests = FirstManifests::new(position.cluster, tables, fleet.now());
+        Some(NextRound { position, sequence, manifests })
     }
 
-    /// Ends the round if it has enough witnesses, and the keepers have answered about the
-    /// manifests.
+    /// Ends the round if it has enough witnesses, and its manifests are stored.
     fn end_round(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
-        let Some(Round { witnesses, keepers, .. }) = &mut self.round else { return };
+        let Some(Round { witnesses, manifests }) = &mut self.round else { return };
+        manifests.advance(false, &self.catalog, fleet, outbox);
         let (roster, decision) = (self.catalog.roster(), self.catalog.unwitnessed_decision());
         let context = Context { fleet, catalog: &self.catalog, awaited };
         if !witnesses.are_enough(context) {
             witnesses.retry(fleet.now(), outbox);
-            if self.held.iter().any(|held| held.is_reply_beyond(self.witnessed))
-                && let Some(obstacle) = witnesses.obstacle(context)
-            {
-                self.refuse_held_replies(&obstacle, outbox);
-            }
             return;
         }
-        if is_storing(keepers, fleet, outbox) {
+        if !manifests.are_stored(fleet, outbox) {
             return;
         }
         tracing::debug!(position = ?witnesses.position, "witnessed");
@@ -396,7 +418,7 @@ impl Log {
         if witnesses.have_recorded_drops(roster) {
             self.must_apply(Command::DropsRecorded(self.witnessed));
         }
-        for job in self.round.take().into_iter().flat_map(|round| round.tables) {
+        for job in self.round.take().into_iter().flat_map(|round| round.manifests.tables) {
             self.must_apply(Command::ManifestStored(job));
         }
         // The round may have covered earlier decisions than the newest.
@@ -434,13 +456,4 @@ impl Log {
         }
         facts
     }
-}
-
-/// Whether any of these keepers is still at work on a manifest.
-fn is_storing(keepers: &[WorkerId], fleet: &Fleet, outbox: &Outbox) -> bool {
-    keepers.iter().any(|&worker| {
-        fleet.is_live(worker)
-            && !fleet.is_disk_stalled(worker)
-            && outbox.is_asking(worker, |topic| matches!(topic, Topic::Keep(_)))
-    })
 }

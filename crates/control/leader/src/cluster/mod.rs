@@ -2,6 +2,7 @@
 //! them.
 
 mod arrivals;
+mod first_manifests;
 pub mod log;
 pub mod outbox;
 mod witness_changes;

@@ -28,7 +28,7 @@ use crate::cluster::outbox::{Outbox, Topic};
 pub(super) const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A worker that is heard, but does not answer, may have a slow disk or may hear nothing itself.
 const MAJORITY_WAIT_MAX: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const WORKERS_NAMED_MAX: usize = 5;
 const ADVICE: &str = "repair or start those workers. If they are gone for good, `lazyjoin retire \
     --force` goes on without them, and gives up any file or record of a commit that only they have";

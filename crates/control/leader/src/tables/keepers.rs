@@ -74,6 +74,11 @@ impl Keepers {
         }
         self.kept.insert(worker, jobs);
         self.listed.insert(worker, BTreeSet::new());
+        self.report_kept(cluster);
+    }
+
+    fn report_kept(&self, cluster: &mut Cluster) {
+        cluster.log.note_kept(|job| self.kept.values().any(|jobs| jobs.contains(&job)));
     }
 
     /// Only a job that has committed has a manifest. So a doubtful tombstone is withdrawn if any
@@ -102,7 +107,13 @@ impl Keepers {
         }
     }
 
-    pub fn answered(&mut self, worker: WorkerId, job: JobId, answer: &Answer) {
+    pub fn answered(
+        &mut self,
+        worker: WorkerId,
+        job: JobId,
+        answer: &Answer,
+        cluster: &mut Cluster,
+    ) {
         if *answer == Answer::Synced {
             // A worker that is leaving may be asked for one that it has, which gains nothing.
             if self.kept.entry(worker).or_default().insert(job) {
@@ -111,6 +122,10 @@ impl Keepers {
         } else if self.failing.insert(worker) {
             self.asked_at.remove(&job);
         }
+        if let Answer::Failed { fault, .. } = answer {
+            cluster.log.manifest_refused(worker, job, fault);
+        }
+        self.report_kept(cluster);
     }
 
     /// How many versions have a manifest on a live worker, and no trace in the catalog.
@@ -188,7 +203,7 @@ fn unknown_among(jobs: impl Iterator<Item = JobId>, catalog: &Catalog) -> u64 {
 }
 
 /// Sends a version's manifest to enough workers besides the `keepers` that have it, and returns
-/// all. The version's commit must be in the quorum's log.
+/// all, or `None` if it is to have no manifest. The version's commit must be in the quorum's log.
 pub(crate) fn ask_keepers(
     job: JobId,
     cluster: ClusterId,
@@ -197,11 +212,16 @@ pub(crate) fn ask_keepers(
     catalog: &Catalog,
     fleet: &Fleet,
     outbox: &mut Outbox,
-) -> Vec<WorkerId> {
-    let Some(version) = catalog.tables().version(job) else { return keepers };
+) -> Option<Vec<WorkerId>> {
+    let version = catalog.tables().version(job)?;
+    let is_asked = |&worker: &WorkerId| outbox.is_asking(worker, |it| *it == Topic::Keep(job));
+    let unasked = Vec::from_iter(fleet.live().filter(|worker| !is_asked(worker)));
+    if unasked.is_empty() {
+        return Some(keepers);
+    }
     let manifest = manifest_of(version, cluster, catalog).encode();
     if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
-        return keepers;
+        return None;
     }
     let (manifest, roster) = (PackedText::new(&manifest), catalog.roster());
     let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
@@ -222,7 +242,7 @@ pub(crate) fn ask_keepers(
                 (job.0 ^ u64::from(worker.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15),
             )
         };
-        let candidates = fleet.live().filter(|worker| !keepers.contains(worker));
+        let candidates = unasked.iter().copied().filter(|worker| !keepers.contains(worker));
         let Some(keeper) = candidates.min_by_key(penalty) else { break };
         // A worker whose disk hangs would hold every one that it is sent in memory.
         if !outbox.is_asking(keeper, |topic| *topic == Topic::Keep(job)) {
@@ -231,7 +251,7 @@ pub(crate) fn ask_keepers(
         }
         keepers.push(keeper);
     }
-    keepers
+    Some(keepers)
 }
 
 fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Manifest {

@@ -123,7 +123,12 @@ fn no_worker_records_a_replacement_before_the_new_manifest_is_stored() {
     script.connect(2, Default::default());
     assert!(script.asked_of(keeps).is_some());
     assert_eq!(script.asked_of(records), None);
-    script.answer_all(keeps, Answer::Synced);
+    // The worker that has not been asked yet takes the place of the keepers that fail.
+    let failure = Answer::Failed { file: None, fault: lazyjoin_protocol::Fault::DiskFull };
+    (0..2).for_each(|worker| script.answer(worker, keeps, failure.clone()));
+    assert_eq!(script.asked_of(records), None);
+    script.answer(2, keeps, Answer::Synced);
+    script.answer_all(keeps, failure);
     assert!(script.asked_of(records).is_some());
 }
 

@@ -16,8 +16,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use lazyjoin_model::{
-    MARKER_BYTES, PartitionValues, WORKER_STAMP, is_left_out, is_named_parquet, is_parquet,
-    is_table_file,
+    MARKER_BYTES, PartitionValues, STORE_CLAIM, WORKER_STAMP, is_left_out, is_named_parquet,
+    is_parquet, is_table_file,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -345,12 +345,14 @@ fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, Pa
 /// Whether it is a segment or a draft of one. Their rows are those of other tables, or of none.
 fn is_kept_by_worker(real: &Path) -> bool {
     let above = |steps| real.ancestors().nth(steps).unwrap_or(Path::new("/"));
-    let is_job = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
-    let is_segment = above(2).ends_with("store")
-        && above(1).file_name().and_then(|it| it.to_str()).is_some_and(is_job);
-    let is_draft =
-        above(1).ends_with("scratch") && real.extension().is_some_and(|it| it == "lazyjoin");
-    (is_segment || is_draft) && above(if is_segment { 3 } else { 2 }).join(WORKER_STAMP).exists()
+    let is_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
+    let name = |steps| above(steps).file_name().and_then(|it| it.to_str()).unwrap_or_default();
+    let is_store = || {
+        name(2) == "store" && above(3).join(WORKER_STAMP).exists()
+            || above(2).join(STORE_CLAIM).exists()
+    };
+    let draft = name(0).strip_suffix(".lazyjoin").and_then(|stem| stem.rsplit_once('-'));
+    draft.is_some_and(|(_, id)| is_id(id)) || is_id(name(1)) && is_store()
 }
 
 fn hash(real: &Path) -> u128 {

@@ -102,6 +102,26 @@ fn running_workers_that_come_to_share_a_store_delete_nothing_from_it() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn workers_that_share_a_store_without_locks_are_found_out() {
+    let shell = Shell::new();
+    let env = shell.preload("int flock(int file, int how) { return 0; }", "NO_LOCKS");
+    let cluster =
+        Cluster::start(lazyjoin_testbed::ClusterSpec { env: env.clone(), ..spec(2) }).unwrap();
+    let mut shell = shell.on(&cluster);
+    shell.ok("load scans scans");
+    let store = cluster.data_dir(Node::Worker(0)).join("store");
+    fs::create_dir(shell.path("third")).unwrap();
+    symlink(&store, shell.path("third/store")).unwrap();
+    shell.env.extend(env);
+    let third = shell.spawn("worker --listen 127.0.0.1:0 --data third --machine third");
+    wait_until(|| {
+        assert!(contents(&store) == contents(&shell.path("scans")), "a copy was deleted");
+        (third.stderr() + &cluster.log(Node::Worker(0))).contains("another process is using")
+    });
+}
+
+#[test]
 fn a_workers_store_is_no_part_of_a_table_in_the_folder_around_it() {
     let (_cluster, shell) = cluster(1);
     copy_folder(&shell.path("scans"), &shell.path("disk/scans"));
@@ -114,4 +134,20 @@ fn a_workers_store_is_no_part_of_a_table_in_the_folder_around_it() {
         shell.ok(&format!("export {table} {table}"));
         assert!(contents(&shell.path(table)) == contents(&shell.path("scans")), "{line}");
     }
+}
+
+#[test]
+fn a_store_that_is_a_link_into_the_input_is_no_part_of_a_table_there() {
+    let (_cluster, shell) = cluster(1);
+    copy_folder(&shell.path("scans"), &shell.path("disk/scans"));
+    ["disk/kept", "second"].iter().for_each(|it| fs::create_dir(shell.path(it)).unwrap());
+    symlink(shell.path("disk/kept"), shell.path("second/store")).unwrap();
+    let _second =
+        shell.start_worker("--listen 127.0.0.1:0 --machine second --data second --input disk");
+    wait_until(|| shell.json("status")["workers"].to_string().matches("\"up\"").count() == 2);
+    shell.ok("load stored scans");
+    assert!(!contents(&shell.path("disk/kept")).is_empty());
+    shell.ok("attach attached .");
+    shell.ok("export attached attached");
+    assert!(contents(&shell.path("attached")) == contents(&shell.path("scans")));
 }

@@ -307,6 +307,57 @@ fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_h
     }
 }
 
+/// It has the table `t`, and its workers can store no further manifest.
+#[cfg(target_os = "linux")]
+fn refusing_manifests() -> (Cluster, Shell) {
+    let shell = Shell::new();
+    let env = shell.preload(include_str!("no_manifests.c"), "NO_MANIFESTS");
+    let cluster = Cluster::start(lazyjoin_testbed::ClusterSpec { env, ..spec(2) }).unwrap();
+    let shell = shell.on(&cluster);
+    shell.ok("load t parcels");
+    fs::write(shell.path("refuse"), "").unwrap();
+    (cluster, shell)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
+    for loses_coordinators in [true, false] {
+        let (cluster, shell) = refusing_manifests();
+        let old = version(&shell, "t");
+        let replacing = shell.spawn("load t scans --replace --stall-timeout 10m");
+        wait_until(|| {
+            assert_eq!(version(&shell, "t"), old, "it was confirmed with no manifest");
+            shell.json("status")["warnings"].to_string().contains("the manifest of table `t`")
+        });
+        if loses_coordinators {
+            drop(replacing);
+            lose_coordinators(&cluster);
+            shell.ok("recover");
+            assert!(exports(&shell, &["t"]) == [contents(&shell.path("parcels"))]);
+        } else {
+            fs::remove_file(shell.path("refuse")).unwrap();
+            replacing.exits(0);
+            lose_coordinators(&cluster);
+            shell.ok("recover");
+            assert!(exports(&shell, &["t"]) == [contents(&shell.path("scans"))]);
+        }
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
+    let (cluster, shell) = refusing_manifests();
+    shell.ok("load new scans");
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    let tables = shell.tables();
+    lazyjoin_testbed::known_issue("Full disks", "it has no manifest", || {
+        assert_eq!(tables, ["new", "t"], "it has no manifest");
+    });
+}
+
 #[test]
 fn a_table_from_another_clusters_disk_takes_no_name_from_one_of_this_cluster() {
     let (other, shell) = cluster(2);

@@ -1,0 +1,122 @@
+//! Follows the manifests of the tables that one round of witnessing confirms, until a worker has each.
+//!
+//! A keeper that fails or falls silent has stored nothing, so others are asked in its place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lazyjoin_catalog::Catalog;
+use lazyjoin_model::{ClusterId, JobId, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_scheduler::Fleet;
+
+use super::outbox::{Outbox, Topic};
+use super::witnesses::{RETRY_PAUSE, WITNESS_TIMEOUT};
+use crate::tables::keepers::ask_keepers;
+
+pub(super) struct FirstManifests {
+    cluster: ClusterId,
+    pub tables: Vec<JobId>,
+    /// Those of `tables` whose manifests no worker is known to have.
+    unkept: BTreeSet<JobId>,
+    keepers: BTreeSet<WorkerId>,
+    /// The latest error of each keeper that has failed.
+    refusals: BTreeMap<WorkerId, Fault>,
+    /// Who has been asked since every worker last had its turn.
+    had_turns: BTreeSet<WorkerId>,
+    began_at: Duration,
+    retry_at: Duration,
+}
+
+impl FirstManifests {
+    /// Nobody is asked before [`FirstManifests::advance`].
+    pub fn new(cluster: ClusterId, tables: Vec<JobId>, now: Duration) -> FirstManifests {
+        let (unkept, began_at, retry_at) = (tables.iter().copied().collect(), now, now);
+        let (keepers, refusals, had_turns) = Default::default();
+        FirstManifests { cluster, tables, unkept, keepers, refusals, had_turns, began_at, retry_at }
+    }
+
+    pub fn refused(&mut self, worker: WorkerId, job: JobId, fault: &Fault) {
+        if self.unkept.contains(&job) {
+            self.refusals.insert(worker, fault.clone());
+        }
+    }
+
+    pub fn note_kept(&mut self, is_kept: impl Fn(JobId) -> bool) {
+        self.unkept.retain(|&job| !is_kept(job));
+    }
+
+    /// Whether a table was dropped or replaced before any worker had its manifest.
+    pub fn is_overtaken(&self, catalog: &Catalog) -> bool {
+        self.unkept.iter().any(|&job| catalog.tables().version(job).is_none())
+    }
+
+    /// Asks more workers if that is due. `has_drops` says that the round takes other versions away.
+    pub fn advance(
+        &mut self,
+        has_drops: bool,
+        catalog: &Catalog,
+        fleet: &Fleet,
+        outbox: &mut Outbox,
+    ) {
+        if self.unkept.is_empty() || self.is_storing(fleet, outbox) {
+            return;
+        }
+        let is_able = |&it: &WorkerId| catalog.roster().stays(it) && !fleet.is_disk_stalled(it);
+        let able = Vec::from_iter(fleet.live().filter(is_able));
+        let have_all_refused =
+            !able.is_empty() && able.iter().all(|it| self.refusals.contains_key(it));
+        let are_all_full = able.iter().all(|it| self.refusals.get(it) == Some(&Fault::DiskFull));
+        // Full disks are freed by a drop, which would wait behind this round. So the round waits for
+        // room only if it would otherwise leave a recovery neither version of a stored table.
+        self.unkept.retain(|&job| {
+            let Some(version) = catalog.tables().version(job) else { return false };
+            !have_all_refused || version.is_stored() && (has_drops || !are_all_full)
+        });
+        let have_all_had_turns = able.iter().all(|it| self.had_turns.contains(it));
+        if have_all_had_turns && fleet.now() < self.retry_at {
+            return;
+        }
+        self.had_turns.retain(|_| !have_all_had_turns);
+        self.retry_at = fleet.now() + RETRY_PAUSE;
+        let failing = &self.had_turns.clone();
+        self.unkept.retain(|&job| {
+            let asked = ask_keepers(job, self.cluster, Vec::new(), failing, catalog, fleet, outbox);
+            self.keepers.extend(asked.iter().flatten());
+            self.had_turns.extend(asked.iter().flatten());
+            // A recovery has read its manifests from the workers, who may not be in session yet.
+            asked.is_some() && !catalog.needs_recovery() && catalog.roster().staying().count() > 0
+        });
+    }
+
+    pub fn are_stored(&self, fleet: &Fleet, outbox: &Outbox) -> bool {
+        self.unkept.is_empty() && !self.is_storing(fleet, outbox)
+    }
+
+    /// Whether any keeper is still at work on a manifest.
+    fn is_storing(&self, fleet: &Fleet, outbox: &Outbox) -> bool {
+        self.keepers.iter().any(|&worker| {
+            fleet.is_live(worker)
+                && !fleet.is_disk_stalled(worker)
+                && outbox.is_asking(worker, |topic| matches!(topic, Topic::Keep(_)))
+        })
+    }
+
+    /// Explains to clients why they get no answer, once the wait is longer than a healthy cluster needs.
+    pub fn obstacle(&self, catalog: &Catalog, fleet: &Fleet) -> Option<String> {
+        let version = self.unkept.iter().find_map(|&job| catalog.tables().version(job))?;
+        let refusal = self.refusals.iter().find_map(|(&worker, fault)| {
+            Some(format!("worker {}: {fault}", catalog.roster().get(worker)?.address))
+        });
+        let is_anyone_able = fleet.live().any(|it| !fleet.is_disk_stalled(it));
+        let reason = refusal.or((!is_anyone_able).then(|| "no worker's disk answers".into()))?;
+        (fleet.now() >= self.began_at + WITNESS_TIMEOUT).then(|| {
+            format!(
+                "the latest change is logged, but cannot be confirmed until a worker has stored the \
+                 manifest of table `{}` ({reason}); start a worker, or mend the disk of one or make \
+                 a little room on it",
+                version.name
+            )
+        })
+    }
+}
