@@ -134,3 +134,13 @@ These stay open. No fix was tried for them. The first seed of each row, except t
 | 614000571 | In a cluster whose second worker has a hung disk, a load's client is not answered and keeps submitting. The load fails, and the error wrongly says that the client is gone. It looks like the wait for witnesses, but that was not proved. | N4 |
 
 Seed 812008696 passed on an earlier engine. Its trace shows nothing but a join that is still running when the retirement begins, and which change shifted its timing was not traced.
+
+With these fixes, 53,000 fresh seeds then ran in a release build: 7,000 or 8,000 of each family, from 14,000,000 past its first seed. None broke a promise of safety, and ten failed.
+All ten also fail without these fixes. Two are in the table above, and these eight were not read. So the goal of 200,000 seeds without a failure is not met.
+
+| Seeds | What the oracle says |
+|---|---|
+| 514006568, 814002404, 814005929, 814006824, 814006933 | A retirement is late. |
+| 814001178 | The jobs have not ended after 1,500 s. |
+| 14006081 | A job or its client hangs. |
+| 1014005634 | A join with a stall timeout of 16 s fails beside a worker that delivers no data. |
