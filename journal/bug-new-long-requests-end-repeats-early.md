@@ -32,4 +32,18 @@ A record that was dropped before this fix stays dropped.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review found two ways in which a client that forges requests could fill the coordinators' memory. The old limit on bytes had bounded both.
+
+- A load was never abridged, although its write's options, which have no effect, may take 4 MiB. That allowed 40 GB. They are now dropped like any others
+  (`the_catalog_does_not_grow_with_the_options_of_loads`).
+- A logged refusal quoted an unknown column whole, and 1,000,053 bytes of one were kept. That allowed 10 GB. It is now cut to 8 KiB like any other failure
+  (`a_logged_refusal_does_not_quote_a_long_request_whole`).
+
+Both tests failed before these changes. The review then had three real coordinators log 10,000 refusals, each with four names of 4 KiB, in 58 s. The leader stayed the same, with a peak of
+1.1 GB of memory, and a data folder took 238 MB afterwards. The cluster took a load, then lost its leader and that leader's disk and took another load within 2 s, and then restarted all
+coordinators and ran a join within 8 s. That was on loopback, and slow links were not tried.
+
+The review read each use of an ended job's request: the clean-up, the overview, `job`, the warning about changed inputs, manifests and recovery. Each needs only what an abridged request keeps.
+Whether a request is abridged depends only on replicated state. It found no real command that attaches with other arguments, or is refused with the same.
+
+The changed test is sound. Its old form demanded the bug, and its limits are the same. It makes only one field long, which is how it missed the two cases above.

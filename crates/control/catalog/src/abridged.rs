@@ -22,7 +22,8 @@ pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
             let options = AttachOptions { filter: Some(digest), ..AttachOptions::default() };
             Work::Attach { folder: folder.clone(), options }
         }
-        Work::Load { .. } => return request.clone(),
+        // Its write's options have no effect, so nothing need stand for them.
+        Work::Load { .. } => request.work.clone(),
     };
     let format = match &request.write.format {
         OutputFormat::Files(_) => OutputFormat::Files(None),

@@ -119,3 +119,23 @@ fn a_repeat_is_recognized_for_10_000_jobs_however_long_their_requests_are() {
     jobs.pass(1, 0);
     jobs.assert_refuses("long", ForgottenState::Failed);
 }
+
+#[test]
+fn the_catalog_does_not_grow_with_the_options_of_loads() {
+    let mut jobs = Jobs::default();
+    let layout = Layout {
+        schema: Schema(vec![0; 120_000]),
+        partition_by: Vec::new(),
+        stores_partition_columns: true,
+    };
+    let write = WriteOptions { format: OutputFormat::Files(Some(layout)), ..Default::default() };
+    let load = |name: &str, digest| JobRequest {
+        work: Work::Load { digest: Checksum(digest) },
+        write: write.clone(),
+        ..request(name, "t")
+    };
+    (0..200).for_each(|number| jobs.fail(load(&format!("j{number}"), 1)));
+    assert!(postcard::to_stdvec(jobs.0.jobs()).unwrap().len() < 16 << 20);
+    let (job, _) = jobs.0.jobs().named("j100").unwrap();
+    assert!(job.is_repeated_by(&load("j100", 1)) && !job.is_repeated_by(&load("j100", 2)));
+}

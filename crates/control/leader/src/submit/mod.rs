@@ -238,6 +238,7 @@ impl Submission {
                     return Err(failure.into());
                 }
                 let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
+                let failure = failure.abridged();
                 cluster.log.must_apply(Command::Refuse { job, request, failure });
             }
             let mut response = job_reply(&request.name, jobs, cluster)?;
