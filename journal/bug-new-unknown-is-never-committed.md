@@ -15,7 +15,7 @@ An independent review compared the promises with their first texts. After `cance
 
 A repeat with the same arguments has a worker read the table, in `leader/src/objects/searches.rs`. If the table has a receipt or a snapshot with this very job's id, the leader logs
 `Settle`, and the job is committed from then on. Any other answer, or none within the repeat's stall timeout, leaves it unknown, since the write may land yet.
-The request only reads, and the job never runs again.
+The request commits nothing, and the job never runs again.
 
 ## The tests
 
@@ -31,4 +31,13 @@ to exit with code 3, where it took no time. The summary of such a job has no tim
 
 ## The attempt to break it
 
-Not yet made.
+An independent review broke it for Iceberg in a folder, where a commit is a metadata file and then a new version hint. If the job had been stopped between the two, the repeat exited with code 0
+and left the hint as it was. A reader that goes by the hint then saw the old rows, or no table at all. An older path had the same fault: a command with no cluster that was killed there, and run again with the same
+`--job-id`. Now every path that reports a commit brings the hint up to date first. So such a repeat may need the right to write the hint, and a dry run of one may write it too.
+
+The tests are `a_repeat_that_finds_an_unknown_jobs_commit_in_a_folder_shows_it_to_readers_of_the_hint`, which also covers a generated name, and
+`a_retry_that_finds_an_earlier_commit_in_a_folder_shows_it_to_readers_of_the_hint`. Both failed for lack of a hint before the change, and passed ten times after it.
+
+Nothing else broke. A search with no worker ends with code 3, and two new scripted tests cover its timeout, and a race of two repeats, a cancel and a failover. The simulator's sample of seeds passes, but no job ends as unknown in it,
+so it never searches. By reading, only a receipt or a snapshot with the job's own random id settles it, so a rival's commit or a remade table cannot, and a late write into a cleaned part of a Delta log is not read.
+A search does not check the commit's data files. If a vacuum deleted them before a late write landed, the job is reported committed, as its table's log says.

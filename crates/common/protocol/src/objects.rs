@@ -35,7 +35,7 @@ pub enum StorageRequest {
     DeleteOrphans(OrphanObjects),
     /// The same for a job of which the catalog may have forgotten a part, so that its table is asked.
     DeleteUnnamed(Box<ForgottenWrite>),
-    /// Looks in the table for the commit of this very job, whose outcome is unknown. It only reads.
+    /// Looks in the table for the commit of this very job, whose outcome is unknown. It commits nothing.
     FindCommit(Box<ForgottenWrite>),
 }
 

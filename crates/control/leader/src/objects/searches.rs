@@ -1,6 +1,6 @@
 //! Looks again for the commit of a job that has ended as unknown, when a client repeats that job.
 //!
-//! A search only reads, and only this very job's commit changes anything. A table that shows none
+//! A search commits nothing, and only this very job's commit changes anything. A table that shows none
 //! proves nothing, since the write may land yet, so the outcome then stays unknown.
 
 use std::collections::BTreeMap;

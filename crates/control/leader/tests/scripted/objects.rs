@@ -7,7 +7,7 @@ use lazyjoin_leader::Input;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::client::{JobState, Request, Response};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_protocol::session::*;
@@ -266,18 +266,24 @@ fn a_job_that_lost_its_race_fails_only_if_no_write_of_it_can_still_land() {
     }
 }
 
+fn request_of_join(script: &Script) -> JobRequest {
+    let request = script.commands().find_map(|command| match command {
+        Command::Submit { request, .. } if request.name == "join" => Some(*request.clone()),
+        _ => None,
+    });
+    request.unwrap()
+}
+
+fn finds(question: &Question) -> bool {
+    matches!(question, Question::StorageRequest(StorageRequest::FindCommit(_)))
+}
+
 #[test]
 fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
-    let finds: fn(&Question) -> bool =
-        |it| matches!(it, Question::StorageRequest(StorageRequest::FindCommit(_)));
     let mut script = Script::publishing();
     script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
     script = script.with_next_leader();
-    let request = script.commands().find_map(|command| match command {
-        Command::Submit { request, .. } if request.name == "join" => Some(request.clone()),
-        _ => None,
-    });
-    let repeat = Request::Submit(request.unwrap());
+    let repeat = Request::Submit(request_of_join(&script).into());
     let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
     let cleaned = Answer::Failed { file: None, fault: Fault::Unreadable("cleaned".into()) };
     let found = Answer::Storage(StorageResponse::Committed(commit));
@@ -295,4 +301,55 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
     script.reply_to(repeat).unwrap();
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+}
+
+#[test]
+fn a_search_that_gets_no_answer_ends_after_the_repeats_stall_timeout() {
+    let mut script = Script::publishing();
+    script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
+    let request = JobRequest { stall_timeout: Duration::from_secs(8), ..request_of_join(&script) };
+    let repeat = Request::Submit(request.into());
+    for _ in 0..4 {
+        script.feed([ask(repeat.clone())]);
+        script.witness_and_confirm();
+        script.read_slowly(2, 2);
+    }
+    let Ok(Response::Job(job)) = script.reply_to(repeat) else { panic!("it still searches") };
+    assert!(matches!(job.state, JobState::Ended(Outcome::Unknown(_))));
+}
+
+#[test]
+fn a_logged_refusal_does_not_quote_a_long_request_whole() {
+    let mut script = Script::publishing();
+    let mut request = JobRequest { name: "refused".into(), ..request_of_join(&script) };
+    let Work::Join(join) = &mut request.work else { unreachable!() };
+    join.spec.select = vec!["x".repeat(1_000_000)];
+    script.reply_to(Request::SubmitForGood(request.into())).unwrap();
+    let logged = script.commands().find_map(|command| match command {
+        Command::Refuse { failure, .. } => Some(failure.to_string().len()),
+        _ => None,
+    });
+    assert!(logged.unwrap() < 10_000, "{logged:?}");
+}
+
+#[test]
+fn repeats_that_race_with_each_other_a_cancel_and_a_failover_settle_a_job_once() {
+    let mut script = Script::publishing();
+    script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
+    let request = request_of_join(&script);
+    let repeat = |token| {
+        let token = std::num::NonZeroU64::new(token);
+        ask(Request::Submit(JobRequest { token, ..request.clone() }.into()))
+    };
+    script.feed([repeat(1)]);
+    script.work_until(finds);
+    script = script.with_next_leader();
+    script.feed([repeat(1), repeat(2), ask(Request::Abandon("join".into()))]);
+    script.work_until(finds);
+    script.witness_and_confirm();
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    script.answer_all(finds, Answer::Storage(StorageResponse::Committed(commit)));
+    script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
+    assert_eq!(script.commands().filter(|it| matches!(it, Command::Settle { .. })).count(), 1);
+    assert!(matches!(script.ending(), Some((Outcome::Committed(_), false))));
 }

@@ -2,7 +2,7 @@
 //! table's history. And a table is the same table under any of its names.
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, ClusterSpec};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{Running, Shell, spec, wait_until};
 use crate::s3::{JOIN, Lake};
@@ -185,6 +185,57 @@ fn a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown() {
             assert_eq!((&report["state"], &report["rows"]), (&"committed".into(), &2.into()));
         }
         python(&lake, read);
+    }
+}
+
+/// Whether the Iceberg table in `out` has its metadata file of this number.
+fn has_metadata(lake: &Lake, version: usize) -> bool {
+    let name = format!("metadata/v{version}.metadata.json");
+    lake.s3.keys("out").unwrap().iter().any(|key| key.ends_with(&name))
+}
+
+#[track_caller]
+fn assert_hint(lake: &Lake, version: usize) {
+    let hint = "s3.get_object(Bucket='lake', Key='out/metadata/version-hint.text')['Body'].read()";
+    python(lake, &format!("assert int({hint}) == {version}"));
+}
+
+#[test]
+fn a_repeat_that_finds_an_unknown_jobs_commit_in_a_folder_shows_it_to_readers_of_the_hint() {
+    let Lake { s3, shell } = with_ids(Lake::alone());
+    let cluster = Cluster::start(ClusterSpec { env: s3.env(), ..spec(1) }).unwrap();
+    let lake = Lake { s3, shell: shell.on(&cluster) };
+    let line = copy_ids("s3://lake/out", "--append --format iceberg");
+    // The first makes the table. The second has a generated name, and so no receipt.
+    for (version, flags) in [(1, "--job-id j"), (2, "")] {
+        let join = held_at(&lake, Gate::Answer, &format!("{line} {flags}"));
+        let status = lake.shell.json("status");
+        let name = status["jobs"][0]["job"].as_str().unwrap();
+        lake.shell.fails(&format!("cancel {name} --force"), 3, &["by force"]);
+        join.exits(3);
+        cluster.kill(Node::Worker(0));
+        lake.release(ServerMode::Normal);
+        assert!(has_metadata(&lake, version));
+
+        cluster.restart(Node::Worker(0)).unwrap();
+        assert_eq!(lake.shell.json(&format!("{line} --job-id {name}"))["rows"], 2);
+        assert_hint(&lake, version);
+        assert!(!has_metadata(&lake, version + 1));
+    }
+}
+
+#[test]
+fn a_retry_that_finds_an_earlier_commit_in_a_folder_shows_it_to_readers_of_the_hint() {
+    let lake = with_ids(Lake::alone());
+    for version in [1, 2] {
+        let flags = format!("--append --format iceberg --job-id j{version}");
+        let line = copy_ids("s3://lake/out", &flags);
+        // This kills it.
+        drop(held_at(&lake, Gate::Answer, &line));
+        lake.release(ServerMode::Normal);
+        assert_eq!(lake.shell.json(&line)["rows"], 2);
+        assert_hint(&lake, version);
+        assert!(!has_metadata(&lake, version + 1));
     }
 }
 

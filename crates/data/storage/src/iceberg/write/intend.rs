@@ -16,6 +16,7 @@ use super::conflicts::{Overlap, Replaced};
 use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
+use super::publish::update_hint;
 use super::{
     Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, committed_earlier, conflict, decode, encode,
     receipt_property, refused, snapshot_id, summary,
@@ -47,6 +48,7 @@ pub(crate) async fn intend(
     if let Some(commit) =
         metadata.as_ref().map(|it| committed_earlier(write, it)).transpose()?.flatten()
     {
+        update_hint(buckets, &table).await?;
         return Ok(Found::CommittedEarlier(commit));
     }
     let current = metadata.as_ref().map(|it| &it.table);

@@ -9,6 +9,7 @@ use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
 use super::prepare::{data_folder, has_every_snapshot};
+use super::publish::update_hint;
 use super::{commit_in, receipt, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
@@ -52,7 +53,12 @@ pub(crate) async fn find_commit(
 ) -> Result<Option<Commit>> {
     let Some((Metadata { table, .. }, _)) = load(buckets, write).await? else { return Ok(None) };
     let commit = receipt(&write.job_name, &table).and_then(|it| it.commit_of(write.job));
-    Ok(commit.or_else(|| table.snapshot_by_id(snapshot_id(write.job)).map(|it| commit_in(it))))
+    let commit =
+        commit.or_else(|| table.snapshot_by_id(snapshot_id(write.job)).map(|it| commit_in(it)));
+    if commit.is_some() {
+        update_hint(buckets, &table_of(write).await?).await?;
+    }
+    Ok(commit)
 }
 
 /// Where the table now has its data files, if it exists and can be asked.
@@ -72,12 +78,15 @@ async fn load_owner(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<
     }
 }
 
+async fn table_of(write: &ForgottenWrite) -> Result<Table> {
+    match write.table.as_str().strip_prefix(ICEBERG_PREFIX) {
+        Some(name) => Table::in_catalog(name).await,
+        None => Ok(Table::InFolder(write.table.clone())),
+    }
+}
+
 async fn load(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<(Metadata, Url)>> {
-    let table = match write.table.as_str().strip_prefix(ICEBERG_PREFIX) {
-        Some(name) => Table::in_catalog(name).await?,
-        None => Table::InFolder(write.table.clone()),
-    };
-    let Some(metadata) = table.load(buckets).await? else { return Ok(None) };
+    let Some(metadata) = table_of(write).await?.load(buckets).await? else { return Ok(None) };
     let data_path = metadata.table.properties().get("write.data.path").cloned();
     let folder = data_folder(metadata.table.location(), data_path)?;
     Ok(Some((metadata, folder)))

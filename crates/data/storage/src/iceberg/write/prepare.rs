@@ -10,6 +10,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
+use super::publish::update_hint;
 use super::{Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, summary};
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::Metadata;
@@ -25,10 +26,16 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
     let table = destination(write).await?;
     let (base, data_path) = match table.load(buckets).await? {
         Some(metadata) => {
+            let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
+                if !is_managed {
+                    update_hint(buckets, &table).await?;
+                }
                 return Ok(Found::CommittedEarlier(commit));
+            } else if is_managed {
+                let why = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
+                return Err(refused(write, why));
             }
-            check_not_managed(buckets, write, &table, &metadata).await?;
             let base = existing_table(write, &metadata)?;
             check_right_to_commit(&table).await?;
             (base, metadata.table.properties().get("write.data.path").cloned())
@@ -129,22 +136,11 @@ pub(super) async fn check_right_to_commit(table: &Table) -> Result<()> {
 
 /// Some catalogs number their metadata files as a table in a folder does, but write no version hint.
 /// A commit to the folder would never reach such a catalog.
-async fn check_not_managed(
-    buckets: &Buckets,
-    write: &TableWrite,
-    table: &Table,
-    metadata: &Metadata,
-) -> Result<()> {
-    let Table::InFolder(folder) = table else { return Ok(()) };
+async fn is_managed(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Result<bool> {
+    let Table::InFolder(folder) = table else { return Ok(false) };
     let is_just_created = metadata.table.metadata_log().is_empty()
         && metadata.table.current_snapshot().is_some_and(|it| summary(it, JOB_NAME).is_some());
-    if !is_just_created && version_hint(buckets, folder).await?.is_none() {
-        return Err(refused(
-            write,
-            "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE",
-        ));
-    }
-    Ok(())
+    Ok(!is_just_created && version_hint(buckets, folder).await?.is_none())
 }
 
 fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {

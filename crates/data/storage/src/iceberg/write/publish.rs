@@ -87,9 +87,7 @@ pub(crate) async fn publish(
     let metadata = metadata.filter(is_same_table);
     let metadata = metadata.ok_or_else(|| unknown("the table has been dropped or renamed"))?;
     if proposal.was_applied(write, &output.folder.folder_of(write.job), buckets, &metadata).await? {
-        if let Table::InFolder(folder) = &table {
-            update_hint(buckets, folder).await?;
-        }
+        update_hint(buckets, &table).await?;
         return Ok(StorageResponse::Published(intent.version));
     }
     let is_reversible =
@@ -294,8 +292,11 @@ fn empty_table(Base { uuid, location, schema, spec, .. }: &Base) -> Result<Table
 
 /// Spark looks past the hint for newer files, but other readers take it as it is. So it is written
 /// until it is seen to be right, in case a slower writer has put an older number back.
-async fn update_hint(buckets: &Buckets, folder: &Url) -> Result<()> {
+///
+/// Whoever reports a commit must call this first, since its writer may have stopped short of it.
+pub(super) async fn update_hint(buckets: &Buckets, table: &Table) -> Result<()> {
     const TRIES_MAX: usize = 5;
+    let Table::InFolder(folder) = table else { return Ok(()) };
     for _ in 0..TRIES_MAX {
         let latest = latest_file(buckets, folder).await?.map(|(version, _)| version);
         if version_hint(buckets, folder).await? >= latest {
