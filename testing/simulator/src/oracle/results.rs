@@ -18,7 +18,9 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
         None if job.request.destination().is_some() => check_written(world, job),
         None => Err((Promise::Final, "a committed table is not there".into())),
         Some(table) => match &job.request.work {
-            Work::Attach { folder, .. } => check_attached(world, table, folder, summary),
+            Work::Attach { folder, options } => {
+                check_attached(world, table, folder, options.min_copies, summary)
+            }
             Work::Load { .. } | Work::Join(_) => check_stored(world, table, job),
         },
     };
@@ -30,8 +32,18 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
 /// An attach must not leave out any file of a worker on the roster. The one exception is when a
 /// machine's input was wiped, or left with a retired worker, or was lost before its worker had ever
 /// enrolled, which made `--min-copies` untrue. Then a warning must name the worker.
-fn check_attached(world: &World, table: &Table, folder: &str, summary: &Summary) -> Verdict {
+fn check_attached(
+    world: &World,
+    table: &Table,
+    folder: &str,
+    min_copies: Option<u32>,
+    summary: &Summary,
+) -> Verdict {
     let listed = BTreeSet::from_iter(table.files.iter().map(|file| file.stats.checksum.0));
+    let is_flag_untrue = |path: &String| {
+        let left = world.hosts.iter().filter(|host| host.hardware.disk.inputs.contains_key(path));
+        min_copies.is_some_and(|stated| left.count() < stated as usize)
+    };
     let was_lost_unseen = |path: &String| {
         world.env.history.lost_inputs_of.iter().any(|(&host, paths)| {
             paths.contains(path) && super::endings::has_never_enrolled(world, &world.hosts[host])
@@ -44,6 +56,7 @@ fn check_attached(world: &World, table: &Table, folder: &str, summary: &Summary)
             if path.starts_with(folder)
                 && !is_listed
                 && !(is_warned_of
+                    && is_flag_untrue(path)
                     && (world.env.history.has_lost_input
                         || world.env.history.retired_inputs.contains(path)
                         || was_lost_unseen(path))

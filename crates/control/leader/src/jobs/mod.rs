@@ -161,6 +161,11 @@ impl Jobs {
             if let Some(timer) = self.runners.get_mut(&job).and_then(Runner::question_timer) {
                 timer.note_progress(cluster);
             }
+            for runner in self.runners.values_mut() {
+                if let Runner::Finishing(finishing) = runner {
+                    finishing.note_steps_of(job, cluster);
+                }
+            }
         }
         for runner in self.runners.values_mut() {
             match runner {

@@ -131,6 +131,18 @@ impl Finishing {
         }
     }
 
+    /// A worker has got further with a question of that job. This one may be waiting for it to publish.
+    pub fn note_steps_of(&mut self, other: JobId, cluster: &Cluster) {
+        let (table, jobs) = (&self.publication.write.table, cluster.catalog().jobs());
+        let is_bound = jobs.intent(other).is_some()
+            && jobs.running(other).and_then(|it| it.request.destination()).as_ref() == Some(table);
+        if self.compacting.is_done()
+            && (is_bound || cluster.publish_turns.get(table) == Some(&other))
+        {
+            self.timer.advance(cluster);
+        }
+    }
+
     pub fn answer(
         &mut self,
         worker: WorkerId,

@@ -42,31 +42,39 @@ impl Script {
     pub fn joining(into: &str, deadline: Option<Timestamp>) -> Script {
         let mut script = Script::with_two_workers();
         script.attach_table();
+        script.submit_join("join", into, deadline);
+        script
+    }
+
+    fn submit_join(&mut self, name: &str, into: &str, deadline: Option<Timestamp>) {
         let join = JoinRequest {
             tables: Sides::from_fn(|_| "t".into()),
             spec: JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner),
             policy: Policy::Lazy,
         };
         let into = into.into();
-        let request = JobRequest { into, deadline, ..request("join", Work::Join(join)) };
-        script.feed([ask(Request::Submit(request.into()))]);
-        script
+        let request = JobRequest { into, deadline, ..request(name, Work::Join(join)) };
+        self.feed([ask(Request::Submit(request.into()))]);
     }
 
     /// Returns a join whose ledger is complete, and the worker that is inspecting its table.
     fn inspecting(deadline: Option<Timestamp>) -> (Script, u32) {
         let mut script = Script::joining("s3://bucket/out", deadline);
-        script.work_until(prepares);
+        script.work_through_merge();
+        let inspector = script.work_until(inspects);
+        (script, inspector)
+    }
+
+    fn work_through_merge(&mut self) {
+        self.work_until(prepares);
         let layout =
             Layout { schema: schema(), partition_by: Vec::new(), stores_partition_columns: false };
         let (folder, (base, warnings)) =
             (Url::parse("s3://bucket/out").unwrap(), Default::default());
         let output = Output { folder, layout, base, warnings }.into();
-        script.answer_all(prepares, Answer::Storage(StorageResponse::Prepared(output)));
-        script.work_until(compacts);
-        script.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
-        let inspector = script.work_until(inspects);
-        (script, inspector)
+        self.answer_all(prepares, Answer::Storage(StorageResponse::Prepared(output)));
+        self.work_until(compacts);
+        self.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
     }
 
     fn attach_table(&mut self) {
@@ -199,6 +207,28 @@ fn the_write_waits_until_workers_have_witnessed_the_intent() {
     script.feed([Input::Tick]);
     assert!(script.intended().is_some() && script.asked_of(publishes).is_none());
     script.work_until(publishes);
+}
+
+#[test]
+fn a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it() {
+    let (mut script, _) = Script::inspecting(None);
+    script.submit_join("behind", "s3://bucket/out", None);
+    script.work_through_merge();
+    for (is_reading, expected_failures) in [(true, 0), (false, 2)] {
+        for beat in 0..400 {
+            script.now += Duration::from_millis(500);
+            for worker in 0..2 {
+                let open = script.questions_of(worker).into_iter().filter(|_| is_reading);
+                let answering = open.map(|number| (number, beat)).collect();
+                let beat = Event::Heartbeat(Heartbeat { answering, ..Heartbeat::default() });
+                script.feed([Input::Event(WorkerId(worker), beat)]);
+            }
+            script.feed([Input::Tick]);
+            script.witness_and_confirm();
+        }
+        let failures = script.commands().filter(|it| matches!(it, Command::Fail(..)));
+        assert_eq!(failures.count(), expected_failures);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::fmt;
 use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -52,7 +53,11 @@ impl VerifiedStore {
     }
 
     async fn get_counting_steps(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let mut found = self.store.get_opts(location, options).await?;
+        let outcome = self.store.get_opts(location, options).await;
+        if let Ok(_) | Err(object_store::Error::NotFound { .. }) = outcome {
+            self.steps.step();
+        }
+        let mut found = outcome?;
         if let GetResultPayload::Stream(pieces) = found.payload {
             let steps = self.steps.clone();
             found.payload =
@@ -73,7 +78,13 @@ impl VerifiedStore {
                 sizes.lock().unwrap_or_else(PoisonError::into_inner).insert(key(location), *size);
             }
         };
-        listing.inspect_ok(note).boxed()
+        // The end is a step too, since the listing may be empty.
+        let steps = self.steps.clone();
+        let end = stream::poll_fn(move |_| {
+            steps.step();
+            Poll::Ready(None)
+        });
+        listing.inspect_ok(note).chain(end).boxed()
     }
 }
 

@@ -3,6 +3,8 @@
 //! The `object_store` crate takes any XML with no continuation token for a listing's last page. That
 //! includes an `<Error>` under status 200, and a page that says that it is truncated. So each page is
 //! looked at here first, whoever has asked for it.
+//!
+//! Each answer is a step, also one that finds nothing, since a table is opened by many of those in a row.
 
 use async_trait::async_trait;
 use object_store::client::{
@@ -13,6 +15,7 @@ use quick_xml::events::Event;
 
 use super::sending::Sending;
 use crate::fault::refusal;
+use crate::steps::step;
 
 /// The names in one store's pages.
 struct Dialect {
@@ -80,15 +83,24 @@ impl HttpService for Checked {
             pairs.find(|(name, _)| name == wanted).map(|(_, value)| value.into_owned())
         };
         let is_asked = |it: &Dialect| parameter(it.request.0).as_deref() == Some(it.request.1);
+        // An answer to a POST may say in its body that it has failed.
+        let may_hide_failure = request.method() == http::Method::POST;
         let (dialect, response) =
             ([S3, AZURE].into_iter().find(is_asked), self.0.execute(request).await?);
-        let Some(dialect) = dialect.filter(|_| response.status().is_success()) else {
+        let status = response.status();
+        let Some(dialect) = dialect.filter(|_| status.is_success()) else {
+            if (status.is_success() && !may_hide_failure) || status == http::StatusCode::NOT_FOUND {
+                step();
+            }
             return Ok(response);
         };
         let (head, body) = response.into_parts();
         let page = body.bytes().await?;
         match dialect.check(&page, parameter(dialect.sent_token).as_deref()) {
-            Ok(()) => Ok(HttpResponse::from_parts(head, page.into())),
+            Ok(()) => {
+                step();
+                Ok(HttpResponse::from_parts(head, page.into()))
+            }
             Err(Flaw::NotAPage) => Err(HttpError::new(
                 HttpErrorKind::Interrupted,
                 std::io::Error::other("a listing broke off, with an answer that is no page of it"),
@@ -167,7 +179,40 @@ struct Page {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
     use super::*;
+
+    #[derive(Debug)]
+    struct Answering(u16, &'static str);
+
+    #[async_trait]
+    impl HttpService for Answering {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            Ok(http::Response::builder().status(self.0).body(self.1.to_owned().into()).unwrap())
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_finds_nothing_is_a_step_and_a_failure_is_none() {
+        let empty = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+        for (method, path, status, body, expected) in [
+            ("GET", "key", 404, "", 1),
+            ("GET", "?list-type=2", 200, empty, 1),
+            ("PUT", "key", 200, "", 1),
+            ("GET", "key", 503, "", 0),
+            ("GET", "?list-type=2", 200, "<Error/>", 0),
+            ("POST", "key", 200, "<Error/>", 0),
+        ] {
+            let request = http::Request::builder().method(method).uri(format!("/{path}"));
+            let request = request.body(Vec::new().into()).unwrap();
+            let store = Checked(HttpClient::new(Answering(status, body)));
+            let steps = Arc::new(AtomicU64::new(0));
+            crate::counting_steps(&steps, store.call(request)).await.ok();
+            assert_eq!(steps.load(Relaxed), expected, "{method} {path}: {status} {body}");
+        }
+    }
 
     #[test]
     fn a_page_is_the_last_only_if_it_says_so() {

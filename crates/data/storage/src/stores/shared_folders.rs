@@ -77,7 +77,11 @@ impl SharedFolders {
     ) -> Result<T> {
         let (this, name) = (self.clone(), location.clone());
         let real = tokio::task::spawn_blocking(move || this.resolve(&name)).await??;
-        blocking(location, move || work(real)).await
+        let outcome = blocking(location, move || work(real)).await;
+        if let Ok(_) | Err(Error::NotFound { .. }) = outcome {
+            step();
+        }
+        outcome
     }
 }
 
