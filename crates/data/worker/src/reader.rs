@@ -176,6 +176,11 @@ mod tests {
         draft.write_all(b"rows").unwrap();
         draft.commit(segment, &stats).unwrap();
 
+        // Even a confirmation that reads nothing takes a step for each copy.
+        let watch = crate::waits::InputWatch::default();
+        assert_eq!(confirm(&node, vec![(segment, stats)], &watch).await, Ok(vec![]));
+        assert!(watch.take_advance());
+
         let path = node.store.path(segment, &stats);
         let fail_a_read = || {
             let mut reader =

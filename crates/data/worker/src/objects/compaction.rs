@@ -9,7 +9,7 @@ use std::io::BufWriter;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{DataFile, Failure, MIB, PartitionTuple, Url};
@@ -192,6 +192,7 @@ impl Downloaded {
                 sums.update(
                     &self.scratch.read(from..(from + CHUNK_BYTES).min(start + piece.bytes))?,
                 );
+                steps.fetch_add(1, Ordering::Relaxed);
             }
             let sums = Some(sums.finish()).filter(|sums| sums.checksum() == piece.checksum);
             let damaged =

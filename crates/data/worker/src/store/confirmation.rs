@@ -61,12 +61,16 @@ async fn find_missing(
     watch: &InputWatch,
     is_trusted: fn(StoredCopy, &Store) -> bool,
 ) -> Result<Vec<SegmentId>, Fault> {
-    let store = node.store.clone();
+    let (store, steps) = (node.store.clone(), watch.clone());
     let to_read = node.disk.file_ops.run(move || {
         store.check_owned()?;
         store.finish_deletions();
         let copies = segments.iter().map(|(segment, stats)| StoredCopy::new(*segment, stats));
-        let checked = copies.inspect(|&copy| store.inventory.check(copy));
+        let checked = copies.inspect(|&copy| {
+            store.inventory.check(copy);
+            // The leader gives up the copies of a holder that is late and takes no steps.
+            steps.note_step();
+        });
         Ok::<_, Fault>(Vec::from_iter(checked.filter(|&copy| !is_trusted(copy, &store))))
     });
     let checks = stream::iter(to_read.await?).map(|copy| {
