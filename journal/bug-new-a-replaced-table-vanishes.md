@@ -42,6 +42,7 @@ If every disk fills between the last copy of a replacement and its manifest, not
 An independent review broke the first fix, which went on when every keeper had failed. Five workers ran replacing loads and joins, with a retirement or a wiped disk, while some of them had full disks, failing writes and syncs, or cut links.
 Then every node was killed, the coordinator lost its disk, and `recover` ran, in half the runs under a fault of its own. In one of 16 runs, three keepers had full disks, a worker with room recorded the replacement, and neither version came back.
 By reading, keepers that were cut off did the same, and a first commit was confirmed with no manifest although other workers had room. The fix above now covers those.
-With it, 75 such runs lost nothing. They had 2,094 replacements, 33 finished retirements, 72 spells of full disks, 76 of failing disks and 42 cuts. 2,500 fresh seeds of the simulator passed too.
+With it, 75 such runs lost nothing. They had 2,094 replacements, 33 finished retirements, 72 spells of full disks, 76 of failing disks and 42 cuts. 5,300 fresh seeds of the simulator passed too.
+So did an outside audit of retirements, full disks and lost coordinators (seed 8802, 423 commits), and a chaos run of disk faults (seed 8803, 66 joins). The review's own fix has had no further review.
 
 The scripted test was made stricter: two keepers fail, and the record must wait for a third. No other check has changed.

@@ -30,3 +30,4 @@ Three files are opened every second, and for each copy that is stored. On those 
 
 An independent review added the claim, since the first fix did nothing where locks do not work. It found no ordinary use that the locks refuse. It restarted workers 24 times during joins, at once after SIGKILL or SIGTERM,
 put a backup in place of a running worker's folder, swapped the folders of two running workers, and started on the folders of 659d62f. The fix changed no existing test.
+With every lock made to succeed, the first fix let a copy be deleted. With the claim, the same restarts and swaps stopped no worker, and three workers on one store all exited before a load could commit.
