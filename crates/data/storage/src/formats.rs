@@ -95,7 +95,9 @@ impl Bucket {
         while let Some(entry) = entries.try_next().await? {
             // Only the names directly inside this folder say anything about its parent.
             let inner = folder.join(entry.relative.split('/').next().unwrap_or_default());
-            if let Some(table) = recognise(&inner) {
+            // The folder may itself be a table that is called `metadata` or `schema`.
+            let is_above = |(_, table): &FoundTable| table != folder.as_str();
+            if let Some(table) = recognise(&inner).filter(is_above) {
                 return Ok(Some(table));
             }
         }

@@ -18,6 +18,8 @@ use crate::node::Node;
 use crate::parts::PackedPaths;
 use crate::waits;
 
+const HIDDEN_FOLDER: &str = "a folder outside --input, named in the worker's log";
+
 /// The folder, if the worker was given one.
 pub struct Input(pub Option<PathBuf>);
 
@@ -161,6 +163,15 @@ impl Located {
     }
 
     fn named(&self, error: PathError) -> (String, Fault) {
+        // The search for a table's log can lead to other mounts of the volume. Only the operator may
+        // learn their names.
+        let folder = error.path.parent().filter(|_| error.path.ends_with("metadata"));
+        if !error.path.starts_with(&self.root)
+            && !self.root.starts_with(folder.unwrap_or(&error.path))
+        {
+            tracing::warn!(?error, "a folder outside --input keeps a part of it from being read");
+            return (HIDDEN_FOLDER.to_owned(), fault(error.fault));
+        }
         (self.relative(&error.path), fault(error.fault))
     }
 }
@@ -239,6 +250,21 @@ mod tests {
         }
         let (_folder, input) = input_with(&["in/a.parquet", "metadata/a", "u/_delta_log/0.json"]);
         assert_eq!(list(&input, ".").unwrap(), ["a.parquet"]);
+        let (_folder, input) = input_with(&["in/a.parquet", "metadata/_delta_log/0.json"]);
+        assert_eq!(list(&input, ".").unwrap(), ["a.parquet"]);
+    }
+
+    #[test]
+    fn an_error_names_no_folder_of_another_mount() {
+        let root = PathBuf::from("/srv/in");
+        let start = Located { roots: Roots::everywhere(), path: root.clone(), root };
+        let named =
+            |path: &str| start.named(PathError { path: path.into(), fault: PathFault::Outside }).0;
+        assert_eq!(
+            ["/srv/in/t", "/srv", "/srv/metadata"].map(named),
+            ["t", "/srv", "/srv/metadata"]
+        );
+        assert_eq!(["/lake/t", "/lake/t/metadata", "/srv/t"].map(named), [HIDDEN_FOLDER; 3]);
     }
 
     #[test]

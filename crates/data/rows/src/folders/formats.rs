@@ -7,6 +7,7 @@
 //! it. The folders above a mount point include those on its own volume.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use lazyjoin_model::TableFormat;
@@ -110,7 +111,7 @@ impl FormatCheck<'_> {
             fault => fault,
         });
         let names = names.map_err(at(entry))?;
-        names.into_iter().flatten().try_for_each(|name| check_names(&entry.join(name)))
+        names.into_iter().flatten().try_for_each(|name| check_inner(entry, &name))
     }
 }
 
@@ -123,11 +124,20 @@ fn check_outside(folder: &Path) -> Result<(), PathError> {
         if entry.ends_with("metadata") {
             let names = entry.canonicalize().and_then(|real| real_names(&real));
             for name in none_if_missing(names).map_err(at(&entry))?.into_iter().flatten() {
-                check_names(&entry.join(name.map_err(at(&entry))?))?;
+                check_inner(&entry, &name.map_err(at(&entry))?)?;
             }
         }
     }
     Ok(())
+}
+
+/// Checks what a name inside `entry` says of the folder that holds `entry`. A name such as `_delta_log`
+/// only shows that `entry` is itself a table, which may well be called `metadata` or `schema`.
+fn check_inner(entry: &Path, name: &OsStr) -> Result<(), PathError> {
+    match TableFormat::recognise(&name.to_string_lossy()) {
+        Some(_) => Ok(()),
+        None => check_names(&entry.join(name)),
+    }
 }
 
 /// Refuses a file that was written for an Iceberg table. Its writers give each column an id, and either

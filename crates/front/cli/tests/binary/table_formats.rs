@@ -98,6 +98,28 @@ fn a_table_is_refused_from_above_at_its_root_and_from_inside() {
 }
 
 #[test]
+fn a_table_called_metadata_or_schema_refuses_only_its_own_files() {
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
+    for file in ["orders/0.parquet", "metadata/day=a/0.parquet", "schema/day=a/0.parquet"] {
+        write_rows(&shell.path(&format!("team/{file}")));
+    }
+    write_note(&shell.path("team/metadata/_delta_log/00000000000000000000.json"));
+    write_note(&shell.path("team/schema/.hoodie/hoodie.properties"));
+    s3.put(&shell.path("team"), "team").unwrap();
+    copy_folder(&shell.path("team"), &cluster.input_dir(0).join("team"));
+    for line in ["load t ", "attach t ", "attach t s3://lake/"] {
+        assert_eq!(shell.json(&format!("{line}team/orders --replace"))["rows"], 3, "{line}");
+    }
+    for line in ["attach u ", "attach u s3://lake/"] {
+        assert_eq!(shell.json(&format!("{line}team/o* --replace"))["rows"], 3, "{line}");
+        for path in ["metadata/day=a", "m*", "m*/day=a", "m*/*/0.parquet"] {
+            shell.fails(&format!("{line}team/{path} --replace"), 2, &["a Delta table"]);
+        }
+        shell.fails(&format!("{line}team/schema/day=a --replace"), 2, &["a Hudi table"]);
+    }
+}
+
+#[test]
 fn symbolic_links_do_not_hide_a_table() {
     let (cluster, mut shell) = cluster(2);
     for root in [shell.path(""), cluster.input_dir(1)] {
