@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
 use lazyjoin_model::{JoinType, Side};
-use lazyjoin_rows::{Content, Keep, MEMORY_BYTES_MIN, Merge, join, scan};
+use lazyjoin_rows::{Content, Keep, MEMORY_BYTES_MIN, Merge, join, scan, scratch_in_memory};
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use pipeline::{Job, context, parquet_with};
@@ -141,7 +141,8 @@ fn every_stage_stays_within_its_memory_budget() {
                     || scan(resolved, &job.partitioning, split, keep, context, |_, _| Ok(()));
                 check(stage, memory_bytes, peak_bytes(|| drop(scan().unwrap())));
             }
-            let join = || join(&job.resolved, input.clone(), context, std::io::sink());
+            let join =
+                || join(&job.resolved, input.clone(), context, std::io::sink(), &scratch_in_memory);
             check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
         }
         for target in [128 << 10, 1 << 20] {

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
     ExecContext, JoinError, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
-    encodings_of, evolved_column, is_mergeable, merge_files, rewrite_file,
+    encodings_of, evolved_column, is_mergeable, merge_files, rewrite_file, scratch_in_memory,
 };
 
 use crate::{Error, Exported, Part, Staging};
@@ -178,7 +178,7 @@ fn write(
     cancelled: &AtomicBool,
 ) -> io::Result<Part> {
     let merge = |context: ExecContext<'_>, out: &mut dyn Write| {
-        Ok(merge_files(layout, sources, false, context, out)?.stats)
+        Ok(merge_files(layout, sources, false, context, out, &scratch_in_memory)?.stats)
     };
     write_synced(path, MERGE_MEMORY_BYTES, cancelled, merge).map_err(io_error)
 }

@@ -24,7 +24,7 @@ use crate::block::Subject;
 use crate::layout::LayoutWriter;
 use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
-use crate::{ChunkSums, Content, ExecContext, Piece, ResolvedJoin, ResolvedLayout, Scratch};
+use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
 use blocks::Blocks;
 use joiner::Joiner;
 use writer::ResultWriter;
@@ -140,6 +140,7 @@ pub fn join<H: BlockHandle>(
     input: JoinInput<H>,
     context: ExecContext<'_>,
     mut out: impl Write + Send,
+    new_scratch: NewScratch<'_>,
 ) -> Result<Joined, JoinError> {
     let _oversized = open_scope(resolved, context);
     let (mut format, own_cache) = (resolved.file_format(), EncodingCache::default());
@@ -147,23 +148,23 @@ pub fn join<H: BlockHandle>(
     if input.is_reproducible {
         format.encoding_cache = &own_cache;
     }
-    let writer = SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out)?;
+    let writer = SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
     join_into(resolved, input, context, ResultWriter::Segment(writer.into()))
 }
 
 /// As [`join`], but writes one piece for each partition of `layout` to `out`, one after another.
-/// `spill` is used only if there are several.
 pub fn join_in_layout<H: BlockHandle>(
     resolved: &ResolvedJoin,
     layout: &ResolvedLayout,
     input: JoinInput<H>,
     context: ExecContext<'_>,
     out: &mut dyn Write,
-    spill: &mut dyn Scratch,
+    new_scratch: NewScratch<'_>,
 ) -> Result<Joined, JoinError> {
     let _oversized = open_scope(resolved, context);
     let writer_bytes = shares(context.memory_bytes).0;
-    let writer = LayoutWriter::new(layout, resolved.result(), writer_bytes, context, out, spill)?;
+    let writer =
+        LayoutWriter::new(layout, resolved.result(), writer_bytes, context, out, new_scratch)?;
     join_into(resolved, input, context, ResultWriter::Layout(writer.into()))
 }
 

@@ -19,7 +19,7 @@ use crate::input::{FileError, Input, Origin, Reader};
 use crate::output::{FileFormat, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, input_row_bytes_max};
 use crate::resolved::Shipped;
-use crate::{ChunkSums, ExecContext, JoinError, page_spiller_in_memory, schema};
+use crate::{ChunkSums, ExecContext, JoinError, NewScratch, page_spiller_in_memory, schema};
 
 /// A row group is copied if it has this many bytes in all, and this many for each leaf.
 const COPIED_BYTES_MIN: u64 = 256 * KIB;
@@ -68,12 +68,13 @@ pub fn merge_files(
     has_statistics: bool,
     context: ExecContext<'_>,
     out: &mut dyn Write,
+    new_scratch: NewScratch<'_>,
 ) -> Result<Merged, JoinError> {
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes).reading_result();
     let format = FileFormat { has_statistics, ..layout.file_format() };
     let writer_bytes = (context.memory_bytes / 2).min(WRITER_BYTES_MAX);
     let (mut writer, mut decoder) =
-        (SegmentWriter::new(format, writer_bytes, out)?, Decoder::default());
+        (SegmentWriter::new(format, writer_bytes, out, new_scratch)?, Decoder::default());
     for source in sources {
         match source.format {
             PieceFormat::Parquet => append_file(layout, source, context, &mut writer)?,

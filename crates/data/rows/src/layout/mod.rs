@@ -31,7 +31,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use self::conform::Conformer;
 pub use self::merge::{MergeSource, Merged, encodings_of, is_mergeable, merge_files};
 use self::partitioner::PartitionColumn;
-pub use self::pieces::{Piece, PieceFormat, SMALL_FILE_BYTES, Scratch};
+pub use self::pieces::{
+    NewScratch, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, scratch_in_memory,
+};
 pub(crate) use self::writer::LayoutWriter;
 use crate::column::Kind;
 use crate::output::{EncodingCache, FileFormat};

@@ -45,6 +45,14 @@ pub trait Scratch: Write {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
 }
 
+/// Gives an empty [`Scratch`]. Most are never written to, so the file should be made only then.
+pub type NewScratch<'a> = &'a dyn Fn() -> Box<dyn Scratch>;
+
+/// For callers that have no bound on their memory.
+pub fn scratch_in_memory() -> Box<dyn Scratch> {
+    Box::new(Vec::new())
+}
+
 impl Scratch for Vec<u8> {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         Ok(self[range.start as usize..range.end as usize].to_vec())

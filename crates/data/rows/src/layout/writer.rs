@@ -27,7 +27,7 @@ use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
 use crate::column::{Batch, Kind, reserve};
 use crate::output::{SegmentWriter, Selection};
 use crate::schema::Field;
-use crate::{Checksummer, ExecContext, JoinError};
+use crate::{Checksummer, ExecContext, JoinError, NewScratch};
 
 const LINK_BYTES: usize = 16;
 /// A row that is longer than this, and than the buffer, is spilled by itself.
@@ -41,6 +41,7 @@ pub(crate) struct LayoutWriter<'a> {
     /// Writes partition number zero.
     first: SegmentWriter<'a>,
     writer_bytes: usize,
+    new_scratch: NewScratch<'a>,
     others: Buffer<'a>,
 }
 
@@ -51,7 +52,7 @@ struct Buffer<'a> {
     /// The partition of each row of `batch`.
     numbers: Vec<u32>,
     bytes_max: usize,
-    spill: &'a mut dyn Scratch,
+    spill: Box<dyn Scratch>,
     spilled_bytes: u64,
     /// By the partition's number.
     partitions: Vec<Buffered>,
@@ -74,7 +75,7 @@ impl<'a> LayoutWriter<'a> {
         memory_bytes: usize,
         context: ExecContext<'a>,
         out: &'a mut dyn Write,
-        spill: &'a mut dyn Scratch,
+        new_scratch: NewScratch<'a>,
     ) -> Result<LayoutWriter<'a>, JoinError> {
         let conformer = Conformer::new(&layout.0.columns, result);
         let (kinds, partitions) = (&layout.0.kinds, &layout.0.partitions);
@@ -86,14 +87,15 @@ impl<'a> LayoutWriter<'a> {
             context,
             conformer: conformer.map_err(|error| JoinError::Unfit(error.to_string()))?,
             partitioner: Partitioner::new(partitions),
-            first: SegmentWriter::new(layout.file_format(), writer_bytes, out)?,
+            first: SegmentWriter::new(layout.file_format(), writer_bytes, out, new_scratch)?,
             writer_bytes,
+            new_scratch,
             others: Buffer {
                 kinds,
                 batch: Batch::new(kinds),
                 numbers: Vec::new(),
                 bytes_max: others_bytes.saturating_sub(block_bytes).max(others_bytes / 2),
-                spill,
+                spill: new_scratch(),
                 spilled_bytes: 0,
                 partitions: Vec::new(),
             },
@@ -131,7 +133,7 @@ impl<'a> LayoutWriter<'a> {
 
     /// Returns the pieces in the order of their values, and totals in which each piece is one part.
     pub fn finish(self) -> Result<(FileStats, Vec<Piece>), JoinError> {
-        let LayoutWriter { layout, context, mut others, writer_bytes, .. } = self;
+        let LayoutWriter { layout, context, mut others, writer_bytes, new_scratch, .. } = self;
         let (first, mut out) = self.first.finish_file()?;
         let rows = first.stats.rows + others.partitions.iter().map(|it| it.rows).sum::<u64>();
         let may_stand_alone =
@@ -145,14 +147,15 @@ impl<'a> LayoutWriter<'a> {
             let mut piece = if number == 0 {
                 first.clone().into_piece(partition, 0)
             } else if may_stand_alone(rows, spilled_bytes) || !long_rows.is_empty() {
-                let mut writer = SegmentWriter::new(layout.file_format(), writer_bytes, out)?;
+                let mut writer =
+                    SegmentWriter::new(layout.file_format(), writer_bytes, out, new_scratch)?;
                 others
                     .read(number, &in_memory, context, |it, rows| writer.append_rows(it, rows))?;
                 for range in long_rows {
                     if context.is_cancelled() {
                         return Err(JoinError::Cancelled);
                     }
-                    let row = long_rows::read(others.kinds, range, others.spill)?;
+                    let row = long_rows::read(others.kinds, range, &*others.spill)?;
                     let select = |column| Some(Selection { column, has_nulls: true, rows: &[0] });
                     writer.append_group(row.columns.iter().map(select))?;
                 }
@@ -219,7 +222,7 @@ impl Buffer<'_> {
             let row = Vec::from_iter(stored_leaves.iter().map(|&it| value(rows.leaf(it), at)));
             if row.iter().map(|it| it.2.len()).sum::<usize>() > LONG_ROW_BYTES.max(self.bytes_max) {
                 let start = self.spilled_bytes;
-                self.spilled_bytes += long_rows::write(&row, self.spill)?;
+                self.spilled_bytes += long_rows::write(&row, &mut *self.spill)?;
                 let (range, partition) = (start..self.spilled_bytes, self.partition(numbers[at]));
                 partition.long_rows.push(range);
                 partition.rows += 1;

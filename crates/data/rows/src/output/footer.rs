@@ -3,7 +3,8 @@
 //! Wide rows in little memory make thousands of row groups, and the `parquet` crate would hold
 //! about a KB for each of their column chunks. So row groups are encoded here as soon as they end,
 //! in Thrift's compact protocol. At the end the crate writes the footer of an empty file with the
-//! same schema, and they are spliced into that. Until then most of them are kept compressed.
+//! same schema, and they are spliced into that. Until then all but the latest are kept compressed in a
+//! temporary file.
 //!
 //! ```text
 //! FileMetaData:   version, schema | num_rows, row_groups | key-value metadata, created_by, ...
@@ -11,6 +12,8 @@
 //! ```
 
 use std::fs::File;
+use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,12 +25,14 @@ use parquet::file::metadata::{
     RowGroupMetaData,
 };
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::statistics;
 use crate::bits::{put_varint, zigzag};
 use crate::column::reserve;
 use crate::schema::{self, Field, ScalarType};
 use crate::thrift::wire::{BINARY, FALSE, I32, I64, LIST, STOP, STRUCT, TRUE};
+use crate::{JoinError, Scratch};
 
 /// parquet-java parses this string to work around bugs of old writers, so it must have this form.
 const CREATED_BY: &str = concat!("lazyjoin version ", env!("CARGO_PKG_VERSION"), " (build 0)");
@@ -40,11 +45,20 @@ pub struct Footer {
     hints: Option<Vec<KeyValue>>,
     pub groups: usize,
     pub rows: u64,
-    /// The earlier row groups in compressed packs, each with its full length, and the latest ones.
-    packs: Vec<(Box<[u8]>, usize)>,
+    /// The earlier row groups, which are in `scratch`, and the latest ones. Parquet allows a footer of
+    /// 4 GiB, which is 8,192 packs.
+    packs: Vec<Pack>,
+    scratch: Box<dyn Scratch>,
     encoded_groups: Vec<u8>,
     /// The statistics of each leaf over all row groups, if the file has any.
     pub totals: Option<Vec<ColumnStats>>,
+}
+
+/// Some encoded row groups, compressed.
+struct Pack {
+    range: Range<u64>,
+    checksum: u64,
+    unpacked_bytes: usize,
 }
 
 /// A column chunk that has been written.
@@ -88,21 +102,25 @@ impl Chunk {
 }
 
 impl Footer {
-    pub fn new(fields: &[Field], has_statistics: bool) -> Result<Footer> {
+    pub fn new(
+        fields: &[Field],
+        has_statistics: bool,
+        scratch: Box<dyn Scratch>,
+    ) -> Result<Footer> {
         let (root, hints) = schema::footer_parts(fields)?;
         let descriptor = Arc::new(SchemaDescriptor::new(root));
         let totals = has_statistics.then(|| vec![ColumnStats::default(); descriptor.num_columns()]);
         let (packs, encoded_groups) = Default::default();
-        Ok(Footer { descriptor, hints, groups: 0, rows: 0, packs, encoded_groups, totals })
+        Ok(Footer { descriptor, hints, groups: 0, rows: 0, packs, scratch, encoded_groups, totals })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.encoded_groups.capacity() + self.packs.iter().map(|it| it.0.len()).sum::<usize>()
+        self.encoded_groups.capacity() + self.packs.capacity() * size_of::<Pack>()
     }
 
     /// Records a row group. The field ids are those of `RowGroup`, `ColumnChunk` and
     /// `ColumnMetaData` in `parquet.thrift`.
-    pub fn push_group(&mut self, rows: usize, chunks: &[Chunk]) {
+    pub fn push_group(&mut self, rows: usize, chunks: &[Chunk]) -> io::Result<()> {
         let mut bytes = Vec::new();
         let mut group = Struct { out: &mut bytes, last_id: 0 };
         group.list(1, STRUCT, chunks.len());
@@ -145,15 +163,22 @@ impl Footer {
         self.encoded_groups.extend(bytes);
         if self.encoded_groups.len() >= PACK_BYTES {
             let pack = zstd::bulk::compress(&self.encoded_groups, 1).expect("any bytes compress");
-            self.packs.push((pack[..].into(), self.encoded_groups.len()));
+            self.scratch.write_all(&pack).and_then(|()| self.scratch.flush())?;
+            let start = self.packs.last().map_or(0, |it| it.range.end);
+            self.packs.push(Pack {
+                range: start..start + pack.len() as u64,
+                checksum: xxh3_64(&pack),
+                unpacked_bytes: self.encoded_groups.len(),
+            });
             self.encoded_groups.clear();
         }
         self.groups += 1;
         self.rows += rows as u64;
+        Ok(())
     }
 
     /// Returns the rest of the file in pieces, so that the row groups are never whole in memory.
-    pub fn finish(self) -> Result<impl Iterator<Item = Vec<u8>>> {
+    pub fn finish(self) -> Result<impl Iterator<Item = Result<Vec<u8>, JoinError>>> {
         let empty = |groups| -> Result<Vec<u8>> {
             let (hints, descriptor) = (self.hints.clone(), self.descriptor.clone());
             let file =
@@ -183,14 +208,18 @@ impl Footer {
         let mut file = Struct { out: &mut head, last_id: 2 };
         file.number(3, I64, self.rows);
         file.list(4, STRUCT, self.groups);
-        let groups_bytes =
-            self.packs.iter().map(|it| it.1).sum::<usize>() + self.encoded_groups.len();
+        let groups_bytes = self.packs.iter().map(|it| it.unpacked_bytes).sum::<usize>()
+            + self.encoded_groups.len();
         tail.extend(u32::try_from(head.len() + groups_bytes + tail.len())?.to_le_bytes());
         tail.extend(b"PAR1");
-        let unpacked = self.packs.into_iter().map(|(pack, bytes)| {
-            zstd::bulk::decompress(&pack, bytes).expect("it was compressed here")
+        let unpacked = self.packs.into_iter().map(move |pack| {
+            let bytes = self.scratch.read_range(pack.range).map_err(JoinError::Read)?;
+            if xxh3_64(&bytes) != pack.checksum {
+                return Err(JoinError::Read(io::Error::other("a footer was damaged on the disk")));
+            }
+            Ok(zstd::bulk::decompress(&bytes, pack.unpacked_bytes).expect("it was compressed here"))
         });
-        Ok([head].into_iter().chain(unpacked).chain([self.encoded_groups, tail]))
+        Ok([Ok(head)].into_iter().chain(unpacked).chain([self.encoded_groups, tail].map(Ok)))
     }
 }
 
@@ -269,7 +298,8 @@ mod tests {
         let hints = Arc::new(arrow_schema::Schema::new(Vec::from_iter(hints)));
         let empty = ArrowWriter::try_new(Vec::new(), hints, None).unwrap().finish().unwrap();
         let fields = schema::fields_of(empty.file_metadata()).unwrap();
-        let (mut footer, mut end) = (Footer::new(&fields, false).unwrap(), 4);
+        let (mut footer, mut end) =
+            (Footer::new(&fields, false, crate::scratch_in_memory()).unwrap(), 4);
         for _ in 0..groups {
             let chunk = |_| {
                 let start = end;
@@ -278,7 +308,7 @@ mod tests {
                 let (entries, uncompressed_bytes, data_start) = (60, 500, start);
                 Chunk { encodings, entries, uncompressed_bytes, start, data_start, end, statistics }
             };
-            footer.push_group(60, &Vec::from_iter((0..COLUMNS).map(chunk)));
+            footer.push_group(60, &Vec::from_iter((0..COLUMNS).map(chunk))).unwrap();
         }
         (footer, end)
     }
@@ -286,9 +316,17 @@ mod tests {
     #[test]
     fn the_memory_of_a_footer_has_a_bound() {
         let [short, long] = [GROUPS, 4 * GROUPS].map(|it| wide_footer(it).0.memory_bytes());
-        lazyjoin_testbed::known_issue("Long footers", "it grows", || {
-            assert!(long <= short + PACK_BYTES, "it grows from {short} to {long} bytes");
-        });
+        assert!(long <= short + PACK_BYTES, "it grows from {short} to {long} bytes");
+    }
+
+    #[test]
+    fn a_footer_that_is_damaged_on_the_disk_is_not_written() {
+        let (mut footer, _) = wide_footer(GROUPS);
+        let end = footer.packs.last().unwrap().range.end;
+        let mut stored = footer.scratch.read_range(0..end).unwrap();
+        stored[end as usize / 2] ^= 1;
+        footer.scratch = Box::new(stored);
+        assert!(footer.finish().unwrap().any(|it| matches!(it, Err(JoinError::Read(_)))));
     }
 
     #[test]
@@ -296,7 +334,7 @@ mod tests {
         let (footer, end) = wide_footer(GROUPS);
         assert!(footer.memory_bytes() < 16 * COLUMNS * GROUPS, "{}", footer.memory_bytes());
 
-        let bytes = bytes::Bytes::from_iter(footer.finish().unwrap().flatten());
+        let bytes = bytes::Bytes::from_iter(footer.finish().unwrap().flat_map(Result::unwrap));
         let parsed = crate::parse_footer(&bytes).unwrap();
         let chunks = parsed.row_groups().iter().flat_map(|group| group.columns());
         let follow = |end, (start, length)| (start == end).then_some(start + length);

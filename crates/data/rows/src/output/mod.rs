@@ -32,7 +32,7 @@ use parquet::file::metadata::RowGroupMetaData;
 
 use crate::column::{Batch, Column, SLOT_BYTES};
 use crate::schema::{Field, Physical};
-use crate::{CHUNK_BYTES, Checksummer, ChunkSums, JoinError};
+use crate::{CHUNK_BYTES, Checksummer, ChunkSums, JoinError, NewScratch};
 use chunk::ChunkWriter;
 pub(crate) use encoding_cache::EncodingCache;
 pub(crate) use footer::footer_of_result;
@@ -115,9 +115,10 @@ impl<'a> SegmentWriter<'a> {
         format: FileFormat<'a>,
         memory_bytes: usize,
         out: &'a mut dyn Write,
+        new_scratch: NewScratch<'_>,
     ) -> Result<SegmentWriter<'a>, JoinError> {
         let FileFormat { fields, encodings, encoding_cache, has_statistics } = format;
-        let footer = Footer::new(fields, has_statistics).map_err(unwritable)?;
+        let footer = Footer::new(fields, has_statistics, new_scratch()).map_err(unwritable)?;
         // Long pages wait uncompressed, so together they may take only half of the row group's memory.
         let leaves = fields.iter().flat_map(|field| field.leaves());
         let doubles = leaves.filter(|leaf| leaf.physical == Physical::Double).count();
@@ -226,8 +227,7 @@ impl<'a> SegmentWriter<'a> {
                 self.sink.write(&read(from..(from + CHUNK_BYTES).min(start + length))?)?;
             }
         }
-        self.footer.push_group(group.num_rows() as usize, &chunks);
-        Ok(())
+        self.footer.push_group(group.num_rows() as usize, &chunks).map_err(JoinError::Write)
     }
 
     /// Whether a single row of `row_bytes` exceeds the memory for a row group.
@@ -247,8 +247,7 @@ impl<'a> SegmentWriter<'a> {
             chunk.write_only_row(selection, self.staged_bytes_max, &mut self.compressor)?;
             written.push(chunk.write_chunk(&mut self.compressor, &mut self.sink)?);
         }
-        self.footer.push_group(1, &written);
-        Ok(())
+        self.footer.push_group(1, &written).map_err(JoinError::Write)
     }
 
     fn end_group(&mut self) -> Result<(), JoinError> {
@@ -264,7 +263,7 @@ impl<'a> SegmentWriter<'a> {
         let (rows, parts_max) = (self.footer.rows, self.footer.groups.max(1) as u32);
         let columns = self.footer.totals.take().unwrap_or_default();
         for piece in self.footer.finish().map_err(unwritable)? {
-            self.sink.write(&piece)?;
+            self.sink.write(&piece?)?;
         }
         self.sink.out.flush().map_err(JoinError::Write)?;
 
@@ -293,8 +292,8 @@ impl<'a> SegmentWriter<'a> {
         Ok(())
     }
 
-    /// Whether the open row group must end before the staged rows are added. The footer grows with
-    /// the file, and takes up to half of the row group's memory.
+    /// Whether the open row group must end before the staged rows are added. The footer's latest
+    /// row groups take up to half of the row group's memory.
     fn is_group_full(&self) -> bool {
         let bytes_max =
             self.group_bytes_max - self.footer.memory_bytes().min(self.group_bytes_max / 2);
@@ -317,7 +316,8 @@ impl<'a> SegmentWriter<'a> {
             .iter_mut()
             .map(|chunk| chunk.write_chunk(&mut self.compressor, &mut self.sink));
         let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
-        self.footer.push_group(std::mem::take(&mut self.group_rows), &chunks);
-        Ok(())
+        self.footer
+            .push_group(std::mem::take(&mut self.group_rows), &chunks)
+            .map_err(JoinError::Write)
     }
 }

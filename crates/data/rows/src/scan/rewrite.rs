@@ -12,7 +12,9 @@ use crate::output::{EncodingCache, FileFormat, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::resolved::Shipped;
 use crate::schema::{self, Field};
-use crate::{AnalysisError, ChunkSums, ExecContext, JoinError, page_spiller_in_memory};
+use crate::{
+    AnalysisError, ChunkSums, ExecContext, JoinError, page_spiller_in_memory, scratch_in_memory,
+};
 
 /// The columns that the file's folders give stay out of it. [`JoinError::Unfit`] means that the
 /// table's types cannot hold the file's values.
@@ -48,7 +50,7 @@ pub fn rewrite_file(
         .map_err(unreadable)?;
     let (encodings, encoding_cache) = (Encodings::default(), &EncodingCache::default());
     let format = FileFormat { fields, encodings, encoding_cache, has_statistics: true };
-    let mut writer = SegmentWriter::new(format, memory_bytes / 2, out)?;
+    let mut writer = SegmentWriter::new(format, memory_bytes / 2, out, &scratch_in_memory)?;
     while let Some((batch, rows)) = reader.next().map_err(unreadable)? {
         if context.is_cancelled() {
             return Err(JoinError::Cancelled);

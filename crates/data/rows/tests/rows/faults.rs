@@ -146,7 +146,15 @@ fn a_full_disk_and_a_cancellation_are_returned_as_their_own_errors() {
     assert!(matches!(scan(cancelled), Err(ScanError::Cancelled)));
 
     let input = job.input(job.extent().whole()).unwrap();
-    let join = |context| join(&job.resolved, input.clone(), context, &mut [0; 100][..]);
+    let join = |context| {
+        join(
+            &job.resolved,
+            input.clone(),
+            context,
+            &mut [0; 100][..],
+            &lazyjoin_rows::scratch_in_memory,
+        )
+    };
     assert!(matches!(join(roomy), Err(JoinError::Write(it)) if it.kind() == ErrorKind::WriteZero));
     assert!(matches!(join(cancelled), Err(JoinError::Cancelled)));
 }

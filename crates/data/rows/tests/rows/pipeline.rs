@@ -199,7 +199,7 @@ impl Job {
     /// Joins the blocks, and returns the segment's description and its bytes.
     pub fn join(&self, input: JoinInput<Bytes>) -> Result<(Joined, Vec<u8>), JoinError> {
         let (mut file, context) = (Vec::new(), context(self.memory_bytes));
-        let joined = join(&self.resolved, input, context, &mut file)?;
+        let joined = join(&self.resolved, input, context, &mut file, &scratch_in_memory)?;
         // Arrow's reader forgives a missing dictionary if only nulls refer to it, and DuckDB's does not.
         let footer =
             ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(file.clone())).unwrap();

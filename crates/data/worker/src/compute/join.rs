@@ -22,7 +22,7 @@ use crate::pool::Lane;
 use crate::quota::Reservation;
 use crate::reader::cancellation;
 use crate::spool::Handle;
-use crate::store::Draft;
+use crate::store::{Draft, Store};
 
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -93,14 +93,12 @@ impl JoinWork {
             KeyFilter::verify(&filter, &self.resolved, side.other(), &self.input.blocks, context)
                 .map_err(join_fault)?;
         }
+        let (resolved, scratch) = (&self.resolved, &|| new_scratch(node));
         let joined = match &self.destination {
-            None => lazyjoin_rows::join(&self.resolved, self.input, context, &mut out),
-            Some(Destination { layout, .. }) => {
-                let (resolved, mut spill) = (&self.resolved, Spill { node, file: None });
-                lazyjoin_rows::join_in_layout(
-                    resolved, layout, self.input, context, &mut out, &mut spill,
-                )
-            }
+            None => lazyjoin_rows::join(resolved, self.input, context, &mut out, scratch),
+            Some(Destination { layout, .. }) => lazyjoin_rows::join_in_layout(
+                resolved, layout, self.input, context, &mut out, scratch,
+            ),
         };
         let joined = joined.map_err(join_fault)?;
         Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?, joined))
@@ -118,16 +116,21 @@ pub fn join_fault(error: JoinError) -> Fault {
     }
 }
 
-/// Where a task puts the rows of its partitions until it writes them. Most tasks never need the file.
-struct Spill<'a> {
-    node: &'a Node,
+/// Where a task puts the rows of its partitions, or a long footer, until it writes them. Most tasks
+/// never need the file.
+pub fn new_scratch(node: &Node) -> Box<dyn Scratch> {
+    Box::new(Spill { store: node.store.clone(), file: None })
+}
+
+struct Spill {
+    store: Arc<Store>,
     file: Option<BufWriter<Draft>>,
 }
 
-impl Write for Spill<'_> {
+impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.file.is_none() {
-            let draft = Draft::create(self.node.store.clone()).map_err(io::Error::other)?;
+            let draft = Draft::create(self.store.clone()).map_err(io::Error::other)?;
             self.file = Some(BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft));
         }
         self.file.as_mut().expect("it was just made").write(bytes)
@@ -138,7 +141,7 @@ impl Write for Spill<'_> {
     }
 }
 
-impl Scratch for Spill<'_> {
+impl Scratch for Spill {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let file = self.file.as_ref().expect("only what was written is read");
         file.get_ref().read(range).map_err(io::Error::other)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 pub use isolation::{ISOLATED_COMMAND, read_isolated};
-pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault};
+pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 pub use scan::{ScanOutcome, ScanWork, for_question, resolve, sample, size_estimate};
 pub use scan_file::{file_fault, page_spiller};
 

@@ -22,7 +22,7 @@ use lazyjoin_storage::{JobFolder, PlannedFile, SourcePiece};
 
 use super::bucket;
 use super::upload::{Stretch, upload};
-use crate::compute::{Steps, WRITE_BUFFER_BYTES, join_fault};
+use crate::compute::{Steps, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::pool::Lane;
@@ -211,8 +211,9 @@ impl Downloaded {
             BufWriter::with_capacity(WRITE_BUFFER_BYTES, Draft::create(node.store.clone())?);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let context = ExecContext { memory_bytes, cancelled, steps };
-        let merged = merge_files(layout, &Vec::from_iter(sources), true, context, &mut out)
-            .map_err(join_fault)?;
+        let (sources, scratch) = (Vec::from_iter(sources), &|| new_scratch(node));
+        let merged =
+            merge_files(layout, &sources, true, context, &mut out, scratch).map_err(join_fault)?;
         Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?, merged))
     }
 }
