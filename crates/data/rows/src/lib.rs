@@ -94,8 +94,8 @@ pub use partition_values::{add_partition_columns, partition_value_arrays};
 pub use resolved::{AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax};
 pub use run::{CombinedRun, Run, combine_runs};
 pub use scan::{
-    DeleteError, DeleteSearch, DeleteSet, Keep, ScanError, Scanned, Split, prefetch, rewrite_file,
-    sample, scan, size_estimate,
+    DeleteError, DeleteSearch, DeleteSet, Keep, ScanError, Scanned, Split, check_values_fit,
+    prefetch, rewrite_file, sample, scan, size_estimate,
 };
 pub use schema::{
     DeclaredColumn, DeltaColumns, DeltaSchema, LayoutError, SchemaError, StoredAs, columns,

@@ -80,6 +80,11 @@ pub enum Error {
     Undecodable { what: String, reason: String },
     #[error("the table's files differ, and `{file}` cannot be written in its types: {reason}")]
     Unexportable { file: String, reason: String },
+    #[error(
+        "the files' types differ, and `{}` cannot be read in those of their table: {cause}",
+        path.display()
+    )]
+    Unloadable { path: PathBuf, cause: FileError },
     /// A repeated attach could not compare its files.
     #[error("{0}")]
     Unproven(String),
@@ -140,6 +145,7 @@ impl Error {
             | Error::NoSuchSegment { .. }
             | Error::Undecodable { .. }
             | Error::Unexportable { .. }
+            | Error::Unloadable { .. }
             | Error::InObjects(_)
             | Error::NotLocal(_)
             | Error::NotAResult { .. }

@@ -8,13 +8,16 @@ use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Failure, FileStats, JobRequest, Outcome, PartitionValues, Schema, Summary, TableFile, Work,
     digest_of,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
-use lazyjoin_rows::{Roots, Search, add_partition_columns, describe, unify, without_parent_steps};
+use lazyjoin_rows::{
+    ChunkSums, Roots, Search, add_partition_columns, check_values_fit, describe, evolved_column,
+    unify, without_parent_steps,
+};
 
 use crate::jobs::{PROGRESS_INTERVAL, job_timeouts};
 use crate::upload::Upload;
@@ -37,7 +40,7 @@ impl Files {
 
         let read = |path: PathBuf| tokio::task::spawn_blocking(|| (describe(&path), path));
         let mut descriptions = stream::iter(found).map(read).buffered(READS_AT_ONCE);
-        let mut table: Option<Files> = None;
+        let (mut table, mut sums) = (None::<Files>, Vec::new());
         while let Some(read) = descriptions.next().await {
             let (description, path) = read.expect("describing a file does not panic");
             let description =
@@ -54,9 +57,28 @@ impl Files {
                 })?;
             }
             table.files.push((path, description.stats));
+            sums.push(description.sums);
         }
-        let table = table.ok_or_else(|| Error::NoFiles(paths.first().cloned().unwrap_or_default()));
-        table?.partitioned(&below)
+        let table =
+            table.ok_or_else(|| Error::NoFiles(paths.first().cloned().unwrap_or_default()))?;
+        if let Ok(Some(_)) = evolved_column(&table.schema) {
+            table.check_values_fit(sums).await?;
+        }
+        table.partitioned(&below)
+    }
+
+    /// A widened type may not hold every value, as nanoseconds do not hold the year 9999. No command could
+    /// give such a table back, and its user may delete these files once it is committed.
+    async fn check_values_fit(&self, sums: Vec<ChunkSums>) -> Result<(), Error> {
+        let check = |(index, sums): (usize, ChunkSums)| {
+            let (schema, path) = (self.schema.clone(), self.files[index].0.clone());
+            tokio::task::spawn_blocking(move || {
+                check_values_fit(&schema, &path, &sums)
+                    .map_err(|cause| Error::Unloadable { path, cause })
+            })
+        };
+        let checks = stream::iter(sums.into_iter().enumerate()).map(check).buffered(READS_AT_ONCE);
+        checks.map(|it| it.expect("reading a file does not panic")).try_collect().await
     }
 
     /// Describes the load by a digest of the files, so that reusing the job's id for other files

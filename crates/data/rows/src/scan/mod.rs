@@ -21,7 +21,7 @@ use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::run::{Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 pub use delete_files::{DeleteError, DeleteSearch, DeleteSet};
-pub use rewrite::rewrite_file;
+pub use rewrite::{check_values_fit, rewrite_file};
 use route::Router;
 pub use sample::{sample, size_estimate};
 use sizes::Sizes;

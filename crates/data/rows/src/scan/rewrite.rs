@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{Encodings, FileStats, Part, PartitionValues, Schema, SplitId};
 
@@ -11,9 +12,10 @@ use crate::input::{FileError, Origin};
 use crate::output::{EncodingCache, FileFormat, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::resolved::Shipped;
-use crate::schema::{self, Field};
+use crate::schema::{self, Evolution, Field};
 use crate::{
-    AnalysisError, ChunkSums, ExecContext, JoinError, page_spiller_in_memory, scratch_in_memory,
+    AnalysisError, ChunkSums, ExecContext, JoinError, MEMORY_BYTES_MIN, page_spiller_in_memory,
+    scratch_in_memory,
 };
 
 /// The columns that the file's folders give stay out of it. [`JoinError::Unfit`] means that the
@@ -35,19 +37,8 @@ pub fn rewrite_file(
         return Err(JoinError::Unfit(AnalysisError::UnknownOrder { column }.to_string()));
     }
 
-    let file = File::open(path).map_err(JoinError::Read)?;
-    let split = Split {
-        id: SplitId { side: lazyjoin_model::Side::Left, index: 0 },
-        origin: Origin::Disk { file: &file, sums },
-        part: Part { index: 0, count: 1 },
-        partition_values,
-        deletes: &[],
-        page_spiller: &page_spiller_in_memory(),
-    };
     let ExecContext { memory_bytes, cancelled, .. } = context;
-    let (page_bytes, batch_bytes) = (memory_bytes / PAGES_DIVISOR, memory_bytes / BATCH_DIVISOR);
-    let mut reader = SplitReader::open(None, split, &columns, page_bytes, batch_bytes, cancelled)
-        .map_err(unreadable)?;
+    let mut reader = open((path, sums), &columns, memory_bytes, cancelled).map_err(unreadable)?;
     let (encodings, encoding_cache) = (Encodings::default(), &EncodingCache::default());
     let format = FileFormat { fields, encodings, encoding_cache, has_statistics: true };
     let mut writer = SegmentWriter::new(format, memory_bytes / 2, out, &scratch_in_memory)?;
@@ -58,6 +49,40 @@ pub fn rewrite_file(
         writer.append_rows(batch, &Vec::from_iter(0..rows as u32))?;
     }
     Ok(writer.finish_file()?.0.stats)
+}
+
+/// Fails if the types of `table`, which has no partition columns, cannot hold the file's values. It reads
+/// only the columns that were widened.
+pub fn check_values_fit(table: &Schema, path: &Path, sums: &ChunkSums) -> Result<(), FileError> {
+    let _oversized = OversizedScope::open(&SCANS_AND_JOINS, MEMORY_BYTES_MIN);
+    let fields = schema::decode(table).map_err(|it| FileError::Corrupt(it.to_string()))?;
+    let widened = fields.iter().filter(|it| it.evolution() == Evolution::Widened);
+    let columns = Vec::from_iter(widened.map(Shipped::whole));
+    if !columns.is_empty() {
+        let never = AtomicBool::new(false);
+        let mut reader = open((path, sums), &columns, MEMORY_BYTES_MIN, &never)?;
+        while reader.next()?.is_some() {}
+    }
+    Ok(())
+}
+
+fn open<'a>(
+    (path, sums): (&Path, &ChunkSums),
+    columns: &[Shipped],
+    memory_bytes: usize,
+    cancelled: &'a AtomicBool,
+) -> Result<SplitReader<'a>, FileError> {
+    let file = File::open(path)?;
+    let split = Split {
+        id: SplitId { side: lazyjoin_model::Side::Left, index: 0 },
+        origin: Origin::Disk { file: &file, sums },
+        part: Part { index: 0, count: 1 },
+        partition_values: &PartitionValues::default(),
+        deletes: &[],
+        page_spiller: &page_spiller_in_memory(),
+    };
+    let (page_bytes, batch_bytes) = (memory_bytes / PAGES_DIVISOR, memory_bytes / BATCH_DIVISOR);
+    SplitReader::open(None, split, columns, page_bytes, batch_bytes, cancelled)
 }
 
 fn unreadable(error: FileError) -> JoinError {

@@ -148,7 +148,7 @@ fn nulls_of_no_type_take_the_type_of_the_other_files_or_of_the_other_key() {
 
 #[test]
 fn timestamps_in_different_units_take_the_finest_or_fail_if_it_cannot_hold_them() {
-    let (Lake { mut shell, .. }, _cluster) = Lake::on_cluster();
+    let (Lake { mut shell, .. }, cluster) = Lake::on_cluster();
     std::fs::create_dir(shell.path("t")).unwrap();
     let write = |shell: &Shell, name: &str, time: &str| {
         shell.sql(&format!("COPY (SELECT {time} AS seen) TO '{name}.parquet'"));
@@ -162,7 +162,9 @@ fn timestamps_in_different_units_take_the_finest_or_fail_if_it_cannot_hold_them(
     shell.ok("export t copy");
     shell.check_sql("copy", all);
     write(&shell, "t/2", "TIMESTAMP_NS '2027-01-01'");
-    shell.ok("load t t --replace");
+    shell.fails("load t t --replace", 2, &["t/1.parquet", "beyond the range"]);
+    copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
+    shell.ok("attach t t --replace");
     shell.fails("export t unfit", 2, &["beyond the range"]);
     assert!(!shell.path("unfit").exists());
     std::fs::remove_file(shell.path("t/2.parquet")).unwrap();
@@ -207,7 +209,7 @@ fn signed_and_unsigned_integers_take_a_type_that_holds_both() {
 /// pandas writes a column of integers as doubles whenever one of them is missing.
 #[test]
 fn integers_beside_doubles_and_durations_in_two_units_keep_their_values_or_fail() {
-    let (_cluster, mut shell) = crate::harness::cluster(2);
+    let (cluster, mut shell) = crate::harness::cluster(2);
     let write = |name: &str, id, kg: ArrayRef, wait: ArrayRef| {
         let columns = [("id", numbers(id..id + 1)), ("kg", kg), ("wait", wait)];
         samples::write(&shell.path(&format!("{name}.parquet")), columns);
@@ -226,7 +228,9 @@ fn integers_beside_doubles_and_durations_in_two_units_keep_their_values_or_fail(
     stream(&shell, "cat t");
     shell.check_sql("streamed", all);
     for (table, why) in [("inexact", "a double cannot hold"), ("long", "overflow")] {
-        shell.ok(&format!("load {table} {table}"));
+        shell.fails(&format!("load {table} {table}"), 2, &["beyond the range"]);
+        copy_folder(&shell.path(table), &cluster.input_dir(0).join(table));
+        shell.ok(&format!("attach {table} {table}"));
         shell.fails(&format!("head {table}"), 2, &[why]);
         shell.fails(&format!("export {table} copy"), 2, &["beyond the range"]);
     }
