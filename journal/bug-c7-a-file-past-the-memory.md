@@ -39,8 +39,8 @@ oversized rows. A footer that named one range of the file many times was expande
 - In a result, a list that is too long for the writer's memory continues from one page to the next, as Parquet allows. pyarrow, DuckDB, Polars, Spark 4.1 and `cat` read such files
   correctly.
 
-Rows of 8 MiB peaked at 62 to 71 MiB in a build for tests, whose code alone takes 29 MiB. The margin is thinner if such a row is spread over hundreds of columns. The footer of a segment still grows
-with its row groups, by about 45 bytes for each column of each before it is compressed. A bound needs a file on scratch for it, which the writer does not have. It is a known issue, and `the_memory_of_a_footer_has_a_bound` is expected to fail.
+Rows of 8 MiB peaked at 62 to 71 MiB in a build for tests, whose code alone takes 29 MiB. The margin is thinner if such a row is spread over hundreds of columns. The footer of a segment still grew
+with its row groups, until [it was moved to the disk](#long-footers).
 
 ## The attempt to break it
 
@@ -90,3 +90,14 @@ run again with only 15,000, and no release build was measured.
 
 The cost is page faults around each turn of the lock, and a debugger's breakpoints are lost when the code is unmapped. Partitions with such a row are written as Parquet by their task, where small ones were blocks. No format changed.
 No independent review has tried to break this part yet.
+
+## Long footers
+
+A worker kept the footer of a result file in memory until the file ended, at up to 16 bytes for each column of each row group. Each 512 KiB of it is now compressed and written to a temporary
+file on the data disk, and is checked against a checksum when it is read back. Memory holds 32 bytes for each such pack, and Parquet allows 8,192 of them. A merge on a worker does the same.
+A client, which has no `--memory`, still keeps the packs in memory.
+
+`the_memory_of_a_footer_has_a_bound` is now an ordinary test, beside `a_footer_that_is_damaged_on_the_disk_is_not_written`. A join of 40,000 rows and 702 columns at 16 MiB wrote footers of 1.4 MB
+into a folder and 2.5 MB into a Delta table, and pyarrow read the right values from both. No peak of a process was measured with a footer that would have passed the bound.
+
+It costs one temporary file and a buffer of 256 KiB for each file with a footer of over 512 KiB. No format or message changed. No independent review has tried to break this part yet.

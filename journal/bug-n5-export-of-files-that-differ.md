@@ -25,4 +25,7 @@ Every file of such a table is decoded and encoded once on the client, three at a
 
 ## The attempt to break it
 
-Not yet made.
+An independent review exported tables whose files mix units, signs, and integers with doubles, flat and nested, loaded and attached. [It found](bug-new-ordinary-files-refused.md#a-third-review) no wrong value.
+With one copy damaged or one worker down, the export was right. With no sound copy of a file in reach, it exited with 1 and left no folder. The one check that was removed had demanded the refusal.
+
+It did find that [a load could commit a table that no export can write](bug-new-a-load-that-cannot-be-read.md).

@@ -43,3 +43,10 @@ About 300 were joined, with pyarrow's values. The others were refused with exit 
 element has no type in some file. The conversion of unsigned integers was only read.
 
 A second review found that this fix had brought [a lost match](bug-new-a-widened-key-matches-nothing.md).
+
+## A third review
+
+It compared `cat`, `head`, Python's `read`, `export` and filtered joins with an exact model, on folders that mix units, signs, and integers with doubles. They were loaded or attached, some through links, on four workers.
+It found no wrong value, but [a load could commit a table that could not be read](bug-new-a-load-that-cannot-be-read.md).
+
+One check was changed by the widening, since it had demanded the refusal of integers beside doubles. Two other refusals took its place.

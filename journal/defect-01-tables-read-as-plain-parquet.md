@@ -54,7 +54,18 @@ A container shows no such folder. Then two signs together refuse a file: the mou
 The tests are `a_log_above_the_input_refuses_its_files` and `a_mounted_part_of_a_table_is_refused_in_namespaces`, which uses tables from `deltalake` and pyiceberg.
 
 It costs one read of the list of mounts for each search, and one more read of each footer under such a `data`. Files copied out of an Iceberg table are refused there, until the folder above is mounted too.
-No independent attempt to break this part has been made yet.
+
+An independent review put eight kinds of `metadata` above `--input`, such as a file, a pipe, a dangling link and a folder of other files. It also tried seven bind mounts, of folders and of one file, some on top of others.
+Each mounted part of a table was refused, and each plain one was read. It found three faults, which are fixed:
+
+- **An `--input` that is a link inside a table was read,** as when `t/data` has been moved to another disk. Only the folders above its real path were checked. This was found by reading, and the test is
+  `an_input_that_is_a_link_in_a_table_is_refused`.
+- **A table that is itself called `metadata` or `schema` refused all its neighbours,** on disks and in object storage, since any sign of a table inside such a folder counted against the folder above. The test is
+  `a_table_called_metadata_or_schema_refuses_only_its_own_files`.
+- **An error gave a client the table's path under another mount.** That path now goes only to the worker's log. The test is `an_error_names_no_folder_of_another_mount`.
+
+A `metadata` above `--input` that cannot be listed, such as a link to itself, still refuses the attach, since it may be a log. Outside `--input` a worker reads the list of mounts and the names in such a folder, and no
+file's contents. The one changed test had expected the bug.
 
 ## What cannot be known
 

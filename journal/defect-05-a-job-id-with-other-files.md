@@ -49,4 +49,8 @@ that has other files by now also refuses the repeat. Only a plain folder was tri
 
 The tests are the one above, `a_repeated_attach_needs_as_many_workers_as_the_first_did` and `an_attach_from_object_storage_is_bound_to_its_files`.
 
-A repeat now takes about as long as the attach did, and fails without a worker that the attach would need. The protocol has two new refusals. No independent attempt to break this part has been made yet.
+A repeat now takes about as long as the attach did, and fails without a worker that the attach would need. The protocol has two new refusals.
+
+An independent review repeated attaches on four workers. With one killed, a plain repeat exited with 3, and with 0 if the worker returned meanwhile. With `--min-copies 2` it exited with 0 beside a killed or paused worker.
+With one copy damaged it exited with 0, with 3 if the other's worker was down, and with 2 if both were damaged. It found no fault. A change of leader during a repeat was not tried.
+The changed test is stricter, since it no longer retries until it sees the refusal.

@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, open_real_file};
+use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, check_above_links, open_real_file};
 
 use crate::disk::read_fault;
 use crate::folder_pool::{FolderPool, Threads};
@@ -132,6 +132,7 @@ impl Input {
             Err(Fault::Missing) if self.0.is_none() => return Ok(PackedPaths::default()),
             start => start.map_err(|fault| (folder.to_owned(), fault))?,
         };
+        self.0.as_deref().map_or(Ok(()), check_above_links).map_err(|error| start.named(error))?;
         let mut files = PackedPaths::default();
         let found =
             start.roots.visit(&start.path, go_on, &mut |it| files.push(&start.relative(&it)));
@@ -163,7 +164,7 @@ impl Located {
     }
 
     fn named(&self, error: PathError) -> (String, Fault) {
-        // The search for a table's log can lead to other mounts of the volume. Only the operator may
+        // The search for a table's log can lead to other mounts, or to where a link lies. Only the operator may
         // learn their names.
         let folder = error.path.parent().filter(|_| error.path.ends_with("metadata"));
         if !error.path.starts_with(&self.root)
@@ -252,6 +253,19 @@ mod tests {
         assert_eq!(list(&input, ".").unwrap(), ["a.parquet"]);
         let (_folder, input) = input_with(&["in/a.parquet", "metadata/_delta_log/0.json"]);
         assert_eq!(list(&input, ".").unwrap(), ["a.parquet"]);
+    }
+
+    #[test]
+    fn an_input_that_is_a_link_in_a_table_is_refused() {
+        let (folder, _) = input_with(&["disk/t/a.parquet", "table/metadata/notes"]);
+        let link = folder.path().join("table/data");
+        symlink("../disk", &link).unwrap();
+        let inputs = [link.join("t"), link].map(|it| Input(Some(it)));
+        assert!(inputs.iter().all(|input| list(input, ".").is_ok_and(|it| it.len() == 1)));
+
+        fs::write(folder.path().join("table/metadata/v1.metadata.json"), "").unwrap();
+        let refusal = Fault::InTable(lazyjoin_model::TableFormat::Iceberg);
+        assert!(inputs.iter().all(|input| list(input, ".").unwrap_err().1 == refusal));
     }
 
     #[test]

@@ -115,6 +115,18 @@ impl FormatCheck<'_> {
     }
 }
 
+/// Checks the folders above a root as it was written, which differ from those above its real path if a link
+/// leads to it. No file is opened.
+pub fn check_above_links(root: &Path) -> Result<(), PathError> {
+    let written = without_parent_steps(root).map_err(at(root))?;
+    for link in written.ancestors().filter(|it| it.is_symlink()) {
+        check_names(link)?;
+        let folder = link.parent().unwrap_or(link).canonicalize().map_err(at(link))?;
+        folder.ancestors().try_for_each(check_outside)?;
+    }
+    Ok(())
+}
+
 /// Checks a folder in which no file may be opened. It asks whether some fixed names exist there. Iceberg
 /// has none, so a folder called `metadata` is listed, and only the verdict is passed on.
 fn check_outside(folder: &Path) -> Result<(), PathError> {

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use lazyjoin_model::TableFormat;
 
-pub use self::formats::FormatCheck;
+pub use self::formats::{FormatCheck, check_above_links};
 pub use self::glob::{Glob, GlobMatch};
 pub use self::roots::{Roots, open_real_file, open_real_folder};
 pub use self::search::{Search, without_parent_steps};
