@@ -71,4 +71,15 @@ A join still does what it can first, with each piece of that work counted at mos
 Another engineer only read the change, and looked for a join that could finish and that the second timer fails. The timer is dropped as soon as the workers are back,
 so short outages do not add up, and a new leader starts it afresh. No attack was run on real processes.
 
-No attempt has yet been made on the probes, or on the steps of waiting questions.
+A second review attacked the probes and the removal of the three multiples, through the real binary.
+
+**It broke the listing.** A store answered every request after about 3.5 s, under a stall timeout of 6 s. Attaches of plain Parquet and of Delta failed, which had both passed with the multiples.
+A join into that store failed with or without them. A table is opened by several requests in a row that find nothing, and an absent object or an empty listing was no step.
+Now each answer of a store over HTTP, of a shared folder and of an Iceberg catalog is a step, unless it is a failure or may hide one. All three jobs then pass, and the test is
+`an_answer_that_finds_nothing_is_a_step_and_a_failure_is_none`. Only S3 was run slowly, and an absent object in HDFS can still be no step.
+A merge now also takes steps while it checks the pieces that it has downloaded, which was found by reading and has no test. A job whose store answers some requests and fails the rest can fail later than before.
+
+**It did not break the rest.** An attach of one large file took 42 s under a stall timeout of 3 s, with each read slowed, and another passed with its threads throttled.
+A join whose syncs of scratch files each took 7 s committed in 153 s, under a stall timeout of 20 s. It took 145 s before the probes. The dialling of peers was only read.
+
+The changed test of an attach is as strict. It demanded patience for a worker that takes no step, which was the bug, and now demands a failure.

@@ -42,4 +42,4 @@ None.
 
 ## The attempt to break it
 
-None was made, since the bug is still open.
+An independent review read the sizing of passes for one worker at least, and found no fault. No attempt was made on the part that is still open.

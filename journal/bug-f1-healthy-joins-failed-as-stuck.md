@@ -105,6 +105,27 @@ The one broken promise of safety was that of seed 503003334 above. Nine of the t
 | 709000981, 710004688 | A client is still waiting after 30 s, with no job running. In the first, every worker but a new one was lost. |
 | 810001158 | The oracle finds that a join with no lasting fault hangs, although it then has a segment accepted. It was not read further. |
 
+### The second review
+
+It attacked [the six later fixes](#six-more-causes) through the real binary, and broke two. Each attack was run once before its mend and once after.
+
+| A healthy join was failed because | The fix | The test |
+|---|---|---|
+| Both holders were slow to look up their copies, on disks where each look took 0.5 s. That showed no steps, so both counted as deaf, and the result was joined again. The join was still running after 150 s, where it had taken 103 s before that fix. | Each copy that is looked up is a step. It takes 103 s again. | `a_read_that_fails_loses_no_copy_but_has_it_checked_again` |
+| It waited for its turn at a table, behind a job that was slowly reading the log and lost no race. Two of three joins that appended at once failed. | Each step of the job ahead restarts its timer. All three commit. | `a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it` |
+
+Neither changes a format or a message. The 16 cases of F1 to F8 held before these mends. The script `last-holder-of-a-segment-is-unreachable` was played with each stall timeout from 5 to 14 s.
+It passes from 8 s, and so with the 9 s that it first had. With less the join still fails, which is the open part of F1.
+
+**The three corrections of the oracle** are all kept, and one is narrowed.
+
+- In seed 7001449, one holder was destroyed at the first instant, before it had enrolled. So the file lay on one worker when the attach stated two, and no running process could know that.
+  But the excuse did not ask whether the flag was given, or how many copies were left. Now a file may be left out only if fewer workers have it than `--min-copies` states. That narrows the two older excuses too.
+- In seed 606000949, only one worker had enrolled, and it had no such file. The attach fails with an error, and A2 shows that it cannot know more.
+- A repeated scan counts once for each split and disturbance, and not towards the limit on going in circles. The guarantees count such work too.
+
+The expected failure of seed 603023231 gave way to a script, and the seed itself passes.
+
 ## The last failing seeds
 
 After the last of these fixes, 98,000 fresh seeds ran in a release build: 14,000 of each family, from 12,000,000 past its first seed. None broke a promise of safety, and 14 failed.

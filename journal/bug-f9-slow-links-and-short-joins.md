@@ -98,4 +98,8 @@ Our first rule for single flows did not ask what the path allowed. `a_join_spare
 
 ## The attempt to break it
 
-Not yet made.
+An independent review ran ten joins in a row through the real binary, on a heavily loaded machine, with two of eight workers at a tenth of the bandwidth and a stall timeout of 10 s.
+All committed, in 1.9 to 5.0 s against 1.7 to 7.5 s before these changes, and the last result had exactly the right keys. So it found no endless racing or moving. By reading, the new rule races a task only while it has no rival.
+No link was slowed in the middle of a join, and the sharing of replicas was only read.
+
+The test that was expected to fail now has to pass, with the same sizes, seeds and bound.
