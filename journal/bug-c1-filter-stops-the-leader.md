@@ -25,7 +25,7 @@ binding and folding, but not parsing: `sqlparser` parses a lambda's body twice, 
 
 Binding cannot be interrupted, so an analysis whose client has gone runs on until it has bound its expressions. Since the review below,
 a name costs the same however many columns there are, and it is looked up once however often an operand is repeated. Before that, a name of 30 kB, four times in an operand
-of `IN` with 4,000 members, took 6.7 s in a build for tests. The rest of binding is bounded by the limits of 8,192 operations and 2 MiB of values. Cutting a table into splits is still done on the
+of `IN` with 4,000 members, took 6.7 s in a build for tests. `a_long_name_is_looked_up_once_however_often_it_is_repeated` counts the bytes that such look-ups allocate. The rest of binding is bounded by the limits of 8,192 operations and 2 MiB of values. Cutting a table into splits is still done on the
 leader's thread, in a time that depends on its number of files.
 
 ## The tests

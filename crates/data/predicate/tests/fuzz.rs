@@ -78,6 +78,19 @@ fn text_that_the_parser_would_backtrack_or_recurse_on_is_refused() {
     Syntax::parse("(values > 1) AND i IN (value, 2) AND abs(update) // 1_000 = 1").unwrap();
 }
 
+/// Each look-up of a name in another case makes a copy of it.
+#[test]
+fn a_long_name_is_looked_up_once_however_often_it_is_repeated() {
+    let name = "n".repeat(30_000);
+    let types = Columns::new(&[(&name, DataType::Int64), ("i", DataType::Int64)]);
+    let text = format!("{} IN ({}i)", name.to_uppercase(), "i, ".repeat(1000));
+    let syntax = Syntax::parse(&text).unwrap();
+    USAGE.set(Usage::default());
+    assert_eq!(Predicate::bind(&syntax, &types).unwrap().operands(), [0, 1]);
+    let allocated = USAGE.get().allocated;
+    assert!(allocated < 300 * name.len(), "it allocated {allocated} bytes");
+}
+
 fn run(text: &str, value: String) {
     let columns: [ArrayRef; 2] = [
         Arc::new(StringArray::from(vec![value; ROWS])),
