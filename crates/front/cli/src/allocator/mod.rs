@@ -44,6 +44,7 @@ static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// bound. Returning it at other times would only cost page faults.
 pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
     glibc::tune(threads);
+    code::find();
     MEMORY_BYTES.store(memory_bytes, Relaxed);
     lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
