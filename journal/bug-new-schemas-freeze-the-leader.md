@@ -39,9 +39,15 @@ None of these stopped a node: 230 checkpoints with random damage; 21 malformed p
 transforms and types; about 60 client's lists with forged deletion vectors, delete files, keys and URLs; and named pipes in a Delta log. The `--http` port, the data port and the
 opening of files under `--input` were only read, and showed no fault.
 
-Only read, and not changed: a coordinator charges a request by its encoded size, and a list of empty strings takes 24 times that once decoded. That is bounded, at about 1.5 GB for all readers and 6 GB for all clients.
-And each of up to 64 attaches takes its own turn at merging in one tick.
+Only read, and not changed: each of up to 64 attaches takes its own turn at merging in one tick.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review tried the requests that grow when they are decoded. A coordinator charged a request by its encoded size, and a list of empty strings takes 24 times that. Four clients with 60 MB each took it to 3,051 MiB,
+and 24 readers with 1.2 MB each added 108 MiB. All were refused, and it went on leading.
+
+A request over 4 KiB now also waits, once it has arrived, for 32 times its size from a second budget (`coordinator/src/admission.rs`). The same attacks then reached 1,645 MiB, and added 62.
+So **one client's request can still take over 1.5 GiB** for a few seconds, and is decoded on one of the coordinator's two threads for I/O. Less would need a lower limit on a list of files.
+The test is `requests_that_can_grow_when_they_are_decoded_take_turns`. The cost is that lists of files of over 16 MiB are handled one at a time.
+
+The leader's scripted tests of this fix were not run on the old code.

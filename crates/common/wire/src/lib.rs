@@ -41,7 +41,7 @@ pub use meter::Meter;
 pub use options::{descriptor_limit, raise_descriptor_limit};
 pub use pool::{Slot, SlotPool};
 pub use preamble::{PROTOCOL_VERSION, Purpose};
-pub use receiver::Receiver;
+pub use receiver::{Receiver, decode};
 pub use security::Security;
 pub use sender::Sender;
 pub use socket::Unacknowledged;

@@ -24,6 +24,14 @@ pub struct Receiver {
     frame: Vec<u8>,
 }
 
+/// The message in a frame.
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
+    match postcard::take_from_bytes(frame)? {
+        (message, []) => Ok(message),
+        _ => Err(postcard::Error::DeserializeBadEncoding.into()),
+    }
+}
+
 impl Receiver {
     pub(crate) fn new(stream: ReadHalf<Box<dyn Transport>>) -> Self {
         Self {
@@ -42,11 +50,7 @@ impl Receiver {
 
     /// The next message. Cancelling the call loses nothing.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
-        let frame = self.recv_bytes().await?;
-        match postcard::take_from_bytes(&frame)? {
-            (message, []) => Ok(message),
-            _ => Err(postcard::Error::DeserializeBadEncoding.into()),
-        }
+        decode(&self.recv_bytes().await?)
     }
 
     /// The length of the next frame, none of which is read yet. Cancelling the call loses nothing.

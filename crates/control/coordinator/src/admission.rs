@@ -23,6 +23,12 @@ const READERS_REQUEST_BYTES_MAX: usize = 32 << 20;
 const READERS_REPLY_BYTES_MAX: usize = 512 << 20;
 /// A message up to this size is bounded by the number of connections, and waits for no memory.
 const SMALL_MESSAGE_BYTES: usize = 32 << 10;
+/// A list of empty or tiny strings takes about so many times its encoded size once it is decoded.
+const DECODED_EXPANSION: usize = 32;
+/// A role's budget for its decoded requests is so many times that for the encoded ones.
+const DECODED_BUDGET_FACTOR: usize = 4;
+/// A request up to this size waits for no memory to be decoded.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// How many requests of readers reach the leader at once.
 const REQUESTS_AT_ONCE: usize = 4;
 /// This applies to every role. Each dry run has workers read up to 96 files.
@@ -44,13 +50,18 @@ pub(crate) struct Admission {
 struct RoleBudget {
     connections: Semaphore,
     request_bytes: Semaphore,
+    decoded_bytes: Semaphore,
+    /// The largest requests are charged only this, so that they need not wait for every small one.
+    decoded_charge_max: usize,
 }
 
 impl Admission {
     pub fn new() -> Admission {
-        let budget = |connections, request_bytes| RoleBudget {
+        let budget = |connections, request_bytes: usize| RoleBudget {
             connections: Semaphore::new(connections),
             request_bytes: Semaphore::new(request_bytes),
+            decoded_bytes: Semaphore::new(DECODED_BUDGET_FACTOR * request_bytes),
+            decoded_charge_max: (DECODED_BUDGET_FACTOR - 1) * request_bytes,
         };
         Admission {
             readers: budget(READERS_MAX, READERS_REQUEST_BYTES_MAX),
@@ -72,6 +83,14 @@ impl Admission {
     /// Waits for the memory to read a request of this size.
     pub async fn request_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
         self.budget(role).request_bytes.acquire_many(charge(bytes)?).await.ok()
+    }
+
+    /// Waits for the memory to decode a request of this size. Call it once the request has arrived,
+    /// so that a slow sender holds none.
+    pub async fn decoded_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let budget = Some(self.budget(role)).filter(|_| bytes > SMALL_REQUEST_BYTES)?;
+        let bytes = (DECODED_EXPANSION * bytes).min(budget.decoded_charge_max);
+        budget.decoded_bytes.acquire_many(charge(bytes)?).await.ok()
     }
 
     /// Returns the memory to hold while a reply is sent. It fails if too many readers have asked
@@ -149,5 +168,21 @@ mod tests {
         let held = Vec::from_iter((0..9).map(|_| admission.reply_memory(Role::Reader, &reply)));
         assert!(held[7].is_ok() && held[8].is_err());
         assert!(admission.reply_memory(Role::Client, &reply).is_ok());
+    }
+
+    #[test]
+    fn requests_that_can_grow_when_they_are_decoded_take_turns() {
+        let admission = Admission::new();
+        let decode = |role, bytes| {
+            pin!(admission.decoded_memory(role, bytes))
+                .poll(&mut Context::from_waker(Waker::noop()))
+        };
+        let largest = [60 << 20; 2].map(|bytes| decode(Role::Client, bytes));
+        assert!(largest[0].is_ready() && largest[1].is_pending());
+        assert!(decode(Role::Client, 1 << 20).is_ready());
+
+        let held = Vec::from_iter((0..129).map(|_| decode(Role::Reader, 32 << 10)));
+        assert!(held[127].is_ready() && held[128].is_pending());
+        assert!(decode(Role::Reader, 100).is_ready());
     }
 }

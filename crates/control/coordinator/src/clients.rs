@@ -64,10 +64,12 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
 async fn receive<'a>(
     node: &'a Node,
     connection: &mut Connection,
-) -> Result<(Request, Option<SemaphorePermit<'a>>), WireError> {
+) -> Result<(Request, [Option<SemaphorePermit<'a>>; 2]), WireError> {
     let bytes = connection.next_frame_bytes().await?;
     let memory = node.admission.request_memory(connection.role(), bytes).await;
-    Ok((connection.recv().await?, memory))
+    let frame = connection.recv_bytes().await?;
+    let decoded_memory = node.admission.decoded_memory(connection.role(), bytes).await;
+    Ok((lazyjoin_wire::decode(&frame)?, [memory, decoded_memory]))
 }
 
 async fn init(node: &Node) -> Reply {
