@@ -62,8 +62,21 @@ threads and those for the forks inside it, but only one of those above it. A sou
 put a dead folder up to 26 levels down, and 24 side by side.
 
 A sibling was found by reading: every request for a `file://` URL resolved the other `--shared` folders too, so one dead mount stopped them all. The others are now resolved only when a link leads out of the folder
-that the URL names. The test is `a_shared_folder_that_hangs_holds_up_no_other`. Calls in shared folders still use the runtime's 512 blocking threads, with no shares, and no test has tried to exhaust those.
+that the URL names. The test is `a_shared_folder_that_hangs_holds_up_no_other`.
 
 Threads cannot be without limit, since each that hangs holds a stack and one buffer. A sound folder still waits once calls hang in 64 top folders, or in 32 of its own neighbours. So does the neighbour of a deep dead mount,
 if other dead mounts above that depth have taken the 64 threads for it. The cost is that a pool may have 576 threads beyond its common ones, where all had 304 together, and that a sound folder may be down to one call at a time while others hang.
-No independent review has tried to break this part yet.
+
+An independent review played the audit's round `hanging_inputs` six times with seed 280203, with no violation. It then **broke the promise for `--shared`**, whose calls used the runtime's 512 blocking threads.
+On two workers, each cancelled join of a dead folder kept about four threads of each worker, and each cancelled attach one thread. After 1,050 attaches, a join of a sound folder failed as stuck.
+Those calls now have a pool like that of `--input`, with 128 common threads. The same run then stayed at 150 threads through 1,260 attaches, and every sound join committed. `cancel` was always answered within 0.3 s.
+The test is `a_shared_folder_needs_none_of_the_runtimes_blocking_threads`. The cost is that one busy shared folder has fewer calls under way.
+
+It found the minute in `reads_that_hang_in_three_folders_hold_up_no_other_folder` as strict as the 2 s were. The dead folders never answer in that test, so an export that waits for them fails with any timeout.
+
+## What is still open
+
+The limit of 64 top folders or 32 neighbours remains, and one file server with a mount for each of dozens of folders can reach it. It is a known issue again, and `so_do_a_hundred_folders` is expected to fail.
+No fixed number of threads can serve any number of dead mounts.
+
+Only read: a Delta or Iceberg library that is already at work when its folder dies still keeps one of the runtime's threads, and a suspect table keeps one of the 64 that connect to stores.

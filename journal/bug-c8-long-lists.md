@@ -45,13 +45,13 @@ The tests of Delta and Iceberg, with their trials against Spark, also passed in 
 
 It costs time on small workers, which was not measured. By arithmetic, a million files since the last checkpoint are replayed about twenty times at 16MiB, and once at 8GiB. A large checkpoint takes two requests for each page. The parts of a long manifest
 are decoded one after another. A table whose log is larger than about half of `--memory` gets no checkpoint from lazyjoin. The new refusals are in [limits.md](../docs/limits.md). No format or message changed.
-No independent review has tried to break this part yet.
+An independent review then had checkpoints [read by our own reader](bug-new-metadata-kills-every-worker.md#the-attempt-to-break-it), in batches that shrink when actions are long.
+`many_long_actions_of_a_checkpoint_are_read_within_memory` is now an ordinary test. That review did not attack the other lists.
 
 ## What is still open
 
-These still grow on a worker, outside its budget. The first has a test that is expected to fail, `many_long_actions_of_a_checkpoint_are_read_within_memory`.
+These still grow on a worker, outside its budget. The first has a test that is expected to fail, `the_memory_of_scanned_splits_has_a_bound`.
 
-- A Delta checkpoint is decoded 128 actions at a time, and a page whole. The lengths of a commit's actions are measured beforehand, but nothing states those in a checkpoint. Reading it with lazyjoin's own reader would bound it.
 - About 80 bytes for each scanned file, and 16 or more for each file of the join. A worker that greets a new leader also builds the list of its scans whole, at about 150 bytes each. Less would need another protocol,
   in which a worker is not told of every split.
 - One level that a glob lists in HDFS is held whole, since its client has no pages. So is an Iceberg manifest that `--replace-partitions` must write again.

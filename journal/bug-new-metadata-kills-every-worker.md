@@ -22,7 +22,7 @@ The kernel also decodes on threads of its own, where a panic ends the process. A
 
 - **Avro is walked before the crate gets it** (`storage/iceberg/avro.rs`), a block at a time. That bounds the depth, the inflated size, the decoded size and the values for each byte.
 - **The kernel gets only what has been looked at** (`storage/delta/guards.rs`, `verified.rs`). All JSON is gauged for depth and size as it streams. A checkpoint's footer is replaced by the safe copy
-  that data files use, and its pages' stated sizes are checked. A panic on the kernel's threads is handed to the caller.
+  that data files use, and so are its pages, as the last section says. A panic on the kernel's threads is handed to the caller.
 - **A table is a suspect** once a worker is lost while it lists it or prepares to write it. The next worker reads its metadata in a child process first.
 - A catalog's answers have the same limit on parsed JSON as a metadata file.
 
@@ -33,9 +33,8 @@ The kernel also decodes on threads of its own, where a panic ends the process. A
 
 ## What is still open
 
-The kernel's Parquet reader inflates a gzip page to its end, whatever size the page states, and expands a list of any length that repeats one long value. Such checkpoints took a worker of 16 MiB to 194 and to 627 MiB.
-Larger ones could kill it, after which the table is a suspect.
-To bound that, checkpoints would have to go through our own reader. `a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker` is expected to fail.
+The kernel parses a table's schema into several copies of a tree, which the limit on an action does not allow for. `the_notes_on_the_columns_of_a_delta_table_are_read_within_memory` has
+40,000 objects in one column's metadata, and is expected to fail. No lower limit was tried, since a plain count would also refuse ordinary wide tables. It needs one that tells columns from their metadata.
 
 Only read: a log that turns fatal while a join into its table runs is not tried in a child process before the commit. And eight manifests are open at once, each with its own limit.
 
@@ -46,4 +45,16 @@ Metadata beyond the new [limits](../docs/limits.md) is refused, where it used to
 
 ## The attempt to break it
 
-Not yet made.
+An independent review first fixed what had been left open. The kernel's Parquet reader inflated a gzip page to its end, whatever size the page stated, and expanded a list of any length.
+Such checkpoints had taken a worker of 16 MiB to 194 and to 627 MiB. **Arrow's reader now gets none of a checkpoint's own pages.** They are decoded as those of a data file are, and it is given small plain pages,
+which are counted (`rows/src/input/plain_pages.rs`). If a batch grows too large, the file is read again in smaller ones, and one action that is too large is refused.
+
+It then broke that too. **JSON inside a checkpoint's strings had no limit.** Statistics of 900,000 objects took a worker of 16 MiB to 634 MiB, and such a schema to 4,285. Those strings now have the limits of a commit's action,
+and so has any that the kernel asks to have parsed. Both tables are refused, at a peak of 69 MiB. A smaller schema still passes the bound, as is said above. No node died in any of these runs.
+
+`a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker` is now an ordinary test. The new ones are `an_action_of_a_checkpoint_is_read_within_memory_or_refused`, which fails without the fix,
+and the one in `plain_pages.rs`. No test reaches the check on what the kernel asks to have parsed. The cost is that each value of a checkpoint is decoded twice, and that statistics no longer skip the row groups of a small one.
+A large one is fetched in blocks of 256 KiB to 4 MiB. None of this was timed, and no second review has tried to break it.
+
+The first three tests above fail on a build from before the first fix. Those of Iceberg and of suspects get another exit code. That of Delta stops at its first case, and only because the message differs, so it did not show a crash there.
+The changes to existing tests only add a case, or make helpers public.

@@ -70,10 +70,9 @@ pub use footer::{
     check_columns_fit, json_memory_bytes, make_footer_safe, parse_footer, parse_schema,
 };
 pub use guard::{expects_panic, guarded};
-pub use input::page_sizes;
 pub use input::{
-    Description, DiskFile, FileError, Origin, PageSpiller, Prefetched, Remote, cancellable,
-    describe, describe_remote, describe_with, page_spiller_in_memory, stats_estimator,
+    Description, DiskFile, FileError, Origin, PageSpiller, Prefetched, Remote, bounded_batches,
+    cancellable, describe, describe_remote, describe_with, page_spiller_in_memory, stats_estimator,
 };
 pub use join::{
     BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout,

@@ -23,7 +23,7 @@ use crate::formats::check_names;
 use crate::found::{Found, WAITING_FILES_MAX};
 use crate::steps::step;
 use crate::stores::shared_folders::{OUTSIDE, object_meta};
-use crate::{Bucket, Result, blocking};
+use crate::{Bucket, Result, blocking_at};
 
 /// How many objects have their first bytes read concurrently. Hive and Trino write files without a
 /// `.parquet` suffix, so each of theirs must be checked.
@@ -73,8 +73,8 @@ impl Bucket {
             origin: None,
         };
         if folder.store() == StoreKind::SharedFolder {
-            let (shared, folder) = (self.environment.shared.clone(), folder.clone());
-            return blocking(move || list_on_disk(&shared, &folder, found))
+            let (shared, start) = (self.environment.shared.clone(), folder.clone());
+            return blocking_at(folder, move || list_on_disk(&shared, &start, found))
                 .await
                 .map(|()| plain(None));
         }

@@ -16,7 +16,7 @@ use lazyjoin_rows::Roots;
 
 use crate::fault::is_denial;
 use crate::stores::shared_folders::{OUTSIDE, real_path};
-use crate::{Bucket, Result, blocking};
+use crate::{Bucket, Result, blocking_at};
 
 /// One page of a listing is enough, because nearly every name in a table's metadata folder
 /// identifies the format.
@@ -44,7 +44,8 @@ impl Bucket {
             Fault::from(Failure::IntoTable { into: folder.to_string(), table, format })
         };
         let urls = [folder.clone(), own.clone()];
-        let [real, own] = blocking(move || Ok(urls.map(|it| without_links(&it)))).await?;
+        let [real, own] =
+            blocking_at(folder, move || Ok(urls.map(|it| without_links(&it)))).await?;
         if let Some(table) = recognise(&real) {
             return Err(refusal(table));
         }
@@ -71,9 +72,10 @@ impl Bucket {
         refusal: impl Fn(FoundTable) -> Fault,
     ) -> Result<Option<Url>> {
         let (mut unseen, mut folders) = (None, Vec::from_iter(folders));
-        if folders.first().is_some_and(|it| it.store() == StoreKind::SharedFolder) {
+        if let Some(first) = folders.first().filter(|it| it.store() == StoreKind::SharedFolder) {
             let shared = self.environment.shared.clone();
-            folders = blocking(move || Ok(within_shared(folders, &shared))).await?;
+            folders =
+                blocking_at(&first.clone(), move || Ok(within_shared(folders, &shared))).await?;
         }
         for folder in folders {
             let checks = TableFormat::METADATA_NAMES.map(|name| self.find_table(folder.join(name)));

@@ -32,7 +32,7 @@ pub use output::{
     IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece, parse_layout,
 };
 pub use steps::counting_steps;
-pub use stores::shared_folders::{real_path, set_umask_of_tables};
+pub use stores::shared_folders::{real_path, set_threads_for_shared_folders, set_umask_of_tables};
 pub use upload::UploadMemory;
 
 type Result<T> = std::result::Result<T, lazyjoin_protocol::Fault>;
@@ -41,7 +41,18 @@ type Result<T> = std::result::Result<T, lazyjoin_protocol::Fault>;
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let stopped = |_| lazyjoin_protocol::Fault::StorageUnavailable("the worker is stopping".into());
     let steps = steps::StepCounter::current();
     tokio::task::spawn_blocking(|| steps.around(work)).await.map_err(stopped)?
+}
+
+/// The same, for work that touches `url` if that is in a shared folder.
+async fn blocking_at<T: Send + 'static>(
+    url: &lazyjoin_model::Url,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    stores::shared_folders::in_folder(url.key(), work).await.map_err(stopped)?
+}
+
+fn stopped(_: tokio::task::JoinError) -> lazyjoin_protocol::Fault {
+    lazyjoin_protocol::Fault::StorageUnavailable("the worker is stopping".into())
 }

@@ -25,6 +25,8 @@ const FORKS_AT_DEPTH_MAX: usize = 64;
 /// The threads for the forks at all depths below the top.
 const DEEP_FORKS_MAX: usize = 512;
 
+const SHARED_COMMON_THREADS: usize = 128;
+
 pub struct FolderPool {
     pool: Pool,
     calls: Arc<Mutex<Calls>>,
@@ -85,6 +87,14 @@ impl FolderPool {
         let place = Place { calls: self.calls.clone(), trail: trail.into() };
         Threads { pool: self.pool.clone(), place: Some(place) }
     }
+}
+
+/// Gives the calls in this process's `--shared` folders a pool of their own.
+pub fn serve_shared_folders() {
+    lazyjoin_storage::set_threads_for_shared_folders(|| {
+        let pool = FolderPool::new("shared", SHARED_COMMON_THREADS);
+        Box::new(move |path, call| pool.at(path).run(|_| call()))
+    });
 }
 
 impl From<Pool> for Threads {
@@ -176,6 +186,7 @@ impl Drop for Turn {
 
 #[cfg(test)]
 mod tests {
+    use futures::TryStreamExt;
     use futures::executor::block_on;
     use futures::future::join_all;
 
@@ -213,5 +224,40 @@ mod tests {
             let dead = Vec::from_iter((0..24).map(|it| format!("{above}dead{it}")));
             assert_served_beside(&dead, &format!("{above}sound"));
         }
+    }
+
+    #[test]
+    fn so_do_a_hundred_folders() {
+        let mut calls = Calls { common_free: 16, ..Calls::default() };
+        let pool = FolderPool::new("test", 0);
+        let mut admits =
+            |file: &str| calls.admit(&pool.at(file).place.unwrap()).map(std::mem::forget).is_some();
+        (0..100).for_each(|folder| _ = admits(&format!("mounts/dead{folder}/file")));
+        lazyjoin_testbed::known_issue("C5", "must wait", || {
+            assert!(admits("mounts/sound/file"), "the sound folder must wait");
+        });
+    }
+
+    #[test]
+    fn a_shared_folder_needs_none_of_the_runtimes_blocking_threads() {
+        let folder = tempfile::tempdir().unwrap();
+        let real = folder.path().canonicalize().unwrap();
+        std::fs::write(real.join("0.parquet"), "rows").unwrap();
+        let url = lazyjoin_model::Url::of_object(&format!("file://{}", real.display())).unwrap();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.max_blocking_threads(1).enable_all().build().unwrap();
+        let (_release, gate) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || gate.recv());
+        serve_shared_folders();
+        let bucket = lazyjoin_storage::Buckets::new(&[real]).of(&url).unwrap();
+        let (found, mut files) = lazyjoin_storage::Found::channel();
+        let listing = async {
+            bucket.list(&url, found).await.unwrap();
+            let (file, _) = files.recv().await.unwrap();
+            bucket.read(&file.object, 4, 0..4).await.unwrap().try_collect::<Vec<_>>().await
+        };
+        let minute = std::time::Duration::from_secs(60);
+        let read = runtime.block_on(async { tokio::time::timeout(minute, listing).await });
+        assert_eq!(read.unwrap().unwrap(), ["rows"]);
     }
 }

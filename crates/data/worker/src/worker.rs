@@ -70,6 +70,7 @@ impl Worker {
             .await
             .ok();
         node.program = config.program;
+        crate::folder_pool::serve_shared_folders();
         node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);
 
         let listen = Address(config.listen);

@@ -48,17 +48,6 @@ pub enum PageKind {
 /// The integers and booleans of a struct, by field id.
 type Scalars = [Option<i64>; 9];
 
-/// The memory that each page of a column chunk claims. It stops at a header that is malformed, as
-/// a reader would.
-pub fn page_sizes(mut chunk: &[u8]) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let header = read(&mut chunk).ok()?;
-        chunk = chunk.get(header.compressed_bytes..).unwrap_or_default();
-        let values = if let PageKind::Dictionary { values } = header.page { values } else { 0 };
-        Some(header.uncompressed_bytes.max(header.compressed_bytes).max(values * size_of::<u64>()))
-    })
-}
-
 pub fn read(input: &mut impl BufRead) -> io::Result<Header> {
     let mut members = [Scalars::default(); 9];
     let top = read_struct(input, &mut members)?;

@@ -10,7 +10,7 @@
 //! ```text
 //! reader     a batch of every leaf, row group by row group   deleted, row_group
 //! leaf       one leaf's column, from its levels and values     convert, calendar
-//! page       the pages of one column chunk                     header
+//! page       the pages of one column chunk                     header, plain_pages
 //! values     the decoder for one page's encoding               dictionary, hybrid, delta
 //! source     one page's decompressed bytes, a part at a time   page_spill
 //! codec      decompression                                     lz
@@ -34,6 +34,7 @@ mod limits;
 mod lz;
 mod page;
 mod page_spill;
+mod plain_pages;
 mod range_reader;
 mod read_ahead;
 mod reader;
@@ -63,11 +64,11 @@ pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read
 pub(crate) use deleted::DeletedRows;
 pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
 pub use disk_file::DiskFile;
-pub use header::page_sizes;
 use leaf::{Absent, LeafPlan};
 pub(crate) use limits::too_large;
 use limits::{check_row, check_size};
 pub use page_spill::{PageSpiller, page_spiller_in_memory};
+pub use plain_pages::bounded_batches;
 use range_reader::RangeReader;
 pub(crate) use reader::{BATCH_ROWS_MAX, Reader};
 use remote::RemoteFile;

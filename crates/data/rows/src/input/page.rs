@@ -47,6 +47,8 @@ pub struct Pages {
     page: Option<Page>,
     /// The most extra memory that loading one of this chunk's pages has needed.
     transient_bytes: usize,
+    /// A longer page is refused, for a reader that has no scratch.
+    pub page_bytes_max: usize,
 }
 
 /// The decoders of the current data page.
@@ -84,6 +86,7 @@ impl Pages {
             dictionary: None,
             page: None,
             transient_bytes: 0,
+            page_bytes_max: usize::MAX,
         })
     }
 
@@ -149,6 +152,9 @@ impl Pages {
         limits::begin_page();
         let mut input = RangeReader::new(&self.file, self.next_page..self.file.len(), 1);
         let header = header::read(&mut input).map_err(unwrap_error)?;
+        if header.uncompressed_bytes > self.page_bytes_max {
+            return Err(limits::too_large("a page", self.page_bytes_max));
+        }
         let range = input.position()..input.position() + header.compressed_bytes as u64;
         self.next_page = range.end;
         let mut stored = StoredPage {

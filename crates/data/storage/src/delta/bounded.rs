@@ -3,11 +3,12 @@
 //! - The kernel keeps the name of every file that the commits since the checkpoint add or remove.
 //!   Whether a file is live depends only on the actions that have its path. So a long log is
 //!   replayed several times, and each time the kernel sees one [`Slice`] of the paths.
-//! - The engine fetches a whole row group of a checkpoint, which is often the whole file. A large
-//!   checkpoint is read a page at a time instead.
+//! - The engine fetches a whole row group of a checkpoint, which is often the whole file, and trusts
+//!   its pages. Checkpoints are read by [`bounded_batches`] instead.
 
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read};
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -23,19 +24,20 @@ use delta_kernel::{
     FileSize, FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator,
     ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
-use lazyjoin_rows::{list_bytes_max, metadata_bytes_max, page_sizes};
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use lazyjoin_rows::{FileError, bounded_batches, list_bytes_max, metadata_bytes_max};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
 use parquet::file::reader::{ChunkReader, Length};
 use url::Url;
 
-use super::guards::PAGES_TOO_LARGE;
-use super::log::BATCH_ACTIONS;
+use super::guards::JsonGauge;
 
 /// What the kernel keeps for a file besides its name, in a hash table that has just doubled.
 const NAME_OVERHEAD_BYTES: usize = 160;
-/// A page's header is nearly always shorter.
-const HEADER_BYTES: u64 = 16 << 10;
+/// No shorter string of a checkpoint can take much memory once it is parsed.
+const UNCHECKED_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone)]
 pub(super) struct BoundedEngine {
@@ -108,6 +110,17 @@ pub(super) fn name(actions: &RecordBatch, row: usize) -> Option<(&str, usize)> {
     })
 }
 
+/// A schema and a file's statistics are JSON inside a string, and are parsed later. So strings of more
+/// than `bytes_min` get the limits of a commit's action.
+fn check_texts(array: &dyn Array, bytes_min: usize) -> KernelResult<()> {
+    if let Some(members) = array.as_struct_opt() {
+        return members.columns().iter().try_for_each(|it| check_texts(it, bytes_min));
+    }
+    let texts = array.as_string_opt::<i32>().into_iter().flatten().flatten();
+    let check = |text: &str| JsonGauge::default().add(text.as_bytes(), metadata_bytes_max());
+    texts.filter(|it| it.len() > bytes_min).try_for_each(check).map_err(KernelError::generic)
+}
+
 impl BoundedEngine {
     pub fn new(engine: Arc<dyn Engine>) -> BoundedEngine {
         BoundedEngine { engine, slice: None }
@@ -122,12 +135,20 @@ impl BoundedEngine {
         let file = RemoteFile { storage: self.storage_handler(), file };
         let metadata = ArrowReaderMetadata::load(&file, reader_options())?;
         let (order, mask) = parquet_read_plan(&schema, &metadata)?;
-        let mut reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-        if let Some(mask) = mask {
-            reader = reader.with_projection(mask);
-        }
-        Ok(Box::new(reader.with_batch_size(BATCH_ACTIONS.get()).build()?.map(move |batch| {
+        let (bytes, mask) = (file.len(), mask.unwrap_or_else(ProjectionMask::all));
+        let fetch = move |it: Range<u64>| {
+            file.get_bytes(it.start, (it.end - it.start) as usize).map_err(io::Error::other)
+        };
+        let batches = bounded_batches(bytes, fetch, metadata.metadata().clone(), mask)?;
+        Ok(Box::new(batches.map(move |batch| {
+            let batch = batch.map_err(|error| match error {
+                FileError::TooLarge(why) => KernelError::generic(format!(
+                    "a checkpoint needs more memory than --memory allows: {why}"
+                )),
+                error => KernelError::generic(format!("in a checkpoint: {error}")),
+            });
             let batch = fixup_parquet_read(batch?, &order, None, Some(&location), Some(&schema))?;
+            check_texts(&StructArray::from(batch.record_batch().clone()), UNCHECKED_BYTES_MAX)?;
             Ok(Box::new(batch) as _)
         })))
     }
@@ -157,6 +178,8 @@ impl JsonHandler for BoundedEngine {
         texts: Box<dyn EngineData>,
         schema: SchemaRef,
     ) -> KernelResult<Box<dyn EngineData>> {
+        let texts = ArrowEngineData::try_from_engine_data(texts)?;
+        check_texts(&StructArray::from(texts.record_batch().clone()), 0)?;
         self.engine.json_handler().parse_json(texts, schema)
     }
 
@@ -187,11 +210,8 @@ impl ParquetHandler for BoundedEngine {
         &self,
         files: &[FileMeta],
         schema: SchemaRef,
-        predicate: Option<PredicateRef>,
+        _: Option<PredicateRef>,
     ) -> KernelResult<Batches> {
-        if files.iter().all(|it| it.size <= list_bytes_max() as u64 / 2) {
-            return self.engine.parquet_handler().read_parquet_files(files, schema, predicate);
-        }
         let (engine, files) = (self.clone(), files.to_vec());
         Ok(Box::new(files.into_iter().flat_map(move |file| {
             let batches = engine.read_by_pages(file, schema.clone());
@@ -214,22 +234,6 @@ struct RemoteFile {
     file: FileMeta,
 }
 
-/// Reads a file from some offset on.
-struct Rest {
-    file: RemoteFile,
-    fetched: Bytes,
-    /// The offset of what follows `fetched`.
-    next: u64,
-}
-
-impl RemoteFile {
-    fn rest_from(&self, start: u64) -> Result<Rest, ParquetError> {
-        let fetched =
-            self.get_bytes(start, self.len().saturating_sub(start).min(HEADER_BYTES) as _)?;
-        Ok(Rest { file: self.clone(), next: start + fetched.len() as u64, fetched })
-    }
-}
-
 impl Length for RemoteFile {
     fn len(&self) -> u64 {
         self.file.size
@@ -237,15 +241,11 @@ impl Length for RemoteFile {
 }
 
 impl ChunkReader for RemoteFile {
-    type T = Rest;
+    type T = bytes::buf::Reader<Bytes>;
 
-    /// The reader calls this at the header of each page.
-    fn get_read(&self, start: u64) -> Result<Rest, ParquetError> {
-        let rest = self.rest_from(start)?;
-        if page_sizes(&rest.fetched).next().is_some_and(|bytes| bytes > metadata_bytes_max()) {
-            return Err(ParquetError::General(PAGES_TOO_LARGE.into()));
-        }
-        Ok(rest)
+    /// This is called only for the length of the footer.
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        self.get_bytes(start, FOOTER_SIZE).map(Buf::reader)
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
@@ -257,14 +257,5 @@ impl ChunkReader for RemoteFile {
         let bytes = read.map_err(|error| ParquetError::External(error.into()))?;
         let cut_short = || ParquetError::EOF("a checkpoint is cut short".into());
         bytes.filter(|it| it.len() == length).ok_or_else(cut_short)
-    }
-}
-
-impl Read for Rest {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.fetched.is_empty() {
-            *self = self.file.rest_from(self.next)?;
-        }
-        (&mut self.fetched).reader().read(buffer)
     }
 }

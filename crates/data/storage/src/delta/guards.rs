@@ -9,7 +9,6 @@ use delta_kernel_default_engine::executor::TaskExecutor;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 
-pub(super) const PAGES_TOO_LARGE: &str = "its pages need more memory than --memory allows";
 /// A column of 100 levels takes three times as many in JSON.
 const JSON_DEPTH_MAX: usize = 320;
 

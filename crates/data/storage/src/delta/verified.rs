@@ -5,13 +5,11 @@
 //! kernel lists every entry before it reads it, so a body of any other size is refused here.
 //!
 //! It is also where the [`guards`](super::guards) on a log are applied. The kernel asks for JSON whole,
-//! for the length of a checkpoint's footer and then for just that footer, and for column chunks by a list
-//! of ranges.
+//! and for the length of a checkpoint's footer and then for just that footer.
 
 use std::collections::HashMap;
 use std::fmt;
 use std::future::ready;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 
@@ -21,14 +19,13 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
-    OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions,
-    PutPayload, PutResult, Result, coalesce_ranges, collect_bytes,
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, collect_bytes,
 };
 use parquet::file::FOOTER_SIZE;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::guards::{JsonGauge, PAGES_TOO_LARGE};
+use super::guards::JsonGauge;
 use crate::fault::{refusal, transient};
 use crate::steps::StepCounter;
 
@@ -127,20 +124,6 @@ impl ObjectStore for VerifiedStore {
                 Err(transient("a read of the Delta log was answered with something else"))
             }
             _ => Ok(found),
-        }
-    }
-
-    async fn get_ranges(&self, location: &Path, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let fetch = |range: Range<u64>| async {
-            let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
-            self.get_counting_steps(location, options).await?.bytes().await
-        };
-        let chunks = coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await?;
-        let page_bytes: usize =
-            chunks.iter().map(|it| lazyjoin_rows::page_sizes(it).max().unwrap_or(0)).sum();
-        match page_bytes <= lazyjoin_rows::metadata_bytes_max() {
-            true => Ok(chunks),
-            false => Err(unusable(location, PAGES_TOO_LARGE)),
         }
     }
 

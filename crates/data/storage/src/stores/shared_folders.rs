@@ -17,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fmt, mem};
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lazyjoin_model::JOB_FOLDER_PREFIX;
@@ -30,6 +31,9 @@ use object_store::{
 };
 use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::task::JoinError;
 
 use crate::fault::refusal;
 use crate::steps::{StepCounter, step};
@@ -45,6 +49,38 @@ static USER_UMASK: OnceLock<u32> = OnceLock::new();
 /// that has done so passes the umask that it was started with, and tables are then written with it.
 pub fn set_umask_of_tables(umask: u32) {
     USER_UMASK.get_or_init(|| umask);
+}
+
+/// Runs a call on this path, unless the future is dropped before it has begun.
+pub type FolderThreads =
+    Box<dyn Fn(&str, Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> + Send + Sync>;
+
+static THREADS: OnceLock<FolderThreads> = OnceLock::new();
+
+/// A call on a dead mount keeps its thread. A process that outlives its jobs would so lose all the
+/// runtime's, and passes threads of which one folder cannot take all.
+pub fn set_threads_for_shared_folders(threads: impl FnOnce() -> FolderThreads) {
+    THREADS.get_or_init(threads);
+}
+
+/// Runs `work`, which blocks on `path` in a shared folder.
+pub(crate) fn in_folder<T: Send + 'static, Work: FnOnce() -> T + Send + 'static>(
+    path: &str,
+    work: Work,
+) -> impl Future<Output = Result<T, JoinError>> + use<T, Work> {
+    let (path, steps) = (path.to_owned(), StepCounter::current());
+    async move {
+        let Some(threads) = THREADS.get() else {
+            return tokio::task::spawn_blocking(|| steps.around(work)).await;
+        };
+        let (runtime, (sender, outcome)) = (Handle::current(), oneshot::channel());
+        let call = move || {
+            let _runtime = runtime.enter();
+            sender.send(steps.around(work)).ok();
+        };
+        threads(&path, Box::new(call)).await;
+        Ok(outcome.await.expect("the call has ended"))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -76,7 +112,7 @@ impl SharedFolders {
         work: impl FnOnce(PathBuf) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let (this, name) = (self.clone(), location.clone());
-        let real = tokio::task::spawn_blocking(move || this.resolve(&name)).await??;
+        let real = in_folder(location.as_ref(), move || this.resolve(&name)).await??;
         let outcome = blocking(location, move || work(real)).await;
         if let Ok(_) | Err(Error::NotFound { .. }) = outcome {
             step();
@@ -349,9 +385,9 @@ fn blocking<T: Send + 'static, Work: FnOnce() -> io::Result<T> + Send + 'static>
     location: &Path,
     work: Work,
 ) -> impl Future<Output = Result<T>> + use<T, Work> {
-    let (path, steps) = (format!("/{location}"), StepCounter::current());
+    let (path, call) = (format!("/{location}"), in_folder(location.as_ref(), work));
     async move {
-        tokio::task::spawn_blocking(|| steps.around(work)).await?.map_err(|error| {
+        call.await?.map_err(|error| {
             match error.kind() {
                 ErrorKind::NotFound => Error::NotFound { path, source: error.into() },
                 ErrorKind::AlreadyExists => Error::AlreadyExists { path, source: error.into() },

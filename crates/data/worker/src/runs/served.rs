@@ -153,6 +153,12 @@ impl Served {
         decode(self.reports.get(&page(split))?).into_iter().find(|it| it.split == split)
     }
 
+    /// The least that the splits take, which is what they would if all were cold.
+    #[cfg(test)]
+    pub fn memory_bytes_min(&self) -> usize {
+        self.reports.values().map(|page| page.len() + decode(page).len() * size_of::<Cold>()).sum()
+    }
+
     pub fn reports(&self) -> impl Iterator<Item = Scanned> {
         self.reports.values().flat_map(|page| decode(page))
     }

@@ -200,21 +200,40 @@ struct Cost {
     written: f64,
 }
 
+fn report(index: u32) -> Scanned {
+    Scanned {
+        split: SplitId { side: Side::Left, index },
+        pass: Span::new(0, 8),
+        keys_only: false,
+        totals: Default::default(),
+        run_bytes: index.into(),
+        local_hot_run_bytes: 0,
+        heavy: Vec::new(),
+    }
+}
+
+#[test]
+fn the_memory_of_scanned_splits_has_a_bound() {
+    let [few, many] = [250, 1000].map(|splits| {
+        let mut sender = Sender::new(budget(MIB / 4, GIB), 8, 10);
+        sender.scan(splits).unwrap();
+        let mut served = Served::new(sender.runs.clone(), JobId(1));
+        for (index, runs) in sender.splits.drain(..) {
+            served.add(&report(index), Arc::into_inner(runs).unwrap());
+        }
+        served.memory_bytes_min()
+    });
+    lazyjoin_testbed::known_issue("C8", "it grows", || {
+        assert!(many <= 2 * few, "it grows from {few} to {many} bytes");
+    });
+}
+
 #[test]
 fn splits_that_are_kept_cold_yield_the_same_blocks_and_reports() {
     let mut sender = Sender::new(budget(MIB / 4, GIB), 8, 10);
     sender.scan(1000).unwrap();
     let (job, all, is_kept) = (JobId(1), Span::new(0, 8), |index| index % 7 != 0);
     let id = |index| SplitId { side: Side::Left, index };
-    let report = |index| Scanned {
-        split: id(index),
-        pass: all,
-        keys_only: false,
-        totals: Default::default(),
-        run_bytes: index.into(),
-        local_hot_run_bytes: 0,
-        heavy: Vec::new(),
-    };
     let (blocks, mut served) = (sender.pull(all, is_kept), Served::new(sender.runs.clone(), job));
     for (index, runs) in sender.splits.drain(..).rev() {
         served.add(&report(index), Arc::into_inner(runs).unwrap());

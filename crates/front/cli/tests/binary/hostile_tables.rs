@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow_array::builder::{ListBuilder, MapBuilder, StringBuilder};
 use arrow_array::{ArrayRef, RecordBatch, StructArray};
 use lazyjoin_testbed::forge::{Forgery, Thrift, varint, zstd_bomb};
-use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::{Value, json};
 
 use crate::harness::{Shell, spec};
@@ -197,5 +197,5 @@ fn a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker() {
     *chunk.field(4) = Thrift::I32(GZIP);
     *chunk.field(7) = Thrift::I64(chunk_bytes);
     let cases = vec![(CHECKPOINT, file.into_bytes(), "Delta log")];
-    known_issue("C7", "at its peak", || assert_each_is_refused(delta, cases));
+    assert_each_is_refused(delta, cases);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use lazyjoin_testbed::s3::S3;
-use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::{Value, json};
 
 use crate::harness::{Shell, assert_within_memory, cluster_from, spec};
@@ -193,7 +193,60 @@ pq.write_table(actions, checkpoint, use_dictionary=False, write_batch_size=1)
 "#;
     let (cluster, shell, url) = after_python(code);
     assert_eq!(shell.json(&format!("attach t {url}/t"))["files"], 1101);
-    known_issue("C8", "peak_memory_bytes", || assert_within_memory(&cluster));
+    assert_within_memory(&cluster);
+}
+
+/// Each checkpoint is a few hundred kilobytes, with one action that repeats a value many times, or
+/// with one value that is long or is large once it is parsed.
+#[test]
+fn an_action_of_a_checkpoint_is_read_within_memory_or_refused() {
+    let code = r#"
+import json, pyarrow as pa, pyarrow.parquet as pq
+from deltalake import DeltaTable, write_deltalake
+for table, count, length in [("long", 600, 1 << 20), ("many", 3_000_000, 0), ("one", 1, 30 << 20), ("bushy", 1, 500_000), ("fits", 1, 8 << 20)]:
+    write_deltalake(table, pa.table({"id": [1]}))
+    DeltaTable(table).create_checkpoint()
+    checkpoint = f"{table}/_delta_log/{0:020}.checkpoint.parquet"
+    actions = pq.read_table(checkpoint).combine_chunks()
+    adds = actions["add"].chunk(0)
+    members = {it.name: adds.field(it.name) for it in adds.type}
+    if count == 1:
+        value = [{"a": 0}] * length if table == "bushy" else "x" * length
+        members["stats"] = pa.array([json.dumps({"numRecords": 1, "minValues": {"x": value}}) if it.is_valid else None for it in adds])
+    else:
+        texts = pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int32()), count), ["x" * length])
+        ends = [0] + [count * any(it.is_valid for it in adds[: row + 1]) for row in range(len(adds))]
+        members["partitionValues"] = pa.MapArray.from_arrays(ends, texts, texts)
+    adds = pa.StructArray.from_arrays(list(members.values()), list(members), mask=adds.is_null())
+    actions = actions.set_column(actions.schema.get_field_index("add"), "add", adds)
+    pq.write_table(actions, checkpoint, compression="zstd", store_schema=False, dictionary_pagesize_limit=4 << 20, write_statistics=False)
+"#;
+    let (cluster, shell, url) = after_python(code);
+    for table in ["long", "many", "one", "bushy"] {
+        shell.fails(&format!("attach t {url}/{table}"), 2, &[table, "than --memory allows"]);
+        assert_within_memory(&cluster);
+    }
+    assert_eq!(shell.json(&format!("attach t {url}/fits"))["files"], 1);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn the_notes_on_the_columns_of_a_delta_table_are_read_within_memory() {
+    let code = r#"
+import pyarrow as pa, json
+from deltalake import write_deltalake
+write_deltalake("t", pa.table({"id": [1]}))
+commit = f"t/_delta_log/{0:020}.json"
+actions = list(map(json.loads, open(commit)))
+column = dict(name="id", type="long", nullable=True, metadata={"x": [{"a": 0}] * 40_000})
+for action in actions:
+    action.get("metaData", {})["schemaString"] = json.dumps(dict(type="struct", fields=[column]))
+open(commit, "w").writelines(json.dumps(it) + "\n" for it in actions)
+"#;
+    let (cluster, shell, url) = after_python(code);
+    shell.command(&format!("attach t {url}/t")).output().unwrap();
+    cluster.ensure_none_ended().unwrap();
+    lazyjoin_testbed::known_issue("C7", "peak_memory_bytes", || assert_within_memory(&cluster));
 }
 
 #[test]
