@@ -117,8 +117,10 @@ class Server:
             return [b"".join(self.moto(request, respond))]
 
     def wait_at(self, step):
-        """Holds requests at the gate. It holds only one inspection, since the listing for deleting leftover segments looks the same."""
+        """Holds requests at the gate. `inspection` holds only one, since the listing for deleting leftover segments looks the same."""
         with self.changed:
+            if step == "inspection" and self.has_segments and self.gate == "inspections":
+                step = self.gate
             if step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
                 self.is_holding = True
                 self.changed.wait_for(lambda: self.gate != step)

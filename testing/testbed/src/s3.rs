@@ -66,6 +66,8 @@ pub enum Gate {
     Upload,
     /// The listing of a job's segments, which is its last request before it logs the intent to commit.
     Inspection,
+    /// The same, but also when a second worker is asked because the first is slow.
+    Inspections,
     /// A write to a Delta log, or to an Iceberg catalog or folder, before it takes effect.
     Commit,
     /// The same write, after it has taken effect but before it is answered.

@@ -417,7 +417,7 @@ fn release_0_1_does_not_take_an_append_for_a_whole_table() {
 #[test]
 fn a_file_that_is_overwritten_before_the_commit_is_not_published() {
     let (lake, _cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Inspection, "");
+    let join = lake.join_up_to(Gate::Inspections, "");
     python(
         &lake,
         "for name in [it for it in keys('out/') if it.endswith('.parquet')]:
