@@ -69,7 +69,7 @@ if other dead mounts above that depth have taken the 64 threads for it. The cost
 
 An independent review played the audit's round `hanging_inputs` six times with seed 280203, with no violation. It then **broke the promise for `--shared`**, whose calls used the runtime's 512 blocking threads.
 On two workers, each cancelled join of a dead folder kept about four threads of each worker, and each cancelled attach one thread. After 1,050 attaches, a join of a sound folder failed as stuck.
-Those calls now have a pool like that of `--input`, with 128 common threads. The same run then stayed at 150 threads through 1,260 attaches, and every sound join committed. `cancel` was always answered within 0.3 s.
+Those calls now have a pool like that of `--input`, with 128 common threads. The same run then stayed at 150 threads through 1,260 attaches, and every sound join committed. Five more rounds of the audit were clean. `cancel` was always answered within 0.3 s.
 The test is `a_shared_folder_needs_none_of_the_runtimes_blocking_threads`. The cost is that one busy shared folder has fewer calls under way.
 
 It found the minute in `reads_that_hang_in_three_folders_hold_up_no_other_folder` as strict as the 2 s were. The dead folders never answer in that test, so an export that waits for them fails with any timeout.
