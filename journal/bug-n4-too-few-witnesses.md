@@ -86,3 +86,7 @@ The limit of 5 s leaves the two fifths and the minimum of two workers alone. Bot
 **The changed tests.** The two process tests are as strict as before. The simulator's new time for a table's change was sound only if no client hears of the change earlier, which nothing checked. It now rejects a job that is reported committed,
 a drop that is acknowledged, and a deletion of the displaced version, if any of them comes before `Witnessed`. Two excuses were narrowed: a join into object storage is excused only while a decision waits for its witnesses, and a load only if it has uploaded nothing.
 The excuses for a retiring machine and for fewer than two workers match the guarantees, and were kept.
+
+**The runs.** With these checks 37,000 seeds passed, and a leader that replied before `Witnessed` was logged failed 5 of 100. Before these four fixes, the audit played `few_witnesses`, `old_machines`, `blackout` and `one_machine`
+with seeds 280201 and 280202, for 56 rounds and 17,173 requests, and found no violation and no leftover file. After them, seed 280203 played three rounds. It broke P89 and P91 in `one_rack_left`, which is what stays open of N4.
+It also reported P22 for a repeat that was refused because its table had been dropped and made again. P108 demands that refusal, and the check objected only because no client had yet been told of the commit. The check was left as it is.
