@@ -70,3 +70,9 @@ It streamed 14 files with values of 1 MB or more among short ones, flat and in l
 though a worker was killed during it. It did not measure the memory of long lists again. Existing tests only follow new signatures.
 
 An independent review checked the new message that `a_delta_log_cannot_fill_a_worker` expects for one endless line. The log is the same, and the test still demands exit code 2, the table's name and that no node ends, so it is as strict.
+
+A later review read tables in parts at `--memory 16MiB`, and found no file dropped or doubled, and no table refused:
+
+- Four Delta logs, each of over 70,000 files that were added, removed, added again and given deletion vectors. They were read 16 times: with no checkpoint, with checkpoints of 16 to 40 MB (classic, in parts and with a sidecar), and while they grew. Spark agreed on the five reads that it was given.
+- Four Iceberg tables of 900 partitions, in every format version, with deletes, rewritten manifests and a replacement of partitions, and two tables of pyiceberg, of 3,000 files and of 800 columns. All 30 comparisons agreed.
+- Four globs over 3,300 objects in S3, whose levels take several pages.

@@ -66,3 +66,5 @@ Refusing both would refuse every `--job-id` for ever on any table that 0.1 may h
 
 **The property of P134 has to stay.** A receipt in Iceberg must outlive the job's snapshot, and other writers do not carry a snapshot's summary forward. A tag would outlive it, but would keep that snapshot's files for ever.
 A file beside the table is not written by the commit, so it could be there without the commit or the reverse, and `remove_orphan_files` deletes it. Without the property, P22 would end when the snapshot expires.
+
+An independent review read the recording of these ids and found no fault. The changed test is stricter: it demands the refusal where it had expected a failure, and a new expected failure has the case that remains.

@@ -24,4 +24,6 @@ No request, format or message was added.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the check, and found no way past it but the single request named above. A Delta append may still go to a table that was made again with the same layout, as it may before the intent.
+It stopped a cluster of the previous build in a `--replace`, once before the intent and once after it, and started the present build on those disks. Both jobs committed the right rows, so the earlier form of a job's record is still read.
+No existing check was changed.

@@ -25,4 +25,5 @@ For each snapshot that others commit while a join replaces rows, the join also r
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the comparison for a removal that it could miss, and for a change to other partitions that it could take for a conflict, and found neither.
+pyiceberg 0.12 marks the files that it carries into a rewritten manifest as existing, which is what the comparison needs. The review ran no concurrent writer of its own. No existing check was changed.

@@ -59,3 +59,6 @@ No second review has tried to break this reader.
 
 The first three tests above fail on a build from before the first fix. Those of Iceberg and of suspects get another exit code. That of Delta stops at its first case, and only because the message differs, so it did not show a crash there.
 The changes to existing tests only add a case, or make helpers public.
+
+Another review looked for ordinary tables that the new limits refuse, and found none among [the large tables](bug-c8-long-lists.md#the-attempt-to-break-it) that it read at `--memory 16MiB`,
+or among 19 new random histories of Spark, `deltalake` and pyiceberg. It made no hostile file of its own.

@@ -27,4 +27,5 @@ Those Delta tables get their rows through Spark's tasks. No format or message ch
 
 ## The attempt to break it
 
-Not yet made.
+An independent review wrote a column with a foreign physical name, with that of another column, and with a field id, to Parquet, Delta and Iceberg, and joined each table again. It did the same with a member of a struct in an array, in Parquet and Delta.
+All 11 cases had the same rows with the plugin as without it, and so had 150 random queries on new seeds, in which lazyjoin completed 116 joins. Each new test passed four times on a loaded machine. No existing check was changed.

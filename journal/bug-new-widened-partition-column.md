@@ -22,4 +22,5 @@ Nothing.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review ran the test ten times on a loaded machine, and it passed each time. The test only gained a table.
+Six new random histories of Spark's Delta tables, with widened columns and partitions, were read as Spark reads them. They do not widen dates.
