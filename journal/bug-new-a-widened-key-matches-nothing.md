@@ -24,4 +24,4 @@ Such a join now fails even if the key has no partner. No format or message chang
 
 ## The attempt to break it
 
-Not yet made.
+An independent review ran over 1,200 joins on keys whose files mix units and signs, some tables with values beyond their own types, and [found no lost match](bug-new-ordinary-files-refused.md#a-third-review).

@@ -50,3 +50,16 @@ It compared `cat`, `head`, Python's `read`, `export` and filtered joins with an 
 It found no wrong value, but [a load could commit a table that could not be read](bug-new-a-load-that-cannot-be-read.md).
 
 One check was changed by the widening, since it had demanded the refusal of integers beside doubles. Two other refusals took its place.
+
+It ended with a pass on fresh seeds, after its own fixes, with no cluster and on four workers of 16 MiB:
+
+| What was compared, with DuckDB, pyarrow, Polars or an exact model | Count |
+|---|--:|
+| Joins of tables of many or mixed types | 2,441 |
+| Those of them that were large and mixed, and took several passes | 63 |
+| Filters and expressions | 1,823 |
+| Folders with globs and partition values, each read in several ways | 81 |
+| `cat`, `export`, Python's `read` and `head` | 2,048, 1,099, 291 and 192 |
+
+None of lazyjoin's values was wrong. Five comparisons differed, all with DuckDB. Two are [listed differences](../docs/joins.md) of filters: the month of a time in nanoseconds, and `coalesce` of decimals beyond 38 digits.
+In three, DuckDB read a result's key less exactly than pyarrow did: one [INT96 with nanoseconds](bug-w6-int96-keys.md), and two decimal keys joined to one of 50 digits, which it reads as doubles.
