@@ -62,3 +62,4 @@ The changes to existing tests only add a case, or make helpers public.
 
 Another review looked for ordinary tables that the new limits refuse, and found none among [the large tables](bug-c8-long-lists.md#the-attempt-to-break-it) that it read at `--memory 16MiB`,
 or among 19 new random histories of Spark, `deltalake` and pyiceberg. It made no hostile file of its own.
+On the new reader of checkpoints it ran ten more histories, and four checkpoints of 40,000 files (of `deltalake`, and of Spark: classic, in parts and with a sidecar), of which a later commit removed all but 500. Each gave the right rows.
