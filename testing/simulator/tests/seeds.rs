@@ -128,3 +128,31 @@ fn joins_on_a_slow_disk_end_in_time() {
 fn a_request_to_retire_is_answered_though_most_workers_are_lost() {
     is_known_to_fail("N4", "too slow", 812_004_982);
 }
+
+/// The only worker on another machine has a full disk, so the last copy fails every few seconds.
+#[test]
+fn a_copy_that_keeps_failing_is_no_progress_though_its_count_never_falls() {
+    assert_eq!(run(14_006_081, false).violation, None);
+}
+
+/// Of two workers, one is cut off for a while. The other joins on, and must then try it again.
+#[test]
+fn a_worker_that_served_nobody_is_tried_again_while_the_only_other_one_is_busy() {
+    assert_eq!(run(1_014_005_634, false).violation, None);
+}
+
+/// A commit lacks its second witness, so the client of a later load is never told to begin.
+const LOAD_BEHIND_A_COMMIT: u64 = 614_000_571;
+
+#[test]
+fn a_load_that_waited_for_witnesses_names_them_and_does_not_blame_its_client() {
+    let trace = run(LOAD_BEHIND_A_COMMIT, true).trace;
+    let failure = trace.iter().find(|line| line.contains("LOG Fail")).unwrap();
+    assert!(failure.contains("cannot be confirmed") && failure.contains("h1:7000"), "{failure}");
+    assert!(!failure.contains("client"), "{failure}");
+}
+
+#[test]
+fn a_load_is_not_held_up_by_a_commit_that_lacks_its_second_witness() {
+    is_known_to_fail("N4", "cannot be confirmed", LOAD_BEHIND_A_COMMIT);
+}

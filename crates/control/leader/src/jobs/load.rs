@@ -69,7 +69,10 @@ impl Load {
         let Some(job) = cluster.catalog().jobs().running(self.job) else { return };
         let Some(table) = &mut self.table else {
             if self.timer.has_expired(cluster) {
-                self.timer.give_up(vec!["the client that was uploading is gone".into()], cluster);
+                // A client is not told to begin until the log is witnessed.
+                let obstacle = (cluster.log.obstacle(&cluster.fleet))
+                    .unwrap_or_else(|| "the client that was uploading is gone".into());
+                self.timer.give_up(vec![obstacle], cluster);
             }
             return;
         };

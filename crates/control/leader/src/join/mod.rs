@@ -163,6 +163,9 @@ impl Join {
         result: Result<(), Fault>,
         cluster: &mut Cluster,
     ) {
+        if result.is_err() {
+            self.stalls.note_failed_copy(worker, segment, &self.schedule);
+        }
         self.drive(cluster, |schedule, view, out| {
             schedule.copied(worker, segment, result, view, out)
         });

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{JobId, WorkerId};
+use lazyjoin_model::{JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Computation, Heartbeat, JobEvent};
 use lazyjoin_scheduler::Schedule;
@@ -187,8 +187,9 @@ impl StallDetector {
             self.doomed.insert(self.timer).advance(cluster);
         }
         // Only a transfer can clear a worker of serving nobody, and the join has no other worker to use.
+        // Work that rises meanwhile is no reason to wait, since its results could not be delivered.
         if !can_deliver {
-            let wait = self.timer.wait_max(self.risen_at, cluster) / 2;
+            let wait = self.timer.wait_max(None, cluster) / 2;
             cluster.fleet.forget_verdicts_older_than(wait);
         }
         if std::mem::replace(&mut self.milestones, schedule.milestones()) < self.milestones {
@@ -300,6 +301,15 @@ impl StallDetector {
             event
         {
             self.wait_turn(schedule, cluster);
+        }
+    }
+
+    /// The next attempt at this copy starts from nothing, though no heartbeat may show its count fall.
+    pub fn note_failed_copy(&mut self, worker: WorkerId, id: SegmentId, schedule: &Schedule) {
+        match schedule.cover_of(id) {
+            Some(cover) => self.watermarks.of_task(Stage::Copy, id, cover, worker).end_attempt(),
+            None if schedule.wants_copy(id) => self.watermarks.of_copy(id).end_attempt(),
+            None => {}
         }
     }
 

@@ -214,6 +214,7 @@ pub(crate) fn ask_keepers(
     outbox: &mut Outbox,
 ) -> Option<Vec<WorkerId>> {
     let version = catalog.tables().version(job)?;
+    // A worker whose disk hangs would hold every one that it is sent in memory.
     let is_asked = |&worker: &WorkerId| outbox.is_asking(worker, |it| *it == Topic::Keep(job));
     let unasked = Vec::from_iter(fleet.live().filter(|worker| !is_asked(worker)));
     if unasked.is_empty() {
@@ -244,11 +245,8 @@ pub(crate) fn ask_keepers(
         };
         let candidates = unasked.iter().copied().filter(|worker| !keepers.contains(worker));
         let Some(keeper) = candidates.min_by_key(penalty) else { break };
-        // A worker whose disk hangs would hold every one that it is sent in memory.
-        if !outbox.is_asking(keeper, |topic| *topic == Topic::Keep(job)) {
-            let question = Question::StoreManifest { job, manifest: manifest.clone() };
-            outbox.ask(keeper, question, Topic::Keep(job));
-        }
+        let question = Question::StoreManifest { job, manifest: manifest.clone() };
+        outbox.ask(keeper, question, Topic::Keep(job));
         keepers.push(keeper);
     }
     Some(keepers)
