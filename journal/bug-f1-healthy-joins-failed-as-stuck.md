@@ -141,9 +141,9 @@ Those, seed 511001339 and three from later runs were then read. The oracle was n
 | 511001339 | Tables stayed short of keepers, because one worker's disk hung. A retiring worker was sent manifests that it had, and each answer made the leader ask both again. Four a second piled up at the hung disk. | A worker that still owes the answer is not asked again, and only a new keeper ends the pause of 30 s. | `manifests-pile-up-at-a-hung-disk` |
 
 The cost is that a segment may be joined again, a split scanned again or a merge done twice, for a worker that would have recovered. No format or message changes.
-No attempt has yet been made to break these fixes.
+An independent review [tried to break these fixes](#the-attempt-to-break-the-last-fixes).
 
-These stay open. No fix was tried for them. The first seed of each row, except the last two rows, is a test that is expected to fail.
+These stay open. No fix was tried for them, except for the error of the last. The first seed of each row, except that of 511001339, is a test that is expected to fail.
 
 | Seeds | What happens | Known issue |
 |---|---|---|
@@ -152,16 +152,33 @@ These stay open. No fix was tried for them. The first seed of each row, except t
 | 812013517, 814001370 | Behind uplinks of 82 and 34 kB/s, no segment is accepted for longer than the oracle allows. In the first, 61 copies share them with the fetches of 104 tasks. In the second, a task is raced, and both copies of 3.8 MB go to one worker. | A8 |
 | 812004982 | Both witnesses are lost for good, so a request to retire one is never answered. No job is running. | N4 |
 | 511001339 | The manifests no longer pile up, but the seed still fails. Of three workers, one has a hung disk and one is retiring. The change of witnesses never ends, and the request to retire is repeated until the cap. | N4 |
-| 614000571 | In a cluster whose second worker has a hung disk, a load's client is not answered and keeps submitting. The load fails, and the error wrongly says that the client is gone. It looks like the wait for witnesses, but that was not proved. | N4 |
+| 614000571 | In a cluster whose second worker has a hung disk, a load's client is not answered and keeps submitting. An earlier commit lacks its second witness, so the load fails after its stall timeout. Its error said that the client was gone, and now names that worker. | N4 |
 
 Seed 812008696 passed on an earlier engine. Its trace shows nothing but a join that is still running when the retirement begins, and which change shifted its timing was not traced.
 
 With these fixes, 53,000 fresh seeds then ran in a release build: 7,000 or 8,000 of each family, from 14,000,000 past its first seed. None broke a promise of safety, and ten failed.
-All ten also fail without these fixes. Two are in the table above, and these eight were not read. So the goal of 200,000 seeds without a failure is not met.
+All ten also fail without these fixes. Two are in the table above, two more were [then fixed](#the-attempt-to-break-the-last-fixes), and these six were not read. So the goal of 200,000 seeds without a failure is not met.
 
 | Seeds | What the oracle says |
 |---|---|
 | 514006568, 814002404, 814005929, 814006824, 814006933 | A retirement is late. |
 | 814001178 | The jobs have not ended after 1,500 s. |
-| 14006081 | A job or its client hangs. |
-| 1014005634 | A join with a stall timeout of 16 s fails beside a worker that delivers no data. |
+
+## The attempt to break the last fixes
+
+An independent review read the six fixes, and looked for a manifest that is never stored, a doomed join that never fails, and work that is redone for ever. It found none.
+It played 1,035 random scripts in the simulator, with two to six workers that had cut data ports, or hung, full or emptied disks, mostly for good. It used no real processes.
+None broke a promise. The 211 joins that failed did so within 2.7 stall timeouts of the last fault. No run joined more than 27 segments again, or sent more than 19 manifests.
+The scripts had no result in object storage, so the fixes to turns and merges were only read. The one test that the fixes changed became stricter: an expected failure is now three seeds that must pass.
+
+The review also read three failing seeds. Each has a test in `testing/simulator/tests/seeds.rs`, and each showed its fault on the engine from before the fix. The oracle was not changed.
+
+| Seed | The cause | The fix |
+|---|---|---|
+| 14006081 | The last copy of a join failed on a full disk every 8 s. A failed copy did not end its attempt in the stall detector, so separate attempts could pass for one long rise, and the doomed join ran on. | A failed copy ends its attempt, as a failed scan does. The join now fails one stall timeout after its last progress. |
+| 1014005634 | One of two workers was cut off for 14 s, and was found to serve nobody. That verdict was kept while the other's tasks advanced, although their results had nowhere else to go. | When the join has no other worker to use, the verdict lapses once the join has made no progress for a quarter of its stall timeout, whatever work is rising. |
+| 614000571 | A load's client is not told to begin while an earlier commit lacks its witnesses. The load's error blamed the client. | The error names the witnesses. The load still fails, which is known issue N4. |
+
+The cost is that a worker which really serves nobody is tried again sooner, by a join that cannot finish without it. No format or message changes.
+With these fixes the same scripts gave the same totals, and 28,000 fresh seeds ran: 4,000 of each family, from 16,000,000 past its first seed.
+One failed, as it does without them: in 816002814 a retirement is late.
