@@ -11,7 +11,7 @@ If the test was slow, that one passed, and the intent was logged before the dama
 
 ## The fix
 
-The test uses a gate that holds every such listing. Its checks are unchanged. The other tests that hold an inspection keep the old gate, and were not examined.
+The test uses a gate that holds every such listing. Its checks are unchanged. So do the other tests that hold an inspection on a cluster.
 
 ## The test
 
@@ -23,4 +23,10 @@ None.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review found the test as strict as before: only the gate changed, and it holds more.
+
+**Nine other tests used the old gate on a cluster.** With a pause of 12 seconds after the gate was reached, this test and four of those failed with the old gate, and four more did not end within a minute.
+All nine now use the new gate, with their checks unchanged, and all ten pass with that pause.
+
+Two users keep the old gate. The test of an interrupted join with no cluster has one worker, so nobody else is asked, and its clean-up must pass the gate. It passed with the pause too.
+The chaos run of Delta commits only uses the gate to time its faults.

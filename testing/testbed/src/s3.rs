@@ -66,7 +66,7 @@ pub enum Gate {
     Upload,
     /// The listing of a job's segments, which is its last request before it logs the intent to commit.
     Inspection,
-    /// The same, but also when a second worker is asked because the first is slow.
+    /// Every such listing. A test on a cluster needs this, since another worker is asked after five seconds.
     Inspections,
     /// A write to a Delta log, or to an Iceberg catalog or folder, before it takes effect.
     Commit,

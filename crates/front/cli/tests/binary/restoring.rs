@@ -102,7 +102,7 @@ fn the_files_of_a_job_that_fails_after_a_restart_are_deleted_and_unknown_ones_on
 fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
     let (lake, cluster) = Lake::on_cluster();
     let Lake { shell, s3 } = &lake;
-    let join = lake.join_up_to(Gate::Inspection, "--job-id night --stall-timeout 10m");
+    let join = lake.join_up_to(Gate::Inspections, "--job-id night --stall-timeout 10m");
     back_up(&cluster, shell);
     lake.release(ServerMode::Normal);
     join.exits(0);
@@ -141,7 +141,7 @@ fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3(
         let (lake, cluster) = Lake::on_cluster();
         let Lake { shell, s3 } = &lake;
         let flags = format!("--format {format} --job-id night --stall-timeout 10m");
-        let join = lake.join_up_to(Gate::Inspection, &flags);
+        let join = lake.join_up_to(Gate::Inspections, &flags);
         let stray = restart_with_a_stray_file(&lake, &cluster, || {});
         join.exits(0);
         // The lists under `_staging` are the last to be deleted.
@@ -158,7 +158,7 @@ fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3(
 #[test]
 fn a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed() {
     let (lake, cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Inspection, "--stall-timeout 10m");
+    let join = lake.join_up_to(Gate::Inspections, "--stall-timeout 10m");
     let rival = "from deltalake import write_deltalake; import pyarrow as pa
 write_deltalake('s3://lake/out', pa.table({'id': [1]}), storage_options=options)";
     let create = || lake.s3.run_python(&lake.shell.path(""), rival).unwrap();
@@ -207,7 +207,7 @@ fn check_that_files_outlast(into: &str, change: &str) {
     let Lake { shell, s3 } = &lake;
     let is_cleaned = || !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging"));
     let line = format!("join s3://lake/scans s3://lake/parcels --on id --into {into}");
-    let join = held_at(&lake, Gate::Inspection, &format!("{line} --stall-timeout 10m"));
+    let join = held_at(&lake, Gate::Inspections, &format!("{line} --stall-timeout 10m"));
     back_up(&cluster, shell);
     lake.release(ServerMode::Normal);
     join.exits(0);

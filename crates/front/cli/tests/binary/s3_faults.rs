@@ -108,7 +108,7 @@ fn a_server_that_dies_fails_the_join_and_is_named() {
 #[test]
 fn a_cancel_before_the_intent_wins_and_its_objects_are_removed() {
     let (lake, cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Inspection, "--job-id j");
+    let join = lake.join_up_to(Gate::Inspections, "--job-id j");
     assert!(lake.segments() > 0);
     lake.shell.ok("cancel j");
     cluster.kill(cluster.leader().unwrap());

@@ -158,7 +158,7 @@ fn a_lost_race_is_tried_again_unless_the_winner_changed_what_the_job_relies_on()
 #[test]
 fn a_file_that_vanishes_before_the_commit_is_named_and_nothing_is_published() {
     let (lake, _cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Inspection, "");
+    let join = lake.join_up_to(Gate::Inspections, "");
     let files = lake.s3.keys("out").unwrap().into_iter().filter(|key| key.ends_with(".parquet"));
     files.for_each(|key| lake.s3.delete(&key).unwrap());
     lake.release(ServerMode::Normal);
