@@ -260,7 +260,9 @@ mod tests {
         let (folder, _) = input_with(&["disk/t/a.parquet", "table/metadata/notes"]);
         let link = folder.path().join("table/data");
         symlink("../disk", &link).unwrap();
-        let inputs = [link.join("t"), link].map(|it| Input(Some(it)));
+        let chain = folder.path().join("chain");
+        symlink("table/data", &chain).unwrap();
+        let inputs = [link.join("t"), link, chain].map(|it| Input(Some(it)));
         assert!(inputs.iter().all(|input| list(input, ".").is_ok_and(|it| it.len() == 1)));
 
         fs::write(folder.path().join("table/metadata/v1.metadata.json"), "").unwrap();

@@ -8,6 +8,7 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use lazyjoin_model::TableFormat;
@@ -28,6 +29,8 @@ pub struct FormatCheck<'a> {
     roots: &'a Roots,
     /// The folders already found to hold no table's metadata, without symbolic links.
     checked: HashSet<PathBuf>,
+    /// The symbolic links that were found not to lead through any table.
+    followed: HashSet<PathBuf>,
     mounts: Mounts,
     /// The mount points that lie in a folder called `data`, whose parent this machine does not show.
     cut_off: HashSet<PathBuf>,
@@ -35,16 +38,17 @@ pub struct FormatCheck<'a> {
 
 impl FormatCheck<'_> {
     pub fn within(roots: &Roots) -> FormatCheck<'_> {
-        let (checked, cut_off) = Default::default();
-        FormatCheck { roots, checked, mounts: Mounts::of_this_process(), cut_off }
+        let (checked, followed, cut_off) = Default::default();
+        FormatCheck { roots, checked, followed, mounts: Mounts::of_this_process(), cut_off }
     }
 
-    /// Checks `path` and every folder above it, both as written and with symbolic links resolved.
+    /// Checks `path` and every folder above it, as written and after each symbolic link on the way.
     /// The path need not exist, because one worker may have a table's log and another its data
     /// files.
     pub fn check(&mut self, path: &Path) -> Result<(), PathError> {
-        if self.checked.len() > CHECKED_MAX {
+        if self.checked.len() + self.followed.len() > CHECKED_MAX {
             self.checked.clear();
+            self.followed.clear();
         }
         let absolute = without_parent_steps(path).map_err(at(path))?;
         for step in absolute.ancestors() {
@@ -53,6 +57,9 @@ impl FormatCheck<'_> {
             }
             if let Some(real) = none_if_missing(step.canonicalize()).map_err(at(step))? {
                 real.ancestors().try_for_each(|folder| self.check_folder(folder))?;
+                if real != step && self.roots.contains(&real) {
+                    self.check_link(step)?;
+                }
                 if self.roots.contains(&real)
                     && real.ancestors().any(|it| self.cut_off.contains(it))
                 {
@@ -61,6 +68,25 @@ impl FormatCheck<'_> {
             }
         }
         check_names(&absolute)
+    }
+
+    /// If `path` is a link, checks the folders above it and above each link that it leads through. A table's
+    /// `data` may be a link to another disk, and so is in neither the written path nor the real one.
+    fn check_link(&mut self, path: &Path) -> Result<(), PathError> {
+        if self.followed.contains(path) || !path.is_symlink() {
+            return Ok(());
+        }
+        for link in links_on_the_way(path).map_err(at(path))? {
+            check_names(&link)?;
+            for folder in link.ancestors().skip(1) {
+                self.check_folder(folder)?;
+                if !self.checked.contains(folder) {
+                    check_outside(folder)?;
+                }
+            }
+        }
+        self.followed.insert(path.to_owned());
+        Ok(())
     }
 
     /// Checks one folder, whose path has no symbolic links, for a table's metadata.
@@ -115,16 +141,30 @@ impl FormatCheck<'_> {
     }
 }
 
-/// Checks the folders above a root as it was written, which differ from those above its real path if a link
-/// leads to it. No file is opened.
+/// Checks the folders above each link that leads to a root, which differ from those above its real path.
+/// No file is opened.
 pub fn check_above_links(root: &Path) -> Result<(), PathError> {
-    let written = without_parent_steps(root).map_err(at(root))?;
-    for link in written.ancestors().filter(|it| it.is_symlink()) {
-        check_names(link)?;
-        let folder = link.parent().unwrap_or(link).canonicalize().map_err(at(link))?;
-        folder.ancestors().try_for_each(check_outside)?;
+    for link in links_on_the_way(root).map_err(at(root))? {
+        check_names(&link)?;
+        link.ancestors().skip(1).try_for_each(check_outside)?;
     }
     Ok(())
+}
+
+/// Every symbolic link that is followed to reach `path`, each under the real path of its folder.
+fn links_on_the_way(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let (mut links, mut paths) = (Vec::new(), vec![path.to_owned()]);
+    while let Some(path) = paths.pop() {
+        for step in without_parent_steps(&path)?.ancestors().filter(|it| it.is_symlink()) {
+            let folder = step.parent().unwrap_or(step).canonicalize()?;
+            let link = folder.join(step.file_name().unwrap_or_default());
+            if !links.contains(&link) {
+                paths.push(folder.join(link.read_link()?));
+                links.push(link);
+            }
+        }
+    }
+    Ok(links)
 }
 
 /// Checks a folder in which no file may be opened. It asks whether some fixed names exist there. Iceberg

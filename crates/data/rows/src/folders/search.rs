@@ -383,6 +383,21 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_root_that_is_a_link_in_a_table_is_refused() {
+        let top = tempfile::tempdir().unwrap();
+        let path = |name: &str| top.path().join(name);
+        for folder in ["disk", "t/metadata"] {
+            fs::create_dir_all(path(folder)).unwrap();
+        }
+        fs::write(path("disk/0.parquet"), "").unwrap();
+        symlink("../disk", path("t/data")).unwrap();
+        let list = || Roots::of(&[path("t/data")]).list(&path("t/data"));
+        assert_eq!(list().unwrap().len(), 1);
+        fs::write(path("t/metadata/v1.metadata.json"), "").unwrap();
+        assert!(matches!(list().unwrap_err().fault, PathFault::InTable(_)));
+    }
+
     /// Makes files and `link>target`s, and lists `path`. An error gives the path that it names.
     fn list(layout: &str, path: &str) -> Result<String, String> {
         let top = tempfile::tempdir().unwrap();

@@ -130,8 +130,13 @@ fn symbolic_links_do_not_hide_a_table() {
         symlink("t/data", root.join("folder")).unwrap();
         symlink("../t/data/0.parquet", root.join("files/0.parquet")).unwrap();
         symlink("../elsewhere", root.join("t/moved")).unwrap();
+        // The table is in neither the written path nor the real one.
+        symlink("t/moved", root.join("chain")).unwrap();
+        std::fs::create_dir(root.join("picked")).unwrap();
+        symlink("../t/moved/0.parquet", root.join("picked/0.parquet")).unwrap();
     }
-    let (paths, words) = (["folder", "files", "t/moved"], ["t` is an Iceberg table"]);
+    let (paths, words) =
+        (["folder", "files", "t/moved", "chain", "picked"], ["t` is an Iceberg table"]);
     for path in paths {
         shell.fails(&format!("load t {path}"), 2, &words);
         shell.fails(&format!("attach t {path}"), 2, &words);
