@@ -111,4 +111,8 @@ A client, which has no `--memory`, still keeps the packs in memory.
 `the_memory_of_a_footer_has_a_bound` is now an ordinary test, beside `a_footer_that_is_damaged_on_the_disk_is_not_written`. A join of 40,000 rows and 702 columns at 16 MiB wrote footers of 1.4 MB
 into a folder and 2.5 MB into a Delta table, and pyarrow read the right values from both. No peak of a process was measured with a footer that would have passed the bound.
 
-It costs one temporary file and a buffer of 256 KiB for each file with a footer of over 512 KiB. No format or message changed. No independent review has tried to break this part yet.
+It costs one temporary file and a buffer of 256 KiB for each file with a footer of over 512 KiB. No format or message changed.
+
+An independent review joined 1,300 and 2,000 columns at 16 MiB, into footers of up to 4 MB: with no cluster, with partitions, on two workers, and into S3. While a footer's temporary file existed, it
+damaged that file, killed its worker, or filled its disk. The damage and the full disk were reported, pyarrow read the right values each time, and no temporary file was left. That two writers of one
+segment still write the same bytes was only read: where a row group ends depends on nothing in the temporary file.

@@ -25,4 +25,8 @@ The client reads widened columns once more. Such a folder can no longer be loade
 
 ## The attempt to break it
 
-Not yet made.
+An independent review loaded and exported 14 ordinary folders with widened columns, and none was refused. They had a row of 30 MiB, a list of three million elements, 3,000 columns, very large pages,
+four codecs, an empty file, missing columns and members, NaN, and the last microsecond that nanoseconds hold. A value that does not fit was refused in all 24 orders of four kinds of file, inside a list in
+a struct, and as a `uint64`. It found no fault.
+
+The two changed tests are as strict. Each old check of `head` and `export` is still made, on the same files, and the only demand that went was that the load succeeds, which was the bug.

@@ -67,6 +67,15 @@ Each mounted part of a table was refused, and each plain one was read. It found 
 A `metadata` above `--input` that cannot be listed, such as a link to itself, still refuses the attach, since it may be a log. Outside `--input` a worker reads the list of mounts and the names in such a folder, and no
 file's contents. The one changed test had expected the bug.
 
+A further review read the rule for tables called `metadata` or `schema`, and found no table that it lets through. It then moved an Iceberg table's `data` to another disk, behind a link, and found two more ways to
+read it as plain Parquet with exit code 0. Both are fixed:
+
+- **A link to that link.** The table was then in neither the written path nor the real one. It showed in a join with no cluster, in `load`, inside `--input`, and as `--input` itself.
+- **That link as `--shared`.** Only `--input` had been checked as it was written.
+
+The folders above every link on the way are now checked, at the cost of a few more calls to the file system for each link. The tests are `symbolic_links_do_not_hide_a_table`,
+`an_input_that_is_a_link_in_a_table_is_refused` and `a_root_that_is_a_link_in_a_table_is_refused`. No independent review has tried to break this last fix.
+
 ## What cannot be known
 
 Take a plain folder `t/day=a`, and mount only that in a container. Now convert `t` to Delta in place, as `CONVERT TO DELTA` does, and delete a row. That only adds files. Outside the mount they are the log, and inside it
