@@ -33,7 +33,7 @@ class Server:
     def __init__(self):
         self.moto = create_backend_app("s3")
         self.mode, self.gate, self.is_holding, self.served_bytes, self.refused = "normal", None, False, 0, 0
-        self.largest_read_bytes, self.withheld = 0, []
+        self.largest_read_bytes, self.withheld, self.hint_writes = 0, [], 0
         # A job also lists its output folder before it starts. Only a listing that follows an upload is held.
         self.has_segments = False
         self.changed = threading.Condition()
@@ -92,6 +92,9 @@ class Server:
         if request["PATH_INFO"].endswith(".parquet"):
             self.served_bytes += len(body[0])
             self.largest_read_bytes = max(self.largest_read_bytes, len(body[0]))
+        if step == "hint":
+            with self.changed:
+                self.hint_writes += 1
         if step == "commit":
             self.wait_at("answer")
         return hang_up(request, lambda *_: None) if self.mode == "down" else body
@@ -121,6 +124,8 @@ class Server:
         with self.changed:
             if step == "inspection" and self.has_segments and self.gate == "inspections":
                 step = self.gate
+            if step == "hint" and self.is_holding:
+                return
             if step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
                 self.is_holding = True
                 self.changed.wait_for(lambda: self.gate != step)
@@ -135,7 +140,8 @@ class Server:
             self.changed.notify_all()
 
     def counts(self):
-        return {"is_holding": self.is_holding, "served_bytes": self.served_bytes, "largest_read_bytes": self.largest_read_bytes, "refused": self.refused}
+        return {"is_holding": self.is_holding, "served_bytes": self.served_bytes, "largest_read_bytes": self.largest_read_bytes, "refused": self.refused,
+                "hint_writes": self.hint_writes}
 
     def put(self, source, key):
         source = Path(source)
@@ -199,6 +205,8 @@ def step_of(request):
     is_version = VERSION.search(path) or ICEBERG_VERSION.search(path)
     if method == "PUT" and is_version or b"add-snapshot" in request.get("catalog.body", b""):
         return "commit"
+    if method == "PUT" and path.endswith("/version-hint.text"):
+        return "hint"
     if method in ("PUT", "POST") and SEGMENT.search(path):
         return "upload"
     if method == "GET" and "lazyjoin-" in request["QUERY_STRING"]:

@@ -72,6 +72,8 @@ pub enum Gate {
     Commit,
     /// The same write, after it has taken effect but before it is answered.
     Answer,
+    /// One write of an Iceberg folder's version hint, before it takes effect. Later ones pass.
+    Hint,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -84,6 +86,8 @@ pub struct Counts {
     pub largest_read_bytes: u64,
     /// How many requests were answered with `SlowDown`, or by a gateway.
     pub refused: u64,
+    /// How many writes of a version hint were carried out, or had their condition fail.
+    pub hint_writes: u64,
 }
 
 impl S3 {

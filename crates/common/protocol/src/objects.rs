@@ -129,6 +129,8 @@ pub struct TableWrite {
     pub format: OutputFormat,
     pub mode: WriteMode,
     pub partition_by: Vec<PartitionField>,
+    /// A dry run leaves the table as it is, even if an earlier commit has left it untidy.
+    pub is_dry_run: bool,
 }
 
 /// One slice of a batch of segments, whose pieces are to become files.

@@ -13,7 +13,7 @@ use lazyjoin_protocol::Fault;
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    Attribute, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
 };
 use tokio::runtime::Handle;
 
@@ -154,6 +154,26 @@ impl Bucket {
             Err(Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(fault(error)),
         }
+    }
+
+    /// The object's present version, for [`Bucket::put_over`], or `None` if it does not exist.
+    pub(crate) async fn version(&self, url: &Url) -> Result<Option<UpdateVersion>> {
+        match self.store.head(&path(url)?).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            Ok(ObjectMeta { e_tag, version, .. }) => Ok(Some(UpdateVersion { e_tag, version })),
+            Err(error) => Err(fault(error)),
+        }
+    }
+
+    /// Writes an object only if it is still as it was `seen`. Not every store can.
+    pub(crate) async fn put_over(
+        &self,
+        url: &Url,
+        seen: Option<UpdateVersion>,
+        bytes: Vec<u8>,
+    ) -> Result<()> {
+        let mode = seen.map_or(PutMode::Create, PutMode::Update).into();
+        self.store.put_opts(&path(url)?, bytes.into(), mode).await.map(|_| step()).map_err(fault)
     }
 
     /// Lists every object under a folder, at any depth, except [markers](Bucket::is_marker).

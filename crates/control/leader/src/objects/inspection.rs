@@ -93,5 +93,6 @@ pub(super) fn table_write(
         format: request.write.format.clone(),
         mode,
         partition_by,
+        is_dry_run: false,
     })
 }

@@ -34,6 +34,7 @@ impl Preview {
             plan.inputs.map(|&it| tables.version(it).expect("it is planned").table.digest());
         // The made-up id names the test object with which the worker tries its right to write.
         let write = table_write(JobId(cluster.random.random()), request, &plan, digests, cluster);
+        let write = Arc::new(TableWrite { is_dry_run: true, ..Arc::unwrap_or_clone(write) });
         let (until, request) = (cluster.fleet.now() + TIME_MAX, HedgedRequest::default());
         Preview { ticket, write, until, request, outcome: None }
     }

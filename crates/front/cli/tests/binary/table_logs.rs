@@ -240,6 +240,33 @@ fn a_retry_that_finds_an_earlier_commit_in_a_folder_shows_it_to_readers_of_the_h
 }
 
 #[test]
+fn a_dry_run_of_a_repeat_leaves_the_hint_as_it_is() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--append --format iceberg --job-id j");
+    drop(held_at(&lake, Gate::Answer, &line));
+    lake.release(ServerMode::Normal);
+    lake.shell.ok(&format!("{line} --dry-run"));
+    assert_eq!(lake.s3.counts().unwrap().hint_writes, 0);
+}
+
+#[test]
+fn a_write_of_the_hint_that_arrives_late_hides_no_later_commit() {
+    let lake = with_ids(Lake::alone());
+    let line = |id| copy_ids("s3://lake/out", &format!("--append --format iceberg --job-id {id}"));
+    let hint_writes = || lake.s3.counts().unwrap().hint_writes;
+    // The first late write would make the hint, and the second would replace it.
+    for (late, later, version) in [("a", "b", 2), ("c", "d", 4)] {
+        drop(held_at(&lake, Gate::Hint, &line(late)));
+        lake.shell.ok(&line(later));
+        assert_hint(&lake, version);
+        let before = hint_writes();
+        lake.release(ServerMode::Normal);
+        wait_until(|| hint_writes() > before);
+        assert_hint(&lake, version);
+    }
+}
+
+#[test]
 fn files_that_are_vacuumed_after_the_intent_are_not_committed() {
     let lake = with_ids(lake_with_catalog());
     let join = held_at(&lake, Gate::Commit, &copy_ids(CATALOG_TABLE, "--stall-timeout 15s"));

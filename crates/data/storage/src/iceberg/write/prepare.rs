@@ -28,7 +28,7 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
-                if !is_managed {
+                if !is_managed && !write.is_dry_run {
                     update_hint(buckets, &table).await?;
                 }
                 return Ok(Found::CommittedEarlier(commit));
