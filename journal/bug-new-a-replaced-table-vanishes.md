@@ -46,3 +46,7 @@ With it, 75 such runs lost nothing. They had 2,094 replacements, 33 finished ret
 So did an outside audit of retirements, full disks and lost coordinators (seed 8802, 423 commits), and a chaos run of disk faults (seed 8803, 66 joins). The review's own fix has had no further review.
 
 The scripted test was made stricter: two keepers fail, and the record must wait for a third. No other check has changed.
+
+A second review had three workers refuse every manifest during a replacement, and meanwhile killed the leader, restarted every worker, replaced the table again, or dropped another. Each time all commands succeeded once
+manifests were accepted again. Eight replacements on real disks of 16 MB that were filled at about the same moment also all ended well, though none was seen to wait for its manifest.
+It found that `jobs` got no answer during the wait, although `tables`, `job` and `export` did. It is now answered if every earlier failure has been witnessed, and the process test demands that. The changed scripted test is stricter than it was.

@@ -47,3 +47,5 @@ The review read each use of an ended job's request: the clean-up, the overview, 
 Whether a request is abridged depends only on replicated state. It found no real command that attaches with other arguments, or is refused with the same.
 
 The changed test is sound. Its old form demanded the bug, and its limits are the same. It makes only one field long, which is how it missed the two cases above.
+
+A second review read those two changes and their tests, and found no fault. It ran nothing against them.

@@ -33,7 +33,7 @@ to exit with code 3, where it took no time. The summary of such a job has no tim
 
 An independent review broke it for Iceberg in a folder, where a commit is a metadata file and then a new version hint. If the job had been stopped between the two, the repeat exited with code 0
 and left the hint as it was. A reader that goes by the hint then saw the old rows, or no table at all. An older path had the same fault: a command with no cluster that was killed there, and run again with the same
-`--job-id`. Now every path that reports a commit brings the hint up to date first. So such a repeat may need the right to write the hint, and a dry run of one may write it too.
+`--job-id`. Now every path that reports a commit brings the hint up to date first. So such a repeat may need the right to write the hint.
 
 The tests are `a_repeat_that_finds_an_unknown_jobs_commit_in_a_folder_shows_it_to_readers_of_the_hint`, which also covers a generated name, and
 `a_retry_that_finds_an_earlier_commit_in_a_folder_shows_it_to_readers_of_the_hint`. Both failed for lack of a hint before the change, and passed ten times after it.
@@ -41,3 +41,9 @@ The tests are `a_repeat_that_finds_an_unknown_jobs_commit_in_a_folder_shows_it_t
 Nothing else broke. A search with no worker ends with code 3, and two new scripted tests cover its timeout, and a race of two repeats, a cancel and a failover. The simulator's sample of seeds passes, but no job ends as unknown in it,
 so it never searches. By reading, only a receipt or a snapshot with the job's own random id settles it, so a rival's commit or a remade table cannot, and a late write into a cleaned part of a Delta log is not read.
 A search does not check the commit's data files. If a vacuum deleted them before a late write landed, the job is reported committed, as its table's log says.
+
+A second review broke the hint in two ways. A dry run of such a repeat wrote it, and now does not, which took one more field in the request to the worker (`a_dry_run_of_a_repeat_leaves_the_hint_as_it_is`).
+And a write of the hint that arrived after its sender had died put an older number back, which hid a later, confirmed commit from readers that go by the hint (`a_write_of_the_hint_that_arrives_late_hides_no_later_commit`).
+The hint is now written on the condition that it is unchanged, which costs two more requests for each commit. Both tests failed before these changes, and passed ten times after them.
+If that write fails and the hint is unchanged, it is made again with no condition, because HDFS and shared folders have none for an existing file. There a writer that is paused before its write, and dies right after it, can still
+put an older number back until the next commit or repeat. lazyjoin and Spark look past the hint. The first review's changes to tests only moved code into functions.

@@ -31,3 +31,6 @@ Three files are opened every second, and for each copy that is stored. On those 
 An independent review added the claim, since the first fix did nothing where locks do not work. It found no ordinary use that the locks refuse. It restarted workers 24 times during joins, at once after SIGKILL or SIGTERM,
 put a backup in place of a running worker's folder, swapped the folders of two running workers, and started on the folders of 659d62f. The fix changed no existing test.
 With every lock made to succeed, the first fix let a copy be deleted. With the claim, the same restarts and swaps stopped no worker, and three workers on one store all exited before a load could commit.
+
+A second review ran four workers whose `--data` was a tmpfs, a bind mount, an overlay, and a folder with a tmpfs for its store. Only the last had a claim. Each in turn was killed and then backed up, restored, wiped, or given a copy of the
+folder with the claim. All 16 restarts worked, a load and an export followed each, and no worker reported a rival. Nothing was changed.

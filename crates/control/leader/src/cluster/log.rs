@@ -54,6 +54,8 @@ pub(crate) struct Log {
     to_witness: u64,
     /// What `to_witness` was before the oldest decision that has been pending ever since.
     before_decisions: u64,
+    /// The sequence of the command before that decision.
+    last_undecided: u64,
     /// Enough workers have witnessed the log up to this sequence.
     witnessed: u64,
     /// The round that is to begin once its manifests are stored.
@@ -124,6 +126,7 @@ impl Log {
         }
         if self.catalog.unwitnessed_decision().is_none() {
             self.before_decisions = self.to_witness;
+            self.last_undecided = self.catalog.sequence();
         }
         let verdict = self.catalog.apply(command.clone());
         let sequence = self.catalog.sequence();
@@ -197,8 +200,12 @@ impl Log {
     }
 
     /// Whether the failures from before the unconfirmed decisions may be told while a round is overdue.
-    /// The round must cover them, and have its quorum unless that is out of reach.
+    /// The round must cover them, and have its quorum unless that is out of reach. While it waits for a
+    /// manifest to begin, an earlier round must have covered them, and none of those decisions.
     pub fn may_tell_failures(&self, fleet: &Fleet) -> bool {
+        if self.next_round.is_some() && self.catalog.unwitnessed_decision().is_some() {
+            return (self.before_decisions.max(1)..=self.last_undecided).contains(&self.witnessed);
+        }
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
         self.round.as_ref().is_some_and(|Round { witnesses, .. }| {
             self.before_decisions <= witnesses.sequence

@@ -330,6 +330,7 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
             assert_eq!(version(&shell, "t"), old, "it was confirmed with no manifest");
             shell.json("status")["warnings"].to_string().contains("the manifest of table `t`")
         });
+        shell.ok("jobs");
         if loses_coordinators {
             drop(replacing);
             lose_coordinators(&cluster);
