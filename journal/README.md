@@ -189,17 +189,34 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N2: a repeated join was refused once an input had been replaced](bug-n2-a-repeat-after-an-input-changed.md)
 - [N4. A cluster that loses most of its workers at once stops](bug-n4-too-few-witnesses.md)
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
+- [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
+- [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
+- [A recovery brought back neither version of a table that was being replaced](bug-new-a-replaced-table-vanishes.md)
+- [An attach took in the files of a worker's own store](bug-new-a-store-inside-an-input.md)
+- [A recovery gave a table's name to a table of another cluster](bug-new-a-table-of-another-cluster.md)
 - [A test outlasted its own idle connections](bug-new-a-test-outlasts-its-connections.md)
 - [A test of the scrub raced the repair that it waited for](bug-new-a-test-races-a-repair.md)
+- [A test raced the second request for an inspection](bug-new-a-test-races-an-inspection.md)
+- [New: a key that its own table could not hold matched nothing](bug-new-a-widened-key-matches-nothing.md)
+- [New: an intent could be applied to another table of the same name](bug-new-an-intent-and-another-table.md)
 - [New: a folder with an offset did not equal its own text, and an escaped name stayed escaped](bug-new-folder-with-an-offset.md)
+- [New: a replacement brought back rows that another writer had deleted from an Iceberg table](bug-new-iceberg-unmarked-removal.md)
 - [New: an INT96 lost its nanoseconds in a Delta or Iceberg result](bug-new-int96-loses-nanoseconds.md)
 - [An Iceberg catalog could accept the commit of a join that had failed](bug-new-late-iceberg-commit.md)
+- [After long requests, a repeated job id was refused too soon](bug-new-long-requests-end-repeats-early.md)
+- [A table's metadata could kill every worker](bug-new-metadata-kills-every-worker.md)
 - [New: an Iceberg column was read from another column](bug-new-name-mapping-fits-two-columns.md)
 - [New: a null was committed to a Delta partition column that is NOT NULL](bug-new-null-in-a-required-partition.md)
 - [New: ordinary files were refused, though they can be joined rightly](bug-new-ordinary-files-refused.md)
 - [A test hung because its paused workers had died](bug-new-paused-nodes-die-with-the-shell.md)
+- [`retire` called a worker safe to switch off that had the last copy of a file](bug-new-retiring-what-the-catalog-does-not-name.md)
+- [Schemas and lists of files could freeze or kill every leader in turn](bug-new-schemas-freeze-the-leader.md)
+- [New: the Spark plugin wrote a column that read back as nulls](bug-new-spark-physical-names.md)
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
+- [A job that had ended as unknown was never reported committed](bug-new-unknown-is-never-committed.md)
+- [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
+- [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
 
 ## Reviews and costs
 
