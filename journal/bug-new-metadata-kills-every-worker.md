@@ -55,7 +55,13 @@ and so has any that the kernel asks to have parsed. Both tables are refused, at 
 `a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker` is now an ordinary test. The new ones are `an_action_of_a_checkpoint_is_read_within_memory_or_refused`, which fails without the fix,
 and the one in `plain_pages.rs`. No test reaches the check on what the kernel asks to have parsed. The cost is that each value of a checkpoint is decoded twice, and that statistics no longer skip the row groups of a small one.
 A large one is fetched in blocks of 256 KiB to 4 MiB. One attach of a checkpoint of 100,000 files took 2.8 s, where it took 2.6, and one with the parsed statistics of 1,200 columns peaked at 64 MiB, where it took 74.
-No second review has tried to break this reader.
+
+A second review tried to break this reader, and found no wrong row. It joined 400 rewrites of two checkpoints of `deltalake` and two of Spark, with random codecs, page versions, encodings, and sizes of dictionaries, pages and row groups.
+The rows matched those of `deltalake`, or for Spark's tables those of the earlier reader. Every value of 60 files with large pages, nulls, maps and nested lists matched Arrow's own reader.
+
+It did find **sound checkpoints that were refused**. pyarrow puts 1,024 values in a page, so the statistics of 500 columns made a page that a worker of 64 MiB refused, though it could have streamed it.
+A page may now be eight times as large, and the limit on what is held is unchanged. Three such tables are read at `--memory 16MiB`, with a peak of 63 MiB. The test is `a_checkpoint_whose_pages_are_larger_than_memory_is_streamed`,
+and both of its tables were refused before. A dictionary is still held: ones of 35 and of 200 MB, of which the second is refused, took a join with no cluster to 95 and 90 MiB. That was not measured on a worker alone.
 
 The first three tests above fail on a build from before the first fix. Those of Iceberg and of suspects get another exit code. That of Delta stops at its first case, and only because the message differs, so it did not show a crash there.
 The changes to existing tests only add a case, or make helpers public.

@@ -45,6 +45,8 @@ const ENTRY_BYTES: usize = 16;
 /// A file that is too large to fetch whole is fetched in blocks, of which so many are kept.
 const BLOCKS_MAX: usize = 24;
 const BLOCK_BYTES_MAX: usize = 4 << 20;
+/// A page is streamed if it can be, so it may be so many times larger than what may be held.
+const STREAMED_FACTOR: usize = 8;
 const PAGES: &str = "one page of each column";
 
 thread_local! {
@@ -215,7 +217,7 @@ impl Decoders {
         let leaf = Leaf { path, ..Leaf::of(descriptor.self_type()) };
         let mut pages =
             Pages::new(&self.file, &self.page_spill, &chunk_of(column), &leaf, self.share_bytes)?;
-        pages.page_bytes_max = metadata_bytes_max();
+        pages.page_bytes_max = STREAMED_FACTOR * metadata_bytes_max();
         let (levels, held_bytes, latest_bytes) = Default::default();
         let old =
             self.cursors.insert(index, Cursor { pages, leaf, levels, held_bytes, latest_bytes });

@@ -230,6 +230,30 @@ for table, count, length in [("long", 600, 1 << 20), ("many", 3_000_000, 0), ("o
     assert_within_memory(&cluster);
 }
 
+/// pyarrow puts at least 1,024 values in a page, so long statistics make pages of tens of megabytes.
+#[test]
+fn a_checkpoint_whose_pages_are_larger_than_memory_is_streamed() {
+    let code = r#"
+import json, pyarrow as pa, pyarrow.parquet as pq
+from deltalake import DeltaTable, write_deltalake
+for codec in ["snappy", "zstd"]:
+    write_deltalake(codec, pa.table({"id": [1] * 64, "part": range(64)}), partition_by=["part"])
+    DeltaTable(codec).create_checkpoint()
+    checkpoint = f"{codec}/_delta_log/{0:020}.checkpoint.parquet"
+    actions = pq.read_table(checkpoint)
+    rows = actions.to_pylist()
+    for at, add in enumerate(it["add"] for it in rows if it["add"]):
+        add["stats"] = json.dumps({"numRecords": 1, "padding": f"{at:08}" * 100_000})
+    actions = pa.Table.from_pylist(rows, actions.schema)
+    pq.write_table(actions, checkpoint, compression=codec, use_dictionary=codec == "snappy", write_statistics=False)
+"#;
+    let (cluster, shell, url) = after_python(code);
+    for codec in ["snappy", "zstd"] {
+        assert_eq!(shell.json(&format!("attach {codec} {url}/{codec}"))["files"], 64);
+        assert_within_memory(&cluster);
+    }
+}
+
 #[test]
 fn the_notes_on_the_columns_of_a_delta_table_are_read_within_memory() {
     let code = r#"
