@@ -50,4 +50,7 @@ A request over 4 KiB now also waits, once it has arrived, for 32 times its size 
 So **one client's request can still take over 1.5 GiB** for a few seconds, and is decoded on one of the coordinator's two threads for I/O. Less would need a lower limit on a list of files.
 The test is `requests_that_can_grow_when_they_are_decoded_take_turns`. The cost is that lists of files of over 16 MiB are handled one at a time.
 
+What remains is the known issue "Large requests". `a_request_is_refused_before_it_grows_past_twelve_times_its_size` is expected to fail for it: a join of 200 kB that selects 200,000 empty names decodes to 24 times that.
+The bound of 12 is what a coordinator charges for the largest request.
+
 The leader's scripted tests of this fix were not run on the old code.

@@ -47,3 +47,9 @@ And a write of the hint that arrived after its sender had died put an older numb
 The hint is now written on the condition that it is unchanged, which costs two more requests for each commit. Both tests failed before these changes, and passed ten times after them.
 If that write fails and the hint is unchanged, it is made again with no condition, because HDFS and shared folders have none for an existing file. There a writer that is paused before its write, and dies right after it, can still
 put an older number back until the next commit or repeat. lazyjoin and Spark look past the hint. The first review's changes to tests only moved code into functions.
+
+## What is still open
+
+That late write with no condition is the known issue "Version hint". `a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_condition` is expected to fail for it.
+Its S3 server refuses every conditional overwrite and holds the plain write that follows, and the hint goes from 3 back to 2. The test then demands that lazyjoin still reads every row, and that a repeat mends the hint.
+It was not run on HDFS or in a shared folder. No further fix was tried.

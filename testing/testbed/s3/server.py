@@ -65,6 +65,9 @@ class Server:
         if f"={KEY}/" not in signature:
             # Real S3 also echoes the session token, which the engine must keep out of its messages.
             return refuse(respond, "403 Forbidden", "InvalidAccessKeyId", request.get("HTTP_X_AMZ_SECURITY_TOKEN", ""))
+        if self.mode == "createonly" and request["REQUEST_METHOD"] == "PUT" and "HTTP_IF_MATCH" in request:
+            request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+            return refuse(respond, "400 Bad Request", "NotImplemented")
         step = step_of(request)
         self.wait_at(step)
         if self.mode == "down":

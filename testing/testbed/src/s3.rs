@@ -43,6 +43,9 @@ pub enum ServerMode {
     Down,
     /// It ignores `If-Match` and `If-None-Match`, as some S3 look-alikes do.
     Unconditional,
+    /// It refuses a write with `If-Match` before any gate. So, like HDFS and a shared folder, it can
+    /// create a file on a condition but cannot replace one so.
+    CreateOnly,
     /// It denies every request that does not name the folder `team`, as a narrow policy would.
     Scoped,
     /// A gateway answers each read of a Delta log's entry with status 200 and JSON of its own.

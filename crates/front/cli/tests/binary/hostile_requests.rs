@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, DeleteFiles, FileStats, JobRequest, JoinSpec, JoinType, Location, Schema, Sides,
-    TableFile,
+    Address, DeleteFiles, FileStats, JobRequest, JoinRequest, JoinSpec, JoinType, Location, Policy,
+    Schema, Sides, TableFile, Work,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::data::{DataRequest, Piece};
@@ -200,4 +200,22 @@ async fn a_readers_filter_that_is_costly_to_parse_is_refused_by_the_leader() {
         assert_refused(ask(reader, Request::Forecast(request.into())).await, "--left-where");
     }
     cluster.ensure_none_ended().unwrap();
+}
+
+/// A coordinator charges the largest request, of 64 MiB, only 768 MiB, or 12 times its size.
+#[test]
+fn a_request_is_refused_before_it_grows_past_twelve_times_its_size() {
+    let plain = JoinSpec::new(vec![Sides::from_fn(|_| "id".into())], JoinType::Inner);
+    let spec = JoinSpec { select: vec![String::new(); 200_000], ..plain };
+    let join = JoinRequest { tables: Sides::from_fn(|_| "t".into()), spec, policy: Policy::Lazy };
+    let job = JobRequest::new("j".into(), "out".into(), Duration::from_secs(60), Work::Join(join));
+    let frame = postcard::to_stdvec(&Request::Submit(job.into())).unwrap();
+
+    let Ok(request) = lazyjoin_wire::decode(&frame) else { return };
+    let Request::Submit(job) = request else { panic!("it is a submit") };
+    let Work::Join(join) = &job.work else { panic!("it is a join") };
+    let times = size_of_val(&join.spec.select[..]).div_ceil(frame.len()) - 1;
+    lazyjoin_testbed::known_issue("Large requests", "times its size", || {
+        assert!(times < 12, "it takes over {times} times its size");
+    });
 }

@@ -170,6 +170,25 @@ write_deltalake('s3://lake/out', pa.table({'id': [1]}), storage_options=options)
     lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
 }
 
+fn catalog_on_cluster() -> (Lake, Cluster) {
+    let Lake { s3, shell } = lake_with_catalog();
+    let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(3) }).unwrap();
+    (Lake { s3, shell: shell.on(&cluster) }, cluster)
+}
+
+#[test]
+fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_a_catalogs_table() {
+    let (lake, cluster) = catalog_on_cluster();
+    let line = "join s3://lake/scans s3://lake/parcels --on id --into iceberg:lake.db.out";
+    let join = held_at(&lake, Gate::Inspections, &format!("{line} --stall-timeout 10m"));
+    let stray = restart_with_a_stray_file(&lake, &cluster, || {});
+    join.exits(0);
+    // The lists under `_staging` are the last to be deleted.
+    wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
+    let stays = data_keys(&lake).contains(&stray);
+    lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
+}
+
 #[test]
 fn a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotten_commit() {
     for format in ["delta", "iceberg"] {
@@ -201,9 +220,7 @@ fn a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotte
 
 /// A join commits `into`, Python runs `change`, and the cluster goes back to before the commit.
 fn check_that_files_outlast(into: &str, change: &str) {
-    let Lake { s3, shell } = lake_with_catalog();
-    let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(3) }).unwrap();
-    let lake = Lake { s3, shell: shell.on(&cluster) };
+    let (lake, cluster) = catalog_on_cluster();
     let Lake { shell, s3 } = &lake;
     let is_cleaned = || !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging"));
     let line = format!("join s3://lake/scans s3://lake/parcels --on id --into {into}");

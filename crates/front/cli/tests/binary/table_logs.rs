@@ -197,7 +197,7 @@ fn has_metadata(lake: &Lake, version: usize) -> bool {
 #[track_caller]
 fn assert_hint(lake: &Lake, version: usize) {
     let hint = "s3.get_object(Bucket='lake', Key='out/metadata/version-hint.text')['Body'].read()";
-    python(lake, &format!("assert int({hint}) == {version}"));
+    python(lake, &format!("hint = int({hint})\nassert hint == {version}, f'the hint is {{hint}}'"));
 }
 
 #[test]
@@ -264,6 +264,28 @@ fn a_write_of_the_hint_that_arrives_late_hides_no_later_commit() {
         wait_until(|| hint_writes() > before);
         assert_hint(&lake, version);
     }
+}
+
+#[test]
+fn a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_condition() {
+    let lake = with_ids(Lake::alone());
+    let line = |id| copy_ids("s3://lake/out", &format!("--append --format iceberg --job-id {id}"));
+    let hint_writes = || lake.s3.counts().unwrap().hint_writes;
+    lake.s3.set_mode(ServerMode::CreateOnly).unwrap();
+    lake.shell.ok(&line("first"));
+    drop(held_at(&lake, Gate::Hint, &line("late")));
+    lake.shell.ok(&line("later"));
+    assert_hint(&lake, 3);
+    let before = hint_writes();
+    lake.release(ServerMode::CreateOnly);
+    wait_until(|| hint_writes() > before);
+    lazyjoin_testbed::known_issue("Version hint", "the hint is 2", || assert_hint(&lake, 3));
+
+    // The engine looks past the hint, and a repeat mends it.
+    let read = lake.shell.json("join s3://lake/out s3://lake/ids --on id --how semi --into read");
+    assert_eq!(read["rows"], 6);
+    lake.shell.ok(&line("later"));
+    assert_hint(&lake, 3);
 }
 
 #[test]
