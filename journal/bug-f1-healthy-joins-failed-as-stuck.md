@@ -164,6 +164,19 @@ All ten also fail without these fixes. Two are in the table above, two more were
 | 514006568, 814002404, 814005929, 814006824, 814006933 | A retirement is late. |
 | 814001178 | The jobs have not ended after 1,500 s. |
 
+## Disks on which each look takes a second
+
+An earlier join did not finish in 240 s when every `stat` of a stored file took about 1 s. That still happens after the last fixes. Two workers of one thread each ran these semi joins, once each, with a preloaded library that delays those calls.
+
+| Input and `--memory` | With no delay | With 1 s, and a stall timeout of 10 min | With 1 s, and one of 10 s |
+|---|---|---|---|
+| 4 files of 6.4 MB in all, 128 MiB | 0.4 s, and 418 calls | At 80% after 100 s and still after 250 s, with 702 calls | Failed as stuck after 15 s |
+| 40 files of 64 MB in all, 16 MiB | 2.1 s, and 1,202 calls | At 44% after 100 s, and at 14% after 250 s, with 1,159 calls | Failed as stuck after 67 s |
+
+Much of the time is the work itself. Each worker made about one such call a second in the smaller join, so even its 418 calls would take over 200 s.
+But that is not all. The smaller join wrote no more segments than with no delay, yet looked at them more often. In the larger, one worker was twice set aside because its tasks did not advance, and the join's progress fell.
+Neither was run to its end, so **it is not known whether they finish**, and what repeats the looks was not traced. The crawl is listed under known issue A8, and the failures under F1. These runs have no test of their own, since each takes minutes.
+
 ## The attempt to break the last fixes
 
 An independent review read the six fixes, and looked for a manifest that is never stored, a doomed join that never fails, and work that is redone for ever. It found none.
