@@ -8,12 +8,13 @@ from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from data import LAKE_TABLES, Joined, Oracle
-from history import READS, SUBMITS, UNKNOWN, Event, History
+from history import READS, SUBMITS, UNKNOWN, Event, History, is_outdated
 from order import ABSENT, misfits
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
 SHOWN_AT_MOST = 4
+INSTANT = 1e-5  # Less than any two times in a record differ by.
 
 
 class Violation(NamedTuple):
@@ -70,7 +71,7 @@ def submissions(history, job, judged):
             yield Violation("P23", "A job id was given other arguments, and reported them as committed.", [version.request, request])
         elif same and request.code == 0 and request.reply.get("rows") != version.rows:
             yield Violation("P22", "Two submissions of one job reported different results.", [job.commit.request, request])
-        elif same and request.code in (1, 2) and request.begin > job.known.end and not (superseded and request.end > job.commit.end):
+        elif same and request.code in (1, 2) and request.begin > job.known.end and not (superseded and (request.end > job.commit.end or request is job.commit.request)):
             yield Violation("P22" if request.code == 2 else "P24", "A job committed, but a repeat of it reported a failure.", [job.known.request, request, job.commit.request])
 
 
@@ -149,13 +150,17 @@ def one_order(history, judged):
                 saw(request, lambda *_: True, history.failed_since(request))
             elif request.error_kind == "no_such_table" and table in (request.table, request.left, request.right) and table in request.reply["error"]:
                 saw(request, None, history.failed_since(request))
+            elif request.table == table and is_outdated(request):
+                # The job has committed by the end of this refusal, so just after it some later change must have taken effect too.
+                own = [change for change in history.changes(table) if change.job is history.jobs[request.job] and change.request.words == request.words]
+                steps.append(Event(request=request, begin=request.end + INSTANT, end=request.end + 2 * INSTANT, fits=lambda state, own=own: state is ABSENT or state[0] not in own, implies=[]))
         for version in [version for other in list(filter(None, history.on_table)) for version in history.changes(other)]:
             if version.certain and table in (version.request.left, version.request.right) and UNKNOWN not in version.contents:
                 used = {content.left if table == version.request.left else content.right for content in version.contents}
                 saw(version.request, lambda _, content, used=used: content in used, end=version.submitted)
         judged["steps put in one order"] += len(steps)
         for states, step in {frozenset(states): step for step, states in reversed(list(misfits(steps)))}.items():
-            promise = "P20" if step.results and step.request.command in SUBMITS else "P19"
+            promise = "P20" if step.results and step.request.command in SUBMITS else "P22" if is_outdated(step.request) else "P19"
             possible = sorted({"absent" if state is ABSENT else f"{state[0].request.job} with {state[0].rows} rows" for state in states})
             earlier = sorted((other for other in steps if other.end < step.begin), key=lambda other: other.end)
             evidence = [other.request for other in earlier if other.results][-1:] + [other.request for other in earlier[-1:]]

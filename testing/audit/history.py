@@ -6,7 +6,7 @@ from functools import cache
 from math import inf
 from types import SimpleNamespace
 
-from data import Files, Joined
+from data import LAKE_TABLES, Files, Joined
 
 SUBMITS, READS = ("load", "attach", "join"), ("export", "cat")
 RECOVERY_SECONDS = 5  # A node counts as troubled for this long after its fault has ended.
@@ -20,6 +20,11 @@ class Event(SimpleNamespace):
 
     def __getattr__(self, name):
         return None
+
+
+def is_outdated(request):
+    """Whether a repeat was refused because its job had committed, and the table on the cluster is no longer that job's."""
+    return request.command in SUBMITS and request.code == 2 and request.error_kind == "job_outdated" and request.table not in LAKE_TABLES
 
 
 class History:
@@ -63,9 +68,9 @@ class History:
 
     @staticmethod
     def state_shown(request):
-        """A submission that fails shows nothing, since it may have been refused before there was a job."""
+        """A submission that fails shows nothing, since it may have been refused before there was a job, unless it says that the job committed earlier."""
         if request.command in SUBMITS:
-            return "committed" if request.code == 0 else None
+            return "committed" if request.code == 0 or is_outdated(request) else None
         if request.command in ("job", "cancel"):
             state = request.reply.get("state")
             return "absent" if request.error_kind == "no_such_job" else state if request.code == 0 or state == "committed" else None

@@ -88,6 +88,10 @@ class Story:
         tables += [{"name": "scans0.1", "rows": 1, "renamed_from": "scans0", "job": renamed}] * bool(renamed)
         return self.wait(1).fault("c0", "c1", "c2", kind="old coordinators", seconds=2, lost=True).ask("recover", {"tables": tables}).wait(8)
 
+    def lose_track(self, **options):
+        """Job `k` was last seen running, and no client knows how it ended."""
+        return self.fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN, **options).job("k", "running").wait(10)
+
     def wait(self, seconds):
         self.time += seconds
         return self
@@ -105,7 +109,7 @@ STUCK = {"code": 1, "error": "stuck", "seconds": 21}
 EXISTS = {"code": 2, "error": "table_exists", "replace": False}
 UNKNOWN = {"code": 3, "error": "outcome_unknown", "seconds": 21}
 DELTA, FORGOTTEN = {"table": "delta0"}, {"code": 2, "error": "no_such_job"}
-CONFLICT = {"code": 1, "error": "forestalled"}
+CONFLICT, OUTDATED = {"code": 1, "error": "forestalled"}, {"code": 2, "error": "job_outdated"}
 STORIES = {
     "nothing else happens": lambda s: s.tables().add("end", garbage=[], changed_inputs=[]),
     "P1 a join has one row too many": lambda s: s.join("k", RESULT, rows=ORACLE.digest(RESULT)["rows"] + 1),
@@ -147,6 +151,14 @@ STORIES = {
     "P22 a repeat gives another result": lambda s: s.join("j", RESULT, rows=5),
     "P22 a repeat is refused": lambda s: s.join("j", RESULT, code=2, error="job_name_taken"),
     "a repeat is refused once its table is gone": lambda s: s.drop().join("j", RESULT, code=2, error="table_gone"),
+    "a refusal is the first word of a commit whose table is gone": lambda s: s.lose_track().drop().join("k", RESULT, **OUTDATED).job("k", "committed"),
+    "P22 such a refusal comes though the table was never changed": lambda s: s.lose_track().join("k", RESULT, **OUTDATED).job("k", "committed"),
+    "P22 such a refusal comes though the drop was before the commit": lambda s: s.lose_track().drop().tables(joined0=None).tables().join("k", RESULT, **OUTDATED).job("k", "committed"),
+    "P19 such a refusal comes before the commit": lambda s: s.lose_track().drop().join("k", RESULT, **OUTDATED).job("k", "committed").tables(),
+    "P21 such a refusal comes for a job that runs on": lambda s: s.lose_track().drop().join("k", RESULT, **OUTDATED).job("k", "running").job("k", "committed"),
+    "P21 such a refusal comes for a job that fails": lambda s: s.lose_track().drop().join("k", RESULT, **OUTDATED).job("k", "failed"),
+    "P22 such a refusal comes for a Delta table": lambda s: s.lose_track(**DELTA).join("d", RESULT, **DELTA).join("k", RESULT, **DELTA, **OUTDATED).job("k", "committed"),
+    "P22 the repeat of a running job is refused for another reason": lambda s: s.lose_track().drop().join("k", RESULT, code=2, error="job_name_taken").job("k", "committed"),
     "P23 other arguments are called committed": lambda s: s.load("l", NEW_SCANS, rows=ORACLE.digest(SCANS)["rows"]).tables(),
     "other arguments are refused": lambda s: s.load("l", NEW_SCANS, code=2, error="job_name_taken"),
     "P24 a job that exited with 1 commits": lambda s: s.fault("c0", "c1").join("k", RESULT, **STUCK).job("k", "committed"),
