@@ -73,7 +73,7 @@ An independent review found two faults with real processes, and two more by read
 
 **The note in `/dev/shm` lost a confirmed commit, with only one worker on an old disk.** Of three workers, the third was away, and a standby with its own `/dev/shm` and an empty disk took the address of the first. It confirmed a load with the second.
 Then the coordinators returned on their backups, beside the first machine and the third worker. `tables` exited with 0 and lacked the table, where 659d62f waits for the second worker. Nothing that those nodes can see differs from a harmless restart, so the note was taken out.
-`every_process_restarts_and_one_worker_stays_away` now demands the wait. A process that runs on while another machine serves at its address is still believed, as it was before, and the guarantees now say so. That case was not run.
+`every_process_restarts_and_one_worker_stays_away` now demands the wait. A process that runs on while another machine serves at its address is still believed, as it was before, and the guarantees now say so. That case was run later, and is [bug N6](bug-n6-a-standby-and-a-sleeper.md).
 
 **A cancelled job committed.** With one worker left behind an unconfirmed commit, `cancel` exited with 0 and said that nothing was published, but no worker had been asked to witness that. The coordinators returned on backups from just before, with every worker
 on its intact disk, and the job committed. 659d62f exits with 3 there, and so does this code now. The test `behind_an_unconfirmed_commit_no_later_failure_is_told` used to demand the failure.
@@ -89,7 +89,7 @@ The excuses for a retiring machine and for fewer than two workers match the guar
 
 **The runs.** With these checks 37,000 seeds passed, and a leader that replied before `Witnessed` was logged failed 5 of 100. Before these four fixes, the audit played `few_witnesses`, `old_machines`, `blackout` and `one_machine`
 with seeds 280201 and 280202, for 56 rounds and 17,173 requests, and found no violation and no leftover file. After them, seed 280203 played three rounds. It broke P89 and P91 in `one_rack_left`, which is what stays open of N4.
-It also reported P22 for a repeat that was refused because its table had been dropped and made again. P108 demands that refusal, and the check objected only because no client had yet been told of the commit. The check was left as it is.
+It also reported P22 for a repeat that was refused because its table had been dropped and made again. P108 demands that refusal, and the check objected only because no client had yet been told of the commit. The check was [mended later](../docs/audit.md).
 
 A second review read these repairs and their changed tests, and ran no case of its own against them. The tests of the note went with the note, the test of a restart now demands the safe wait, and the oracle only became stricter.
 It found that `jobs` waited needlessly [behind a replacement that has no manifest yet](bug-new-a-replaced-table-vanishes.md#the-attempt-to-break-it).
