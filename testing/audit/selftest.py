@@ -92,6 +92,9 @@ class Story:
         """Job `k` was last seen running, and no client knows how it ended."""
         return self.fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN, **options).job("k", "running").wait(10)
 
+    def join_of_nothing(self):
+        return self.ask("drop", {"state": "dropped"}, table="scans0").fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN)
+
     def wait(self, seconds):
         self.time += seconds
         return self
@@ -224,6 +227,9 @@ STORIES = {
     "P90 a summary has a weaker rule": lambda s: s.join("k", RESULT, told={"redundancy": "two_machines"}),
     "P96 the scrub misses a rewritten copy": lambda s: s.fault("w0", kind="rewritten files").settled().read(RESULT, copies=[["w1"]]),
     "a recovery forgets a job whose table was replaced": lambda s: s.load("m", NEW_SCANS).recover(scans0=NEW_SCANS).job("l", None, **FORGOTTEN),
+    "a recovery forgets a join that had no input": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN),
+    "P1 a join that had no input commits": lambda s: s.join_of_nothing().job("k", "committed"),
+    "P1 a join that had no input is forgotten, and other rows are read": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN).read(NEW_RESULT),
     "P32 a recovery forgets the job of a table": lambda s: s.recover().job("j", None, recovered=True, **FORGOTTEN),
     "P32 a commit after a recovery is forgotten": lambda s: s.recover().load("m", NEW_SCANS).job("m", None, **FORGOTTEN),
     "P19 a recovery loses a table": lambda s: s.recover(joined0=None),
