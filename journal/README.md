@@ -189,6 +189,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N2: a repeated join was refused once an input had been replaced](bug-n2-a-repeat-after-an-input-changed.md)
 - [N4. A cluster that loses most of its workers at once stops](bug-n4-too-few-witnesses.md)
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
+- [N6. A worker that slept while a standby had its address vouches for an old log](bug-n6-a-standby-and-a-sleeper.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
 - [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
@@ -198,6 +199,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A test outlasted its own idle connections](bug-new-a-test-outlasts-its-connections.md)
 - [A test of the scrub raced the repair that it waited for](bug-new-a-test-races-a-repair.md)
 - [A test raced the second request for an inspection](bug-new-a-test-races-an-inspection.md)
+- [A test relied on a repeated attach that proved nothing](bug-new-a-test-relied-on-an-unproven-repeat.md)
 - [New: a key that its own table could not hold matched nothing](bug-new-a-widened-key-matches-nothing.md)
 - [New: an intent could be applied to another table of the same name](bug-new-an-intent-and-another-table.md)
 - [New: a folder with an offset did not equal its own text, and an escaped name stayed escaped](bug-new-folder-with-an-offset.md)

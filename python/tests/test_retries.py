@@ -12,6 +12,7 @@ import pytest
 from harness import Cluster, children, frozen, wait_until
 
 from lazyjoin import Client, FailedError, JobOptions, OutcomeUnknownError, Progress
+from lazyjoin._command import binary
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 
@@ -79,9 +80,17 @@ def test_the_nightly_script_survives_being_killed(cluster: Cluster) -> None:
     client.attach(f"scans_{night}", f"scans/{night}", job_id=f"attach-{night}.1")
 
     script = [sys.executable, str(EXAMPLES / "nightly.py"), night]
-    with frozen(cluster.workers[0]):
-        first = subprocess.Popen(script, env=cluster.environment(), process_group=0)
+    # A frozen worker keeps the join from ending. The attach before it needs every worker.
+    command = cluster.folder / "freeze-at-join"
+    freeze = f'case " $* " in *" join "*) kill -STOP {cluster.workers[0]};; esac'
+    command.write_text(f'#!/bin/sh\n{freeze}\nexec "{binary()}" "$@"\n')
+    command.chmod(0o755)
+    environment = {**cluster.environment(), "LAZYJOIN_BINARY": str(command)}
+    with ExitStack() as faults:
+        faults.callback(os.kill, cluster.workers[0], signal.SIGCONT)
+        first = subprocess.Popen(script, env=environment, process_group=0)
         wait_until(lambda: client.status()["jobs"])
+        assert client.job(f"enrich-{night}.1").state == "running"
         os.killpg(first.pid, signal.SIGKILL)
         first.wait()
     second = subprocess.check_output(script, env=cluster.environment(), text=True)
