@@ -20,4 +20,11 @@ A nightly script that is run again needs the workers that its attach needed. Wit
 
 ## The attempt to break it
 
-Not yet made.
+An independent review found that the test was wrong, and not the system. The old test could reach its join only if a repeated attach exited with 0 without hearing from a worker that it needed, which promise P108 forbids.
+Run against the fixed program, it was still waiting for its join when the review stopped it after 85 seconds.
+
+The new test is as strict about the kill. The worker is still frozen before the join is submitted and until the script is dead, and the second run must still report the first job and every row.
+It no longer repeats an attach beside a frozen worker. The test named above does so beside a killed one.
+
+The review found no new race: the stop signal is sent before the `join` command starts, and the repeated attach starts no job that could end the wait early.
+Like the old test, it would fail if the machine paused it for the join's whole stall timeout. It passed ten runs of ten, four at a time, on a heavily loaded machine.
