@@ -22,7 +22,7 @@ Or a new process at a known address could count as a witness only after a change
 
 ## The test
 
-The case `a_worker_that_slept_while_a_standby_had_its_address_does_not_vouch_for_an_old_log` is expected to fail. It showed the bug in four runs of four on 88e4eb9, and in one of one on 659d62f.
+The case `a_worker_that_slept_while_a_standby_had_its_address_does_not_vouch_for_an_old_log` is expected to fail. It showed the bug in ten runs of ten on 88e4eb9, and in one of one on 659d62f.
 
 ## The attempt to break it
 
