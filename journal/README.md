@@ -190,6 +190,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N4. A cluster that loses most of its workers at once stops](bug-n4-too-few-witnesses.md)
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
 - [N6. A worker that slept while a standby had its address vouches for an old log](bug-n6-a-standby-and-a-sleeper.md)
+- [N7. Two drops of one table both succeed](bug-n7-two-drops-succeed.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
 - [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
