@@ -117,8 +117,8 @@ class History:
             possible = self.contents(first, submitted)
             fitting = [content for content in possible if rows is None or content is UNKNOWN or self.oracle.digest(content)["rows"] == rows]
             versions.append(Event(request=first, job=job, begin=first.begin, end=end, submitted=submitted, rows=rows, possible=possible, contents=fitting, heard=any(request.code == 0 for request in requests)))
-        if not job.commit and rows is None and not any(version.possible for version in versions):
-            return []  # It lacked an input, and nothing says that it committed.
+        if all(sighting.state == "absent" for sighting in job.sightings) and rows is None and not any(version.possible for version in versions):
+            return []  # It lacked an input, and the cluster never knew of it.
         fitting = [version for version in versions if version.contents]
         if versions and not fitting:
             versions[0].wrong, versions[0].contents = True, [UNKNOWN]

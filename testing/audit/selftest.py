@@ -228,6 +228,7 @@ STORIES = {
     "P96 the scrub misses a rewritten copy": lambda s: s.fault("w0", kind="rewritten files").settled().read(RESULT, copies=[["w1"]]),
     "a recovery forgets a job whose table was replaced": lambda s: s.load("m", NEW_SCANS).recover(scans0=NEW_SCANS).job("l", None, **FORGOTTEN),
     "a recovery forgets a join that had no input": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN),
+    "P1 a join that had no input runs, and is forgotten": lambda s: s.join_of_nothing().job("k", "running").recover(scans0=None).job("k", None, **FORGOTTEN),
     "P1 a join that had no input commits": lambda s: s.join_of_nothing().job("k", "committed"),
     "P1 a join that had no input is forgotten, and other rows are read": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN).read(NEW_RESULT),
     "P32 a recovery forgets the job of a table": lambda s: s.recover().job("j", None, recovered=True, **FORGOTTEN),
