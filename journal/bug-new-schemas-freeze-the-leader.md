@@ -47,10 +47,9 @@ An independent review tried the requests that grow when they are decoded. A coor
 and 24 readers with 1.2 MB each added 108 MiB. All were refused, and it went on leading.
 
 A request over 4 KiB now also waits, once it has arrived, for 32 times its size from a second budget (`coordinator/src/admission.rs`). The same attacks then reached 1,645 MiB, and added 62.
-So **one client's request can still take over 1.5 GiB** for a few seconds, and is decoded on one of the coordinator's two threads for I/O. Less would need a lower limit on a list of files.
+So one client's request could still take over 1.5 GiB for a few seconds, and was decoded on one of the coordinator's two threads for I/O.
 The test is `requests_that_can_grow_when_they_are_decoded_take_turns`. The cost is that lists of files of over 16 MiB are handled one at a time.
 
-What remains is the known issue "Large requests". `a_request_is_refused_before_it_grows_past_twelve_times_its_size` is expected to fail for it: a join of 200 kB that selects 200,000 empty names decodes to 24 times that.
-The bound of 12 is what a coordinator charges for the largest request.
+That was the known issue "Large requests", which [has since been fixed](bug-new-large-requests-and-replies.md).
 
 The leader's scripted tests of this fix were not run on the old code.

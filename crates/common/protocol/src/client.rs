@@ -3,6 +3,7 @@
 //!
 //! Every request is idempotent, so a client simply sends it again if the reply was lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
@@ -263,7 +264,8 @@ pub struct TableStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobStatus {
     pub id: JobId,
-    pub request: JobRequest,
+    /// It is shared with the catalog, since it can be large and thousands can wait for one job.
+    pub request: Arc<JobRequest>,
     /// How the job's stored files must be spread.
     pub redundancy: Redundancy,
     pub state: JobState,

@@ -52,6 +52,8 @@ pub enum WireError {
     Truncated,
     #[error("a frame of {bytes} bytes is over the limit of {bytes_max}")]
     FrameTooLarge { bytes: usize, bytes_max: usize },
+    #[error("a message would take over {memory_bytes_max} bytes of memory once it is decoded")]
+    MessageTooLarge { memory_bytes_max: usize },
     #[error("malformed message: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("the connection broke: {0}")]

@@ -14,6 +14,7 @@
 
 mod cap;
 mod connection;
+mod decoding;
 mod dial;
 mod error;
 mod keyring;
@@ -32,6 +33,7 @@ mod token;
 
 pub use cap::Cap;
 pub use connection::Connection;
+pub use decoding::decode_within;
 pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};
 pub use keys::{derive_keys, issue_key, keygen, keys_in};
@@ -41,7 +43,7 @@ pub use meter::Meter;
 pub use options::{descriptor_limit, raise_descriptor_limit};
 pub use pool::{Slot, SlotPool};
 pub use preamble::{PROTOCOL_VERSION, Purpose};
-pub use receiver::{Receiver, decode};
+pub use receiver::Receiver;
 pub use security::Security;
 pub use sender::Sender;
 pub use socket::Unacknowledged;

@@ -24,14 +24,6 @@ pub struct Receiver {
     frame: Vec<u8>,
 }
 
-/// The message in a frame.
-pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
-    match postcard::take_from_bytes(frame)? {
-        (message, []) => Ok(message),
-        _ => Err(postcard::Error::DeserializeBadEncoding.into()),
-    }
-}
-
 impl Receiver {
     pub(crate) fn new(stream: ReadHalf<Box<dyn Transport>>) -> Self {
         Self {
@@ -48,9 +40,13 @@ impl Receiver {
         self.frame_bytes_max = bytes_max;
     }
 
-    /// The next message. Cancelling the call loses nothing.
+    /// The next message from a node. That of a client or a reader is for
+    /// [`decode_within`](crate::decode_within). Cancelling the call loses nothing.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
-        decode(&self.recv_bytes().await?)
+        match postcard::take_from_bytes(&self.recv_bytes().await?)? {
+            (message, []) => Ok(message),
+            _ => Err(postcard::Error::DeserializeBadEncoding.into()),
+        }
     }
 
     /// The length of the next frame, none of which is read yet. Cancelling the call loses nothing.

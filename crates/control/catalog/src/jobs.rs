@@ -42,7 +42,7 @@ pub struct Jobs {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Job {
     pub id: JobId,
-    pub request: JobRequest,
+    pub request: Arc<JobRequest>,
     pub redundancy: Redundancy,
     /// Present while a join is running.
     pub join: Option<Join>,
@@ -77,6 +77,7 @@ impl Job {
         redundancy: Redundancy,
         input_digests: Option<Sides<Checksum>>,
     ) -> Job {
+        let request = request.into();
         Job { id, request, redundancy, join: None, input_digests, handovers: 0, past: Past::Known }
     }
 
@@ -305,7 +306,7 @@ impl Jobs {
             let short = abridged(&job.request);
             let saved = request_bytes(&job.request).saturating_sub(request_bytes(&short));
             if saved > 0 {
-                (job.request, self.ended_bytes) = (short, self.ended_bytes - saved);
+                (job.request, self.ended_bytes) = (short.into(), self.ended_bytes - saved);
             }
         }
     }

@@ -2,35 +2,44 @@
 //! other.
 //!
 //! One thread makes every decision, and a request about a table of a million files keeps it busy
-//! for a moment. So readers' requests reach it a few at a time, however many connections they open.
+//! for a moment. So each role's reads reach it a few at a time, however many connections it opens.
+//! The threads for I/O also carry the workers' sessions, so large messages are coded on others.
 
 use std::sync::Arc;
 
 use lazyjoin_leader::check_schemas;
 use lazyjoin_protocol::client::{Refusal, Reply, Request};
 use lazyjoin_protocol::sizes::encoded_bytes;
-use lazyjoin_wire::Role;
+use lazyjoin_wire::{Role, WireError, decode_within};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_blocking;
 
 /// Any further connection is closed, and its client tries again. These limits leave most of a
 /// coordinator's connections to workers.
 const READERS_MAX: usize = 1024;
 const WRITERS_MAX: usize = 2048;
 /// The memory for the large messages of one role: for its requests until they are answered, and
-/// apart from that for readers' replies until they are sent. Each has room for the largest.
+/// apart from that for its replies until they are sent. Each has room for the largest.
 const REQUEST_BYTES_MAX: usize = 256 << 20;
 const READERS_REQUEST_BYTES_MAX: usize = 32 << 20;
-const READERS_REPLY_BYTES_MAX: usize = 512 << 20;
+const REPLY_BYTES_MAX: usize = 512 << 20;
 /// A message up to this size is bounded by the number of connections, and waits for no memory.
 const SMALL_MESSAGE_BYTES: usize = 32 << 10;
-/// A list of empty or tiny strings takes about so many times its encoded size once it is decoded.
-const DECODED_EXPANSION: usize = 32;
-/// A role's budget for its decoded requests is so many times that for the encoded ones.
-const DECODED_BUDGET_FACTOR: usize = 4;
+/// A decoded request may take so many times its size, and a little more, up to a limit. The densest
+/// that is real, a list of files that all have the same delete files, takes up to 14 times.
+const DECODED_EXPANSION: usize = 16;
+const DECODED_BYTES_MIN: usize = 1 << 20;
+const DECODED_BYTES_MAX: usize = 512 << 20;
+/// A role's budget for its decoded requests is so many times that for the encoded ones. The largest
+/// then need not wait for every small one.
+const DECODED_BUDGET_FACTOR: usize = 3;
 /// A request up to this size waits for no memory to be decoded.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
-/// How many requests of readers reach the leader at once.
-const REQUESTS_AT_ONCE: usize = 4;
+/// How many reads of one role are being answered at once.
+const READERS_READS_AT_ONCE: usize = 4;
+const READS_AT_ONCE: usize = 8;
+/// How many large replies to one role are being encoded at once.
+const ENCODINGS_AT_ONCE: usize = 2;
 /// This applies to every role. Each dry run has workers read up to 96 files.
 /// The others wait here, where they cost the leader nothing.
 const DRY_RUNS_AT_ONCE: usize = 4;
@@ -41,8 +50,6 @@ pub(crate) struct Admission {
     clients: RoleBudget,
     /// For operators' commands, which come with a node's key.
     nodes: RoleBudget,
-    readers_reply_bytes: Semaphore,
-    requests: Semaphore,
     dry_runs: Semaphore,
     schema_checks: Arc<Semaphore>,
 }
@@ -51,24 +58,25 @@ struct RoleBudget {
     connections: Semaphore,
     request_bytes: Semaphore,
     decoded_bytes: Semaphore,
-    /// The largest requests are charged only this, so that they need not wait for every small one.
-    decoded_charge_max: usize,
+    reply_bytes: Semaphore,
+    reads: Semaphore,
+    encodings: Semaphore,
 }
 
 impl Admission {
     pub fn new() -> Admission {
-        let budget = |connections, request_bytes: usize| RoleBudget {
+        let budget = |connections, request_bytes: usize, reads| RoleBudget {
             connections: Semaphore::new(connections),
             request_bytes: Semaphore::new(request_bytes),
             decoded_bytes: Semaphore::new(DECODED_BUDGET_FACTOR * request_bytes),
-            decoded_charge_max: (DECODED_BUDGET_FACTOR - 1) * request_bytes,
+            reply_bytes: Semaphore::new(REPLY_BYTES_MAX),
+            reads: Semaphore::new(reads),
+            encodings: Semaphore::new(ENCODINGS_AT_ONCE),
         };
         Admission {
-            readers: budget(READERS_MAX, READERS_REQUEST_BYTES_MAX),
-            clients: budget(WRITERS_MAX, REQUEST_BYTES_MAX),
-            nodes: budget(WRITERS_MAX, REQUEST_BYTES_MAX),
-            readers_reply_bytes: Semaphore::new(READERS_REPLY_BYTES_MAX),
-            requests: Semaphore::new(REQUESTS_AT_ONCE),
+            readers: budget(READERS_MAX, READERS_REQUEST_BYTES_MAX, READERS_READS_AT_ONCE),
+            clients: budget(WRITERS_MAX, REQUEST_BYTES_MAX, READS_AT_ONCE),
+            nodes: budget(WRITERS_MAX, REQUEST_BYTES_MAX, READS_AT_ONCE),
             dry_runs: Semaphore::new(DRY_RUNS_AT_ONCE),
             schema_checks: Semaphore::new(SCHEMA_CHECKS_AT_ONCE).into(),
         }
@@ -89,20 +97,26 @@ impl Admission {
     /// so that a slow sender holds none.
     pub async fn decoded_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
         let budget = Some(self.budget(role)).filter(|_| bytes > SMALL_REQUEST_BYTES)?;
-        let bytes = (DECODED_EXPANSION * bytes).min(budget.decoded_charge_max);
-        budget.decoded_bytes.acquire_many(charge(bytes)?).await.ok()
+        budget.decoded_bytes.acquire_many(charge(decoded_bytes_max(bytes))?).await.ok()
     }
 
-    /// Returns the memory to hold while a reply is sent. It fails if too many readers have asked
-    /// for large replies and are not taking them.
-    pub fn reply_memory(
+    /// Returns the reply's frame, and the memory to hold while it is sent. It returns `None` if too
+    /// many of this role have asked for large replies and are not taking them.
+    pub async fn encode(
         &self,
         role: Role,
-        reply: &Reply,
-    ) -> Result<Option<SemaphorePermit<'_>>, Refusal> {
-        let bytes = (role == Role::Reader).then(|| encoded_bytes(reply)).and_then(charge);
-        let memory = bytes.map(|bytes| self.readers_reply_bytes.try_acquire_many(bytes));
-        memory.transpose().map_err(|_| Refusal::NotReady("it is busy with other readers".into()))
+        reply: Reply,
+    ) -> Option<(Vec<u8>, Option<SemaphorePermit<'_>>)> {
+        if let Ok(frame) = postcard::to_slice(&reply, &mut vec![0; SMALL_MESSAGE_BYTES]) {
+            return Some((frame.to_vec(), None));
+        }
+        let budget = self.budget(role);
+        let _turn = budget.encodings.acquire().await;
+        let (bytes, reply) = spawn_blocking(|| (encoded_bytes(&reply), reply)).await.ok()?;
+        let memory = budget.reply_bytes.try_acquire_many(charge(bytes)?).ok();
+        let frame = memory.is_some().then(|| Vec::with_capacity(bytes));
+        let frame = spawn_blocking(move || postcard::to_io(&reply, frame?).ok());
+        Some((frame.await.ok()??, memory))
     }
 
     /// Returns the request if any schemas in it are sound. They are decoded on another thread.
@@ -111,7 +125,7 @@ impl Admission {
             return Ok(request);
         }
         let turn = self.schema_checks.clone().acquire_owned().await;
-        let checked = tokio::task::spawn_blocking(move || {
+        let checked = spawn_blocking(move || {
             let _turn = turn;
             check_schemas(&request).map(|()| request)
         });
@@ -127,18 +141,32 @@ impl Admission {
         }
     }
 
-    /// Waits for a permit to hold until the leader has replied, if the request needs one. Permits
+    /// Waits for a permit to hold until the reply is encoded, if the request needs one. Permits
     /// are given in the order of asking.
     pub async fn turn(&self, role: Role, request: &Request) -> Option<SemaphorePermit<'_>> {
         let turns = match request {
             Request::Forecast(_) => &self.dry_runs,
-            _ if role != Role::Reader => return None,
             // A poll costs next to nothing, and would hold its permit while it waits for its job.
             Request::Job { .. } => return None,
-            _ => &self.requests,
+            _ if request.is_read_only() => &self.budget(role).reads,
+            _ => return None,
         };
         turns.acquire().await.ok()
     }
+}
+
+/// Decodes a request within what [`Admission::decoded_memory`] has charged for it.
+pub(crate) async fn decode(frame: impl AsRef<[u8]> + Send + 'static) -> Result<Request, WireError> {
+    let bytes = frame.as_ref().len();
+    let decode = move || decode_within(frame.as_ref(), decoded_bytes_max(bytes));
+    match bytes {
+        ..=SMALL_MESSAGE_BYTES => decode(),
+        _ => spawn_blocking(decode).await.unwrap_or(Err(WireError::Closed)),
+    }
+}
+
+fn decoded_bytes_max(bytes: usize) -> usize {
+    (DECODED_BYTES_MIN + DECODED_EXPANSION * bytes).min(DECODED_BYTES_MAX)
 }
 
 /// What a message of this size takes from a budget, if anything.
@@ -163,11 +191,20 @@ mod tests {
         let held = Vec::from_iter((0..33).map(|_| read(Role::Reader, 1 << 20)));
         assert!(held[31].is_ready() && held[32].is_pending());
         assert!(read(Role::Reader, 100).is_ready() && read(Role::Client, 64 << 20).is_ready());
+    }
 
-        let reply = Err(Refusal::NotReady("x".repeat(60 << 20)));
-        let held = Vec::from_iter((0..9).map(|_| admission.reply_memory(Role::Reader, &reply)));
-        assert!(held[7].is_ok() && held[8].is_err());
-        assert!(admission.reply_memory(Role::Client, &reply).is_ok());
+    #[tokio::test]
+    async fn no_role_can_make_a_coordinator_hold_more_replies_than_its_budget() {
+        let admission = Admission::new();
+        let reply = |bytes| Err(Refusal::NotReady("x".repeat(bytes)));
+        let mut held = Vec::new();
+        for role in [Role::Reader, Role::Client, Role::Node] {
+            for _ in 0..8 {
+                held.push(admission.encode(role, reply(60 << 20)).await.unwrap().1);
+            }
+            assert!(admission.encode(role, reply(60 << 20)).await.is_none());
+            assert!(admission.encode(role, reply(100)).await.is_some());
+        }
     }
 
     #[test]
@@ -181,8 +218,8 @@ mod tests {
         assert!(largest[0].is_ready() && largest[1].is_pending());
         assert!(decode(Role::Client, 1 << 20).is_ready());
 
-        let held = Vec::from_iter((0..129).map(|_| decode(Role::Reader, 32 << 10)));
-        assert!(held[127].is_ready() && held[128].is_pending());
+        let held = Vec::from_iter((0..65).map(|_| decode(Role::Reader, 32 << 10)));
+        assert!(held[63].is_ready() && held[64].is_pending());
         assert!(decode(Role::Reader, 100).is_ready());
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::timeout;
 
 use crate::term::Call;
-use crate::{FRAME_BYTES_MAX, Node};
+use crate::{FRAME_BYTES_MAX, Node, admission};
 
 const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A little more than the largest dry run that the leader accepts.
@@ -25,51 +25,67 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
     let bytes_max = if role == Role::Reader { READER_BYTES_MAX } else { FRAME_BYTES_MAX / 4 };
     connection.set_frame_limit(bytes_max);
     while let Ok(received) = timeout(IDLE_MAX, receive(node, &mut connection)).await {
-        let (request, request_memory) = received?;
+        let (frame, request_memory) = received?;
+        let request = admission::decode(frame).await;
+        let (is_read_only, mut turn) = (request.as_ref().is_ok_and(Request::is_read_only), None);
         let reply = match request {
-            request if role == Role::Reader && !request.is_for_readers() => Err(Refusal::Forbidden),
-            request if role != Role::Node && request.is_for_operators() => Err(Refusal::Forbidden),
-            Request::Init => init(node).await,
-            Request::ReplaceCoordinator { old, new } => replace(node, &old, &new).await,
-            Request::Recover(step) => recover(node, step, caller.clone()).await,
-            request => {
+            Err(error @ WireError::MessageTooLarge { .. }) => {
+                Err(Failure::BadRequest(error.to_string()).into())
+            }
+            Err(error) => return Err(error),
+            Ok(it) if role == Role::Reader && !it.is_for_readers() => Err(Refusal::Forbidden),
+            Ok(it) if role != Role::Node && it.is_for_operators() => Err(Refusal::Forbidden),
+            Ok(Request::Init) => init(node).await,
+            Ok(Request::ReplaceCoordinator { old, new }) => replace(node, &old, &new).await,
+            Ok(Request::Recover(step)) => recover(node, step, caller.clone()).await,
+            Ok(request) => {
+                // A client sends nothing while it waits, so whatever comes means that it has gone.
+                turn = tokio::select! {
+                    biased;
+                    turn = node.admission.turn(role, &request) => turn,
+                    _ = connection.next_frame_bytes() => break,
+                };
+                // The leader gives up only a dry run. Any other request keeps its connection and its
+                // turn until it is answered, or hanging up would be a way around every limit.
                 let is_dry_run = matches!(request, Request::Forecast(_));
                 let reply = async {
                     let request = node.admission.check_schemas(request).await?;
-                    let _turn = node.admission.turn(role, &request).await;
                     ask_leader(node, request, caller.clone()).await
                 };
                 tokio::select! {
                     reply = reply => reply,
-                    // A client sends nothing while it waits, so whatever comes means that it has
-                    // gone.
-                    _ = connection.next_frame_bytes(), if is_dry_run || role == Role::Reader => break,
+                    _ = connection.next_frame_bytes(), if is_dry_run => break,
                 }
             }
         };
         drop(request_memory);
-        let reply_memory = node.admission.reply_memory(role, &reply);
-        match &reply_memory {
-            Ok(_) => connection.queue(&reply)?,
-            Err(busy) => connection.queue(&Reply::Err(busy.clone()))?,
-        }
-        drop(reply);
-        let Ok(sent) = timeout(IDLE_MAX, connection.flush()).await else { break };
+        let encoded = node.admission.encode(role, reply).await;
+        drop(turn);
+        let sending = async {
+            let Some((frame, _memory)) = encoded else {
+                let busy = if is_read_only { Refusal::NotReady } else { Refusal::Unconfirmed };
+                let busy = busy("it is busy with large replies to others".into());
+                return connection.send(&Reply::Err(busy)).await;
+            };
+            connection.send_bytes(&frame).await
+        };
+        let Ok(sent) = timeout(IDLE_MAX, sending).await else { break };
         sent?;
     }
     Ok(())
 }
 
-/// Reads a request once the budget of its sender's role has room for it.
+/// Reads a request's frame once the budget of its sender's role has room for it, and then waits for
+/// the room to decode it.
 async fn receive<'a>(
     node: &'a Node,
     connection: &mut Connection,
-) -> Result<(Request, [Option<SemaphorePermit<'a>>; 2]), WireError> {
+) -> Result<(impl AsRef<[u8]> + Send + use<>, [Option<SemaphorePermit<'a>>; 2]), WireError> {
     let bytes = connection.next_frame_bytes().await?;
     let memory = node.admission.request_memory(connection.role(), bytes).await;
     let frame = connection.recv_bytes().await?;
     let decoded_memory = node.admission.decoded_memory(connection.role(), bytes).await;
-    Ok((lazyjoin_wire::decode(&frame)?, [memory, decoded_memory]))
+    Ok((frame, [memory, decoded_memory]))
 }
 
 async fn init(node: &Node) -> Reply {

@@ -20,7 +20,10 @@ use lazyjoin_protocol::data::{
 };
 use lazyjoin_protocol::session::Access;
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, Content, StoredBlock};
-use lazyjoin_wire::{Connection, Listener, Meter, Purpose, Role, WireError, descriptor_limit};
+use lazyjoin_wire::{
+    Connection, Listener, Meter, Purpose, Role, WireError, decode_within, descriptor_limit,
+};
+use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -43,6 +46,8 @@ const DESCRIPTORS_PER_OUTSIDER: u64 = 16;
 /// The largest message of a client is a piece of an upload. A reader's upload is read too, so that
 /// it hears why that is refused.
 const OUTSIDER_FRAME_BYTES_MAX: usize = PIECE_BYTES_MAX + (1 << 10);
+/// A decoded request is held until it is answered. It needs room for a path and the ranges of a chunk.
+const OUTSIDER_REQUEST_BYTES_MAX: usize = 24 << 10;
 /// A peer that moves no byte for so long in the middle of a request is hung up on.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// While it computes checksums, the worker sends an empty piece after this many reads.
@@ -108,7 +113,9 @@ type Served = Result<(), Stop>;
 impl DataConnection {
     async fn run(mut self) -> Result<(), WireError> {
         // The peer closes an idle connection sooner than this, so it seldom finds one closed.
-        while let Ok(request) = timeout(2 * IDLE_MAX, self.connection.recv()).await {
+        while let Ok(request) =
+            timeout(2 * IDLE_MAX, next(&mut self.connection, OUTSIDER_REQUEST_BYTES_MAX)).await
+        {
             // Boxed, so that an idle connection does not carry a request's state.
             Box::pin(self.answer(request?)).await?;
         }
@@ -382,7 +389,8 @@ impl DataConnection {
     /// could destroy the refusal before the client sees it.
     async fn receive(&mut self, mut upload: Option<IncomingFile>) -> Result<(), WireError> {
         loop {
-            match (while_bytes_move(&self.meter, self.connection.recv()).await?, upload.take()) {
+            let piece = next(&mut self.connection, OUTSIDER_FRAME_BYTES_MAX);
+            match (while_bytes_move(&self.meter, piece).await?, upload.take()) {
                 (Piece::Bytes(bytes), Some(mut file)) => match file.append(&bytes).await {
                     Ok(()) => upload = Some(file),
                     Err(fault) => self.end(Err(fault)).await?,
@@ -421,6 +429,17 @@ impl DataConnection {
 
     async fn flush(&mut self) -> Result<(), WireError> {
         while_bytes_move(&self.meter, self.connection.flush()).await
+    }
+}
+
+/// The next message. It may take only so much memory, unless it is from a node.
+async fn next<T: DeserializeOwned>(
+    from: &mut Connection,
+    bytes_max: usize,
+) -> Result<T, WireError> {
+    match from.role() {
+        Role::Node => from.recv().await,
+        _ => decode_within(&from.recv_bytes().await?, bytes_max),
     }
 }
 

@@ -268,7 +268,7 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         table: version.table.clone(),
         workers,
         redundancy: version.redundancy,
-        request: made_by.map(|job| job.request.clone()),
+        request: made_by.map(|job| (*job.request).clone()),
         input_digests: made_by.and_then(|job| job.input_digests),
     }
 }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, DeleteFiles, FileStats, JobRequest, JoinRequest, JoinSpec, JoinType, Location, Policy,
-    Schema, Sides, TableFile, Work,
+    Address, AttachOptions, DeleteFiles, Deletes, FileStats, JobRequest, JoinRequest, JoinSpec,
+    JoinType, Location, Policy, Schema, Sides, Span, TableFile, Work,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
-use lazyjoin_protocol::data::{DataRequest, Piece};
+use lazyjoin_protocol::data::{CHUNK_RANGES_MAX, DataRequest, Piece};
 use lazyjoin_protocol::objects::Listed;
-use lazyjoin_protocol::snapshot::Snapshot;
+use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
 use lazyjoin_testbed::Cluster;
 use lazyjoin_testbed::forge::Thrift;
 use lazyjoin_wire::{Connection, Purpose, Role, Security, WireError};
@@ -35,7 +35,7 @@ async fn ask(connection: &mut Connection, request: Request) -> Result<Reply, Wir
 /// The request of a job that the real command has submitted.
 async fn request_of(connection: &mut Connection, name: &str) -> JobRequest {
     match ask(connection, Request::Job { name: name.into(), wait: Duration::ZERO }).await {
-        Ok(Ok(Response::Job(job))) => job.request,
+        Ok(Ok(Response::Job(job))) => (*job.request).clone(),
         other => panic!("{other:?}"),
     }
 }
@@ -108,8 +108,10 @@ async fn a_reader_cannot_ask_for_anything_of_unbounded_size() {
     let (plain, long) = (JoinSpec::new(vec![key.clone()], JoinType::Inner), "n".repeat(500_000));
     for (spec, why) in [
         (JoinSpec { suffixes: Sides::from_fn(|_| long.clone()), ..plain.clone() }, "in a suffix"),
-        (JoinSpec { select: vec![String::new(); 1_000_000], ..plain.clone() }, "selected columns"),
-        (JoinSpec { on: vec![key; 100_000], ..plain }, "keys are too many"),
+        (JoinSpec { select: vec![String::new(); 50_001], ..plain.clone() }, "selected columns"),
+        (JoinSpec { select: vec![String::new(); 1_000_000], ..plain.clone() }, "is decoded"),
+        (JoinSpec { on: vec![key.clone(); 257], ..plain.clone() }, "keys are too many"),
+        (JoinSpec { on: vec![key; 100_000], ..plain }, "is decoded"),
     ] {
         let mut request = JobRequest { name: "new".into(), into: "new".into(), ..real.clone() };
         let lazyjoin_model::Work::Join(join) = &mut request.work else { panic!("it is a join") };
@@ -202,20 +204,81 @@ async fn a_readers_filter_that_is_costly_to_parse_is_refused_by_the_leader() {
     cluster.ensure_none_ended().unwrap();
 }
 
-/// A coordinator charges the largest request, of 64 MiB, only 768 MiB, or 12 times its size.
-#[test]
-fn a_request_is_refused_before_it_grows_past_twelve_times_its_size() {
+fn peak_of_leader(cluster: &Cluster) -> u64 {
+    cluster.usage(cluster.leader().unwrap()).peak_memory_bytes
+}
+
+#[tokio::test]
+async fn a_request_is_refused_before_it_grows_past_twelve_times_its_size() {
+    let (cluster, _shell) = cluster(2);
+    let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let plain = JoinSpec::new(vec![Sides::from_fn(|_| "id".into())], JoinType::Inner);
-    let spec = JoinSpec { select: vec![String::new(); 200_000], ..plain };
+    let spec = JoinSpec { select: vec![String::new(); 8 << 20], ..plain };
     let join = JoinRequest { tables: Sides::from_fn(|_| "t".into()), spec, policy: Policy::Lazy };
     let job = JobRequest::new("j".into(), "out".into(), Duration::from_secs(60), Work::Join(join));
-    let frame = postcard::to_stdvec(&Request::Submit(job.into())).unwrap();
+    let peaks =
+        || Vec::from_iter(cluster.coordinators().map(|it| cluster.usage(it).peak_memory_bytes));
+    let before = peaks();
+    let reply = ask(client, Request::Submit(job.into())).await;
+    for (before, after) in before.into_iter().zip(peaks()) {
+        assert!(after < before + 12 * (8 << 20), "it grew from {before} to {after}");
+    }
+    assert_refused(reply, "once it is decoded");
+}
 
-    let Ok(request) = lazyjoin_wire::decode(&frame) else { return };
-    let Request::Submit(job) = request else { panic!("it is a submit") };
-    let Work::Join(join) = &job.work else { panic!("it is a join") };
-    let times = size_of_val(&join.spec.select[..]).div_ceil(frame.len()) - 1;
-    lazyjoin_testbed::known_issue("Large requests", "times its size", || {
-        assert!(times < 12, "it takes over {times} times its size");
-    });
+/// This is the densest request that is real: short URLs, and delete files that apply to every file.
+#[tokio::test]
+async fn a_long_list_whose_files_share_many_delete_files_is_decoded() {
+    let (cluster, _shell) = cluster(2);
+    let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
+    let shared = |start| Deletes::Shared { list: 0, files: Span { start, end: start + 1 } };
+    let (deletes, partition_values) = ((0..127).map(shared).collect(), Default::default());
+    let file = SnapshotFile { path: "s3://b/1".into(), rows: None, partition_values, deletes };
+    let (schema, delete_files, objects, unseen, version, origin) = Default::default();
+    let snapshot = Some(Snapshot { schema, files: vec![file; 5000], delete_files });
+    let listed = Listed { objects, snapshot, unseen, version, origin }.into();
+    let reply = ask(client, Request::Listed { name: "j".into(), listed }).await;
+    assert!(!format!("{reply:?}").contains("once it is decoded"), "{reply:?}");
+    assert_refused(reply, "");
+}
+
+#[tokio::test]
+async fn those_who_wait_for_a_job_share_its_request() {
+    let (cluster, shell) = cluster(2);
+    let leader = leader_of(&cluster);
+    let accepted_inputs = vec![Address("ab".into()); 60_000];
+    let options =
+        AttachOptions { accepted_inputs, is_listed_by_client: true, ..Default::default() };
+    let work = Work::Attach { folder: "list".into(), options };
+    let job = JobRequest::new("j".into(), "t".into(), Duration::from_secs(3600), work);
+    let client = &mut connect(&cluster, &leader, Role::Client).await;
+    ask(client, Request::Submit(job.into())).await.unwrap().unwrap();
+    let (before, mut readers) = (peak_of_leader(&cluster), Vec::new());
+    let security = Security::load(cluster.keys_dir(), Role::Reader).unwrap();
+    for _ in 0..100 {
+        readers.push(security.connect(&leader, Purpose::Client).await.unwrap());
+    }
+    for reader in &mut readers {
+        reader.send(&Request::Job { name: "j".into(), wait: Duration::MAX }).await.unwrap();
+    }
+    shell.ok("cancel j");
+    for reader in &mut readers {
+        reader.recv_bytes().await.unwrap();
+    }
+    let after = peak_of_leader(&cluster);
+    assert!(after < before + (150 << 20), "it grew from {before} to {after}");
+}
+
+#[tokio::test]
+async fn a_worker_hangs_up_on_a_short_request_that_would_take_much_memory() {
+    let (cluster, _shell) = cluster(2);
+    let worker = Address(cluster.address(cluster.workers().next().unwrap()).to_string());
+    let security = Security::load(cluster.keys_dir(), Role::Reader).unwrap();
+    for (count, is_answered) in [(CHUNK_RANGES_MAX, true), (30_000, false)] {
+        let (location, stats) = (Location::Input("n".repeat(4096)), FileStats::default());
+        let request = DataRequest::Chunk { location, stats, index: 0, ranges: vec![0..0; count] };
+        let mut connection = security.connect(&worker, Purpose::Data).await.unwrap();
+        connection.send(&request).await.unwrap();
+        assert_eq!(connection.recv::<Piece>().await.is_ok(), is_answered);
+    }
 }

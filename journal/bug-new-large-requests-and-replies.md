@@ -1,0 +1,43 @@
+# Requests and replies could fill a node's memory
+
+This was the known issue "Large requests", and its siblings. They belong to the class of [C4](bug-c4-connections-exhaust-a-node.md).
+
+## How it showed
+
+A join of 8 MiB that selects empty names took a coordinator up by 24 times that before it was refused. An independent review then attacked the budgets for unfinished requests, and found four ways around them:
+
+- **Each reply about a job had a copy of its request.** A hundred readers who waited for one job of 180 kB took the leader up by hundreds of megabytes, and 3,000 may wait.
+- **Only readers' replies had a budget.** With a client's key, 2,048 connections could each ask for a large table and never take the answer.
+- **A reader who hung up got its turn and its connection back,** though the leader went on with the request and kept its reply.
+- **A worker held a request of 65 KiB as 512 KiB,** on each of 256 connections.
+
+The second and third were found by reading, and were not run on the old code.
+
+## The cause
+
+The budgets counted bytes on the wire, and those only on the way in.
+
+## The fix
+
+- **Every message of a reader or a client is decoded within a limit** (`wire/decoding.rs`). It stands between postcard and any type, and charges each list, string and box, so a new message needs no care.
+  A list is charged whole at its first item. A coordinator allows a request exactly what it has charged to its role's budget, and refuses a larger one with exit code 2. A worker hangs up.
+- **The catalog and its replies share a job's request.**
+- **Every role has a budget for replies, and turns for reads.** A turn lasts until the reply is encoded, and hanging up does not end it.
+- Messages of over 32 KiB are decoded and encoded on other threads than those that carry the workers' sessions.
+
+## The tests
+
+In `hostile_requests.rs`, `a_request_is_refused_before_it_grows_past_twelve_times_its_size`, `those_who_wait_for_a_job_share_its_request` and `a_worker_hangs_up_on_a_short_request_that_would_take_much_memory`
+fail on the old binary. `a_long_list_whose_files_share_many_delete_files_is_decoded` shows that the densest real request still passes. The parts have `every_kind_of_allocation_is_charged_about_its_size` and
+`no_role_can_make_a_coordinator_hold_more_replies_than_its_budget`. No test shows the turn that outlasts a hang-up.
+
+`a_reader_cannot_ask_for_anything_of_unbounded_size` keeps its two largest requests, which are now refused while they are decoded. The limits on keys and columns that they used to reach are each tried one past the limit.
+
+## What it cost
+
+A client's list with more than about nine million pairs of a data file and a delete file is refused. At most eight reads of clients are answered at once. A coordinator's memory for the messages of one role is now
+bounded by about 1.5 GiB, and one request by 512 MiB, apart from the slack of growing lists. No format or message changed.
+
+## The attempt to break it
+
+Not yet made.
