@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Compaction, GIB, MIB, Part};
+use lazyjoin_model::{Compaction, GIB, MIB, Part, StoreKind};
 use lazyjoin_rows::SMALL_FILE_BYTES;
 
 /// Spark's `maxPartitionBytes`, so that one of its tasks reads one file.
@@ -27,6 +27,8 @@ const TASK_BYTES_MIN: u64 = 4 * MIB;
 /// that the join took, whichever is more.
 const MERGE_TIME: Duration = Duration::from_secs(10);
 const MERGE_TIME_PART: f64 = 0.1;
+/// The time that fewer bytes take shows the latency of the store, and says nothing of the links.
+const MEASURABLE_BYTES_MIN: u64 = MIB;
 
 /// A worker holds the indexes of a whole batch in memory.
 const BATCH_SEGMENTS_MAX: f64 = 1024.0;
@@ -37,9 +39,19 @@ const LISTED_SEGMENTS: f64 = 64.0;
 /// What is known of the cluster when its join has ended.
 pub struct Conditions {
     pub workers: u64,
+    pub store: StoreKind,
     /// What a worker's link carries, if the links were what the join waited for.
     pub link_bytes_per_second: Option<u64>,
     pub join_time: Duration,
+}
+
+impl Conditions {
+    /// The rate of the links over which a result of `total_bytes` is merged, if they are known to
+    /// set the pace. A lone worker that writes to a folder has measured only its disk's syncs.
+    fn limiting_rate(&self, total_bytes: u64) -> Option<u64> {
+        let has_links = self.workers > 1 || self.store != StoreKind::SharedFolder;
+        self.link_bytes_per_second.filter(|_| has_links && total_bytes >= MEASURABLE_BYTES_MIN)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -76,7 +88,7 @@ pub fn choose(
     let seconds = |file_bytes: u64| {
         let bytes: u64 = small_files(file_bytes).sum();
         let busiest_bytes = (bytes / conditions.workers.max(1)).max(bytes.min(file_bytes));
-        conditions.link_bytes_per_second.map_or(0, |rate| 2 * busiest_bytes / rate.max(1))
+        conditions.limiting_rate(total_bytes).map_or(0, |rate| 2 * busiest_bytes / rate.max(1))
     };
     let seconds_max = MERGE_TIME.max(conditions.join_time.mul_f64(MERGE_TIME_PART)).as_secs();
     let largest = (total_bytes / FILES_WANTED_MAX).clamp(FILE_BYTES, FILE_BYTES_MAX);
@@ -148,13 +160,13 @@ mod tests {
         workers: u64,
         link_bytes_per_second: Option<u64>,
     ) -> (Compaction, Vec<Slice>, Option<String>) {
-        plan_for(None, segments, workers, link_bytes_per_second)
+        plan_for(None, segments, (workers, StoreKind::S3), link_bytes_per_second)
     }
 
     fn plan_for(
         asked_bytes: Option<u64>,
         (count, bytes, pieces): (u64, u64, u32),
-        workers: u64,
+        (workers, store): (u64, StoreKind),
         link_bytes_per_second: Option<u64>,
     ) -> (Compaction, Vec<Slice>, Option<String>) {
         let segment = |serial| Segment {
@@ -168,7 +180,8 @@ mod tests {
             matched_rows: Sides::default(),
         };
         let segments = Vec::from_iter((0..count).map(segment));
-        let conditions = Conditions { workers, link_bytes_per_second, join_time: Duration::ZERO };
+        let conditions =
+            Conditions { workers, store, link_bytes_per_second, join_time: Duration::ZERO };
         let (compaction, warning) = choose(&segments, asked_bytes, &conditions, 0);
         let slices = slices(&segments, &compaction);
         let firsts = slices.iter().filter(|slice| slice.part.index == 0);
@@ -192,8 +205,12 @@ mod tests {
     #[test]
     fn no_target_size_costs_the_leader_more_than_its_segments() {
         for asked_bytes in [0, 1, 128, u64::MAX] {
-            let (_, slices, _) =
-                plan_for(Some(asked_bytes), (30_000, 2_000_000_000, 365), 400, GIGABIT);
+            let (_, slices, _) = plan_for(
+                Some(asked_bytes),
+                (30_000, 2_000_000_000, 365),
+                (400, StoreKind::S3),
+                GIGABIT,
+            );
             assert!(batches(&slices) <= 30_000);
         }
     }
@@ -204,6 +221,19 @@ mod tests {
         let (compaction, _, warning) = plan((1280, 1_700_000, 1), 20, Some(2_500_000));
         assert_eq!(compaction.small_bytes, 0);
         assert!(warning.unwrap().starts_with("1280 small files"));
+    }
+
+    #[test]
+    fn a_rate_that_is_not_that_of_a_link_leaves_no_file_unmerged() {
+        let is_merged = |bytes, cluster| {
+            let (compaction, _, warning) = plan_for(None, (38, bytes, 1), cluster, Some(1000));
+            assert_eq!(compaction.small_bytes == 0, warning.is_some());
+            compaction.file_bytes == FILE_BYTES && warning.is_none()
+        };
+        assert!(is_merged(127_000, (1, StoreKind::SharedFolder)));
+        assert!(is_merged(2000, (3, StoreKind::S3)));
+        assert!(!is_merged(127_000, (1, StoreKind::S3)));
+        assert!(!is_merged(127_000, (3, StoreKind::SharedFolder)));
     }
 
     #[test]

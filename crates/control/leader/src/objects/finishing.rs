@@ -49,6 +49,7 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Cluster) {
         matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
     let conditions = Conditions {
         workers: fleet.live().count() as u64,
+        store: writing(job, cluster).output.folder.store(),
         link_bytes_per_second: fleet.typical_rate().filter(|_| waited_for_links),
         join_time: Duration::from_millis(summary.phases.commit_millis),
     };
