@@ -279,13 +279,26 @@ fn a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_
     let before = hint_writes();
     lake.release(ServerMode::CreateOnly);
     wait_until(|| hint_writes() > before);
-    lazyjoin_testbed::known_issue("Version hint", "the hint is 2", || assert_hint(&lake, 3));
+    assert_hint(&lake, 3);
+
+    // Another program makes the later commit, and knows nothing of the late writer.
+    drop(held_at(&lake, Gate::Hint, &line("last")));
+    python(
+        &lake,
+        "latest = s3.get_object(Bucket='lake', Key='out/metadata/v4.metadata.json')['Body'].read()\n\
+         s3.put_object(Bucket='lake', Key='out/metadata/v5.metadata.json', Body=latest)\n\
+         s3.put_object(Bucket='lake', Key='out/metadata/version-hint.text', Body=b'5')",
+    );
+    let before = hint_writes();
+    lake.release(ServerMode::CreateOnly);
+    wait_until(|| hint_writes() > before);
+    lazyjoin_testbed::known_issue("Version hint", "the hint is 4", || assert_hint(&lake, 5));
 
     // The engine looks past the hint, and a repeat mends it.
     let read = lake.shell.json("join s3://lake/out s3://lake/ids --on id --how semi --into read");
-    assert_eq!(read["rows"], 6);
+    assert_eq!(read["rows"], 8);
     lake.shell.ok(&line("later"));
-    assert_hint(&lake, 3);
+    assert_hint(&lake, 5);
 }
 
 #[test]
