@@ -350,7 +350,31 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
 #[cfg(target_os = "linux")]
 fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
     let (cluster, shell) = refusing_manifests();
-    shell.ok("load new scans");
+    let old = version(&shell, "t");
+    let loading = shell.spawn("load new scans --stall-timeout 10m");
+    wait_until(|| {
+        assert_eq!(shell.tables(), ["t"], "it was confirmed with no manifest");
+        shell.json("status")["warnings"].to_string().contains("the manifest of table `new`")
+    });
+    // The drop that would make room is not held up.
+    shell.ok("drop t");
+    wait_until(|| !cluster.workers().any(|it| job_folder(&cluster, it, &old).exists()));
+    assert_eq!(shell.tables(), [""; 0]);
+
+    fs::remove_file(shell.path("refuse")).unwrap();
+    loading.exits(0);
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), ["new"]);
+    assert!(exports(&shell, &["new"]) == [contents(&shell.path("scans"))]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
+    let (cluster, shell) = refusing_manifests();
+    samples::write_tables(&cluster.input_dir(0));
+    shell.ok("attach new scans");
     lose_coordinators(&cluster);
     shell.ok("recover");
     let tables = shell.tables();
