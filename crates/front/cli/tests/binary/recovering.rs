@@ -206,6 +206,8 @@ fn a_backup_that_starts_before_the_workers_does_not_delete_a_job_that_committed_
     wait_until(|| !shell.json("status")["jobs"].as_array().unwrap().is_empty());
     load.signal(libc::SIGSTOP);
     cluster.resume(Node::Worker(0));
+    // A worker that was paused for long has left the witnesses, and the backup is to have both.
+    cluster.wait_until_up().unwrap();
     let backup = Backup::take(&cluster);
     load.signal(libc::SIGCONT);
     load.exits(0);

@@ -419,7 +419,11 @@ fn a_replacement_keeps_the_commits_that_came_after_it_read_the_table_under_any_n
     let join = held_at(&lake, Gate::Read, &replace("s3a://lake/out"));
     python(&lake, "append(2)");
     lake.release(ServerMode::Normal);
-    assert!(join.exits(1).stderr.contains("changed rows that this job would remove"));
+    // A new leader lists the table again, and then the join has read the appended row.
+    let outcome = join.wait();
+    let is_refused = outcome.stderr.contains("changed rows that this job would remove");
+    assert_eq!(outcome.code, Some(is_refused.into()), "{outcome:#?}");
+    python(&lake, "holds(1, 2)");
 
     lake.shell.ok("attach earlier s3://lake/out");
     python(&lake, "append(3)");
@@ -437,7 +441,11 @@ fn a_table_that_a_join_names_in_two_ways_is_read_at_one_version() {
     let join = held_at(&lake, Gate::Read, line);
     python(&lake, "append(2)");
     lake.release(ServerMode::Normal);
-    assert_eq!(join.exits(0).json().unwrap()["rows"], 1);
+    // A new leader lists the table again, so it may be either version. Every row finds itself.
+    let summary = join.exits(0).json().unwrap();
+    let all = serde_json::json!({"matched": summary["rows"], "unmatched": 0});
+    assert_eq!(summary["matches"], serde_json::json!({"left": all, "right": all}));
+    assert!(summary["rows"] == 1 || summary["rows"] == 2, "{summary}");
 
     let lake = with_ids(lake_with_catalog());
     lake.shell.ok(&copy_ids(CATALOG_TABLE, ""));
