@@ -39,6 +39,8 @@ const LONG_ANSWER_TIME: Duration = Duration::from_secs(60);
 /// How long the attempts that are on their way may take once the search has timed out.
 const LAST_ANSWER_TIME: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A search looks at the clock at least this often, unless its process is paused.
+const WAKE_INTERVAL: Duration = Duration::from_millis(500);
 /// After one coordinator rejects the key, how long the others have to accept it or to answer.
 const KEY_REJECTION_GRACE: Duration = Duration::from_secs(1);
 /// Bounds the addresses that redirects can add to a search.
@@ -144,6 +146,8 @@ impl Client {
         others.extend(self.coordinators.iter().cloned());
 
         loop {
+            search.wake(&call.last_move);
+            let wake_at = search.deadline(call.in_doubt()).min(search.woke_at + WAKE_INTERVAL);
             let (address, outcome) = tokio::select! {
                 biased;
                 Some(ended) = attempts.next() => ended,
@@ -153,10 +157,10 @@ impl Client {
                     }
                     continue;
                 }
-                () = sleep_until(search.deadline(call.in_doubt())) => {
-                    search.moved_at = call.last_move.or_later(search.moved_at);
+                () = sleep_until(wake_at) => {
+                    search.wake(&call.last_move);
                     // An attempt that was sent during the sleep may have extended the deadline.
-                    if Instant::now() < search.deadline(call.in_doubt()) {
+                    if search.woke_at < search.deadline(call.in_doubt()) {
                         continue;
                     }
                     // An attempt that happens to be on its way is heard out, so that chance does not
@@ -317,6 +321,8 @@ struct Search {
     started: Instant,
     /// When a long request or answer last got further, or else `started`.
     moved_at: Instant,
+    /// When the search last looked at the clock.
+    woke_at: Instant,
     /// Every coordinator being asked, with its latest reason for not answering.
     reasons: BTreeMap<Address, String>,
     /// The coordinators that seem to be in a quorum. One that has only just started may not be.
@@ -337,6 +343,7 @@ impl Search {
             timeouts,
             started: Instant::now(),
             moved_at: Instant::now(),
+            woke_at: Instant::now(),
             reasons: BTreeMap::new(),
             members: BTreeSet::new(),
             keys_accepted: false,
@@ -344,6 +351,17 @@ impl Search {
             misconfiguration: None,
             key_rejection: None,
         }
+    }
+
+    /// Nobody is asked while this process is paused, so that time counts towards no deadline.
+    fn wake(&mut self, last_move: &LastMove) {
+        self.moved_at = last_move.or_later(self.moved_at);
+        let now = Instant::now();
+        let pause = (now - self.woke_at).saturating_sub(2 * WAKE_INTERVAL);
+        let refusals = self.misconfiguration.iter_mut().chain(&mut self.key_rejection);
+        let starts = refusals.map(|(since, _)| since).chain(&mut self.unconfirmed_since);
+        starts.chain([&mut self.moved_at]).for_each(|start| *start = now.min(*start + pause));
+        self.woke_at = now;
     }
 
     /// Adds a coordinator to the search. Returns false if it is already there, or the search is
@@ -411,6 +429,28 @@ impl Search {
                 reasons: self.reasons.into_values().collect(),
                 in_doubt,
             },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The paused clock runs on to the next timer by itself, and `advance` imitates SIGSTOP.
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_client_does_not_count_towards_its_search() {
+        let (client, total) = (Client::new(Vec::new(), Security::insecure()), SEARCH_TIME);
+        for pause in [Duration::ZERO, 2 * total] {
+            let began = Instant::now();
+            let stop = async {
+                sleep(total / 2).await;
+                tokio::time::advance(pause).await;
+            };
+            let (answer, ()) = tokio::join!(client.ask(Request::Init, Timeouts::of(total)), stop);
+            assert!(matches!(answer, Err(Error::NoLeader { .. })));
+            let searched = began.elapsed() - pause;
+            assert!(searched.abs_diff(total) <= 2 * WAKE_INTERVAL, "{searched:?}");
         }
     }
 }
