@@ -77,8 +77,12 @@ def frozen(*pids: int) -> Iterator[None]:
 
 def children() -> set[int]:
     """The processes that this one has started and not reaped."""
-    lists = Path("/proc/self/task").glob("*/children")
-    return {int(pid) for path in lists for pid in path.read_text().split()}
+    found: set[int] = set()
+    for thread in Path("/proc/self/task").iterdir():
+        # A thread of DuckDB or pyarrow may end at any moment.
+        with suppress(FileNotFoundError, ProcessLookupError):
+            found.update(map(int, (thread / "children").read_text().split()))
+    return found
 
 
 def write(path: Path, table: pa.Table) -> None:

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -123,7 +124,9 @@ def test_a_worker_and_the_quorum_freeze_in_mid_stream(cluster: Cluster, big: pa.
 
 def test_damaged_copies_are_skipped_and_repaired(cluster: Cluster, big: pa.Table) -> None:
     def is_whole(path: Path) -> bool:
-        return path.exists() and b"not what was written" not in path.read_bytes()
+        with suppress(FileNotFoundError):
+            return b"not what was written" not in path.read_bytes()
+        return False
 
     copies = cluster.copies(0)
     assert len(copies) == FILES

@@ -7,6 +7,7 @@ import signal
 import subprocess
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -50,10 +51,20 @@ def nodes(folder: Path, role: str = "") -> list[psutil.Process]:
 
 def executors(spark) -> dict[str, psutil.Process]:
     driver = psutil.Process(spark._jvm.ProcessHandle.current().pid())
-    lines = ((it, it.cmdline()) for it in driver.children() if it.status() != psutil.STATUS_ZOMBIE)
-    return {
-        line[line.index("--executor-id") + 1]: it for it, line in lines if "--executor-id" in line
-    }
+    found = {}
+    for child in driver.children():
+        # A zombie raises this too.
+        with suppress(psutil.NoSuchProcess):
+            if "--executor-id" in (line := child.cmdline()):
+                found[line[line.index("--executor-id") + 1]] = child
+    return found
+
+
+def local_paths(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `glob`, this does not raise if a folder is deleted while it looks."""
+    listings = os.walk(folder / "local")
+    paths = (Path(parent, name) for parent, folders, files in listings for name in folders + files)
+    return [path for path in paths if path.match(pattern)]
 
 
 def shown(spark, metric: str) -> int:
@@ -101,7 +112,7 @@ def test_a_killed_or_decommissioned_executor_costs_no_row_and_leaves_nothing_beh
         assert "running" not in states(folder)
         assert nodes(folder)
     wait_for(lambda: not nodes(folder), "the nodes to end")
-    wait_for(lambda: not list(folder.glob("local/**/lazyjoin*")), "their files to go")
+    wait_for(lambda: not local_paths(folder, "lazyjoin*"), "their files to go")
 
 
 def states(folder: Path) -> list[str]:
@@ -109,7 +120,7 @@ def states(folder: Path) -> list[str]:
     address = next(
         it for it in nodes(folder, "hosted worker")[0].cmdline() if "--coordinators=" in it
     )
-    keys = next(folder.glob("local/**/keys"))
+    keys = local_paths(folder, "keys")[0]
     jobs = subprocess.check_output([BINARY, "jobs", "--json", address, f"--keys={keys}"])
     return [job["state"] for job in json.loads(jobs)["jobs"]]
 

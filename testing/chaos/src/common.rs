@@ -41,6 +41,13 @@ fn build_engine() -> Result<PathBuf> {
         // Naming a test resolves features as `cargo test --workspace` does, so nothing is built twice.
         cargo.args(["--test", "short"]);
     }
+    // Cargo sets these for a program that it runs, and some build scripts run again if they change.
+    // That would replace the programs of the other tests while those are using them.
+    let is_ours =
+        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_ours)) {
+        cargo.env_remove(name);
+    }
     let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status().context("start cargo")?;
     ensure!(status.success(), "cannot build lazyjoin");
     Ok(std::env::current_exe()?.with_file_name("lazyjoin"))

@@ -13,7 +13,7 @@ use crate::process::run_tool;
 use crate::{Error, Result, Workdir, python};
 
 const SCRIPT: &str = include_str!("../checker/check.py");
-const REQUIREMENTS: &str = include_str!("../checker/requirements.txt");
+pub(crate) const REQUIREMENTS: &str = include_str!("../checker/requirements.txt");
 
 /// Each call runs the script in a new Python process, so one checker can be used from several threads.
 pub struct Checker {

@@ -36,6 +36,6 @@ pub use naive::NaiveJoin;
 pub use process::{Process, RoleUsage, Usage};
 pub use seaweedfs::SeaweedFs;
 pub use spark::{Spark, SparkSettings, SparkSpec};
-pub use trials::{install_spark, run_trial};
+pub use trials::{install_shared_packages, install_spark, run_trial};
 pub use wait::{HANG_TIME, wait_until};
 pub use workdir::Workdir;

@@ -18,7 +18,7 @@ use crate::{Error, Result, python};
 
 const SCRIPT: &str = include_str!("../s3/server.py");
 const CATALOG: &str = include_str!("../s3/catalog.py");
-const REQUIREMENTS: &str = include_str!("../s3/requirements.txt");
+pub(crate) const REQUIREMENTS: &str = include_str!("../s3/requirements.txt");
 const KEY: &str = "AKIATESTBED";
 
 /// The server listens on loopback and has one bucket. Dropping it kills it.

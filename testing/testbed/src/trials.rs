@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use crate::cluster::serve_clusters;
 use crate::error::Doing;
-use crate::{Result, Workdir, python};
+use crate::{Result, Workdir, checker, python, s3};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/trials");
 const REQUIREMENTS: &str = include_str!("../trials/requirements.txt");
@@ -52,6 +52,21 @@ pub fn run_trial(name: &str, binary: &Path, arguments: &[impl AsRef<str>]) -> Re
     findings.map_while(|it| it.ok()).for_each(|it| println!("{}", String::from_utf8_lossy(&it)));
     let status = trial.wait().doing("run a trial")?;
     Ok(status.success())
+}
+
+/// Installs every package that some test needs in the shared Python environment.
+///
+/// pyarrow imports NumPy and pandas if it finds them, and can fail on ones that are half installed.
+/// So this must have ended before tests use that environment side by side.
+pub fn install_shared_packages() -> Result<()> {
+    let users = [
+        ("checker", checker::REQUIREMENTS),
+        ("s3", s3::REQUIREMENTS),
+        ("trials", REQUIREMENTS),
+        ("iceberg", ICEBERG_REQUIREMENTS),
+        ("delta", DELTA_REQUIREMENTS),
+    ];
+    users.into_iter().try_for_each(|(user, it)| python::install(user, it).map(drop))
 }
 
 /// Installs this version of Spark, and returns the Python interpreter that has it. It needs Java 17.

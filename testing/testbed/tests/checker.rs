@@ -139,3 +139,9 @@ fn the_last_nanoseconds_of_a_year_are_in_that_year() {
     let expected = checker.expect(&query).unwrap();
     checker.check(&times("in-1970", &[0, 1, end_of_1970 - 1]), &expected).unwrap();
 }
+
+/// `./test` runs this alone, before any other test.
+#[test]
+fn the_shared_python_packages_are_installed() {
+    lazyjoin_testbed::install_shared_packages().unwrap();
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -21,8 +22,10 @@ use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 const WAIT_MAX: Duration = Duration::from_secs(120);
+const STALL_MIN: Duration = Duration::from_millis(500);
 
 /// The replicated state of the tests.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +70,7 @@ pub struct Cluster {
     /// Every value that has been confirmed.
     pub confirmed: Vec<u64>,
     processes: Vec<Option<Process>>,
+    stalls: Arc<AtomicUsize>,
     folder: TempDir,
 }
 
@@ -74,13 +78,15 @@ struct Process {
     runtime: Runtime,
     quorum: Quorum<TestState>,
     refusing: watch::Sender<bool>,
+    /// Each [`Frozen`] holds a clone of this.
+    freezers: Arc<()>,
 }
 
 /// The content of a coordinator's store at some moment.
 pub struct Backup(Vec<u8>);
 
 /// The coordinator runs again when this is dropped.
-pub struct Frozen(#[expect(dead_code)] mpsc::Sender<()>);
+pub struct Frozen(#[expect(dead_code)] (mpsc::Sender<()>, Arc<()>));
 
 impl Cluster {
     /// Starts nothing. The cluster gets a random loopback address, so that no other test takes its
@@ -96,6 +102,7 @@ impl Cluster {
             workers: BTreeMap::new(),
             confirmed: Vec::new(),
             processes: (0..members).map(|_| None).collect(),
+            stalls: Arc::default(),
             folder: TempDir::new().unwrap(),
         }
     }
@@ -132,7 +139,9 @@ impl Cluster {
         let quorum = runtime.block_on(Quorum::start(config, self.security.clone())).unwrap();
         let (refusing, is_refusing) = watch::channel(false);
         runtime.spawn(listen(listener, quorum.clone(), is_refusing));
-        assert!(self.processes[member].replace(Process { runtime, quorum, refusing }).is_none());
+        runtime.spawn(count_stalls(self.stalls.clone()));
+        let process = Process { runtime, quorum, refusing, freezers: Arc::default() };
+        assert!(self.processes[member].replace(process).is_none());
     }
 
     pub fn kill(&mut self, member: usize) {
@@ -152,7 +161,7 @@ impl Cluster {
         let ((thaw, thawed), (tell, frozen)) = (mpsc::channel(), mpsc::channel());
         self.process(member).runtime.spawn(async move { (tell.send(()), thawed.recv()) });
         frozen.recv().unwrap();
-        Frozen(thaw)
+        Frozen((thaw, self.process(member).freezers.clone()))
     }
 
     /// While this is set, the coordinator can call the others, but they cannot call it.
@@ -242,9 +251,17 @@ impl Cluster {
         });
     }
 
+    /// How often the thread of some coordinator has not run for half of an election timeout.
+    pub fn stalls(&self) -> usize {
+        // A stall that has just ended is counted before a later timer of the same thread fires.
+        self.running().for_each(|member| self.call(member, async |_| sleep(STALL_MIN / 5).await));
+        self.stalls.load(SeqCst)
+    }
+
+    /// A frozen coordinator still says that it leads, but a call to it would never return.
     pub fn find_leader(&self) -> Option<(usize, u64)> {
-        let terms =
-            self.running().filter_map(|member| Some((member, self.member_state(member).term()?)));
+        let awake = self.running().filter(|&it| Arc::strong_count(&self.process(it).freezers) == 1);
+        let terms = awake.filter_map(|member| Some((member, self.member_state(member).term()?)));
         terms.max_by_key(|&(_, term)| term)
     }
 
@@ -327,6 +344,15 @@ impl Cluster {
     pub fn recovers(&mut self) {
         self.commit();
         self.settle();
+    }
+}
+
+async fn count_stalls(stalls: Arc<AtomicUsize>) {
+    let mut woke_at = Instant::now();
+    loop {
+        sleep(STALL_MIN / 10).await;
+        let before = std::mem::replace(&mut woke_at, Instant::now());
+        stalls.fetch_add((woke_at - before > STALL_MIN).into(), SeqCst);
     }
 }
 

@@ -64,18 +64,20 @@ fn a_deposed_leader_that_wakes_confirms_nothing() {
 #[test]
 fn a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader() {
     let mut cluster = Cluster::formed(3, 0);
-    let ([_, follower], leader) = (cluster.roles(), cluster.leader());
     for _ in 0..2 {
+        let (stalls, leader) = (cluster.stalls(), cluster.leader());
+        let follower = (leader.0 + 1) % 3;
+        // A leader that the machine has held up is rightly replaced. Nothing else excuses that.
+        let is_kept =
+            |cluster: &Cluster| cluster.find_leader() == Some(leader) || cluster.stalls() > stalls;
         cluster.refuse_connections(follower, true);
-        cluster.throughout(Duration::from_secs(3), "it leads", || {
-            cluster.find_leader() == Some(leader)
-        });
+        cluster.throughout(Duration::from_secs(3), "it leads", || is_kept(&cluster));
         cluster.refuse_connections(follower, false);
         cluster.kill(follower);
         cluster.start(follower);
         cluster.recovers();
+        assert!(is_kept(&cluster), "{leader:?} was deposed");
     }
-    assert_eq!(cluster.leader(), leader);
 }
 
 /// Two followers that both accept no connections cannot call each other, so each reaches only the

@@ -38,10 +38,18 @@ async fn a_hint_leads_to_a_coordinator_that_was_not_listed() {
     let mut harness = Harness::new().await;
     let [listed, leader] = [0, 1].map(|index| harness.coordinators[index].local_address());
     let _worker = harness.start(Config { coordinators: vec![listed], ..harness.config(0) }).await;
-    let mut follower = soon(harness.coordinators[0].accept()).await;
-    follower.recv::<Hello>().await.unwrap();
-    follower.send(&HelloReply::NotLeader { leader: Some(leader) }).await.unwrap();
-    harness.welcome(1, 0, 1).await;
+    // A worker gives up on a hello whose answer is late, and sends another. So each is answered.
+    let (mut follower, hint) =
+        (harness.coordinators.remove(0), HelloReply::NotLeader { leader: Some(leader) });
+    tokio::spawn(async move {
+        loop {
+            let mut connection = follower.accept().await;
+            while connection.recv::<Hello>().await.is_ok() {
+                connection.send(&hint).await.ok();
+            }
+        }
+    });
+    harness.welcome(0, 0, 1).await;
 }
 
 #[tokio::test]

@@ -47,7 +47,9 @@ fn an_idle_worker_stops_without_a_coordinator() {
 fn endless_drain(flag: &str) -> Busy {
     let busy = Busy::start(spec(4), 1, &[flag]);
     busy.cluster.pause(Node::Worker(1));
-    drop(busy.begin_join("out"));
+    let _join = busy.cluster.spawn_join(&busy.data, "out", &["--stall-timeout", "1h"]).unwrap();
+    // How far the join gets depends on whether the frozen worker seemed lost before it began.
+    wait_until(|| busy.cluster.log(DEPARTING).contains("a join is opened"));
     busy.cluster.terminate(DEPARTING);
     busy
 }

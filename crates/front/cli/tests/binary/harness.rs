@@ -237,22 +237,17 @@ impl Running {
         assert_eq!(unsafe { libc::kill(self.child.id() as libc::pid_t, signal) }, 0);
     }
 
+    /// Waits for the command to end, and expects this exit code.
     #[track_caller]
-    pub fn wait(mut self) -> Outcome {
+    pub fn exits(mut self, code: i32) -> Outcome {
         wait_until(|| self.child.try_wait().unwrap().is_some());
-        Outcome {
+        let outcome = Outcome {
             command: self.line.clone(),
             code: self.child.wait().unwrap().code(),
             stdout: self.stdout(),
             stderr: self.stderr(),
             elapsed: self.began.elapsed(),
-        }
-    }
-
-    /// Waits for the command to end, and expects this exit code.
-    #[track_caller]
-    pub fn exits(self, code: i32) -> Outcome {
-        let outcome = self.wait();
+        };
         assert_eq!(outcome.code, Some(code), "{outcome:#?}");
         outcome
     }
@@ -301,14 +296,20 @@ pub fn entries(folder: &Path) -> Vec<PathBuf> {
     paths
 }
 
-/// The Parquet files at any depth under a folder.
+/// The Parquet files at any depth under a folder. A running node may delete folders in it meanwhile.
 pub fn parquet_files(folder: &Path) -> Vec<PathBuf> {
-    let search = |path: PathBuf| match path.extension() {
-        _ if path.is_dir() => parquet_files(&path),
-        Some(extension) if extension == "parquet" => vec![path],
-        _ => Vec::new(),
-    };
-    entries(folder).into_iter().flat_map(search).collect()
+    fn search(path: PathBuf) -> Vec<PathBuf> {
+        if !path.is_dir() {
+            return Vec::from_iter((path.extension() == Some("parquet".as_ref())).then_some(path));
+        }
+        match fs::read_dir(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            inside => inside.unwrap().flat_map(|it| search(it.unwrap().path())).collect(),
+        }
+    }
+    let mut files = Vec::from_iter(entries(folder).into_iter().flat_map(search));
+    files.sort();
+    files
 }
 
 /// The bytes of each Parquet file under a folder, in an order that their names do not affect.

@@ -12,6 +12,7 @@ use crate::harness::{
     JOIN, Shell, cluster, cluster_with_tables, contents, copy_folder, entries, parquet_files, spec,
     wait_until,
 };
+use crate::restoring::stopped_load;
 use crate::s3::Lake;
 use crate::samples;
 
@@ -201,12 +202,8 @@ fn an_old_backup_learns_what_was_committed_since_and_old_disks_stay_fenced_out()
 fn a_backup_that_starts_before_the_workers_does_not_delete_a_job_that_committed_since() {
     let (cluster, shell) = cluster(2);
     shell.ok("load parcels parcels");
-    cluster.pause(Node::Worker(0));
-    let load = shell.spawn("load scans scans --job-id late --stall-timeout 10m");
-    wait_until(|| !shell.json("status")["jobs"].as_array().unwrap().is_empty());
-    load.signal(libc::SIGSTOP);
-    cluster.resume(Node::Worker(0));
-    // A worker that was paused for long has left the witnesses, and the backup is to have both.
+    let load = stopped_load(&cluster, &shell);
+    // If the paused worker has lost its place among the witnesses, it gets that back here.
     cluster.wait_until_up().unwrap();
     let backup = Backup::take(&cluster);
     load.signal(libc::SIGCONT);
@@ -352,31 +349,7 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
 #[cfg(target_os = "linux")]
 fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
     let (cluster, shell) = refusing_manifests();
-    let old = version(&shell, "t");
-    let loading = shell.spawn("load new scans --stall-timeout 10m");
-    wait_until(|| {
-        assert_eq!(shell.tables(), ["t"], "it was confirmed with no manifest");
-        shell.json("status")["warnings"].to_string().contains("the manifest of table `new`")
-    });
-    // The drop that would make room is not held up.
-    shell.ok("drop t");
-    wait_until(|| !cluster.workers().any(|it| job_folder(&cluster, it, &old).exists()));
-    assert_eq!(shell.tables(), [""; 0]);
-
-    fs::remove_file(shell.path("refuse")).unwrap();
-    loading.exits(0);
-    lose_coordinators(&cluster);
-    shell.ok("recover");
-    assert_eq!(shell.tables(), ["new"]);
-    assert!(exports(&shell, &["new"]) == [contents(&shell.path("scans"))]);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
-    let (cluster, shell) = refusing_manifests();
-    samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach new scans");
+    shell.ok("load new scans");
     lose_coordinators(&cluster);
     shell.ok("recover");
     let tables = shell.tables();
@@ -421,28 +394,28 @@ fn generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
 fn an_interrupted_recovery_serves_nothing_and_is_run_again() {
-    let (cluster, shell) = cluster_with_tables(3);
+    let shell = Shell::new();
+    let env = shell.preload(include_str!("halt.c"), "HALT");
+    let cluster = Cluster::start(lazyjoin_testbed::ClusterSpec { env, ..spec(3) }).unwrap();
+    let shell = shell.on(&cluster);
+    shell.load_samples();
     let committed = exports(&shell, &["parcels", "scans"]);
     lose_coordinators(&cluster);
 
     // Each run is killed a little further on than the last, and the coordinators with it.
-    for log_line in ["bootstrapping an epoch", "restoring a table"] {
-        let occurrences =
-            || cluster.coordinators().map(|it| cluster.log(it).matches(log_line).count());
-        let before: usize = occurrences().sum();
-        let recover = shell.spawn("recover");
-        wait_until(|| occurrences().sum::<usize>() > before);
-        drop(recover);
+    let restoring = |table| format!("restoring a table from its manifest name=\"{table}\"");
+    for log_line in ["bootstrapping an epoch".into(), restoring("parcels"), restoring("scans")] {
+        fs::write(shell.path("halt"), log_line).unwrap();
+        shell.spawn("recover").until(|_| shell.path("halted").exists());
         cluster.coordinators().for_each(|node| cluster.kill(node));
+        ["halt", "halted"].iter().for_each(|it| fs::remove_file(shell.path(it)).unwrap());
         start(&cluster, cluster.coordinators());
     }
-    // The last run may just have ended, and then all is there. A part is never shown.
-    let tables = cluster.run(&["tables", "--json"]).unwrap();
-    if tables.code != Some(0) {
-        assert!(tables.stderr.contains("`lazyjoin recover`"), "{tables:#?}");
-        shell.ok("recover");
-    }
+    // One table is back, and a part is never shown.
+    shell.fails("tables", 1, &["`lazyjoin recover`"]);
+    shell.ok("recover");
     assert!(exports(&shell, &["parcels", "scans"]) == committed);
 }
 

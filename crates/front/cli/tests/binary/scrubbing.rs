@@ -76,12 +76,14 @@ fn deleted_and_flipped_manifests_are_stored_again() {
     let folders = entries(&store(&cluster));
     let manifests = [0, 1].map(|at| folders[at].join("manifest.json"));
     let read = || manifests.each_ref().map(|path| fs::read(path).ok());
+    wait_until(|| read().iter().all(Option::is_some));
     let sound = read();
     fs::remove_file(&manifests[0]).unwrap();
     // The text stays valid JSON, so only its checksum shows the damage.
     let text = fs::read_to_string(&manifests[1]).unwrap();
-    fs::write(&manifests[1], text.replacen("127.", "128.", 1)).unwrap();
-    assert!(read().iter().zip(&sound).all(|(now, then)| now != then));
+    let flipped = text.replacen("127.", "128.", 1);
+    assert_ne!(flipped, text);
+    fs::write(&manifests[1], flipped).unwrap();
     wait_until(|| read() == sound);
 }
 

@@ -12,7 +12,6 @@
 
 mod conflicts;
 mod definition;
-mod hint;
 mod intend;
 mod manifests;
 mod named;

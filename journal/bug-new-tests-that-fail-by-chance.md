@@ -1,0 +1,37 @@
+# Tests that could fail by chance
+
+These have no numbers. They were found by reading the tests, and by running them in four ways: with the whole process tree stopped again and again for up to 5 s,
+with the test 4 s late after each of its waits, with one `fsync` in thirty taking up to 2.5 s, and with single nodes stopped.
+
+## A fault of the system
+
+**A client counted its own pause against the coordinators.** If its machine stopped for 5 s, the client woke with its time used up, while the coordinators were still electing a leader, and exited with 3.
+It showed in `test_a_stuck_job_shows_progress_and_fails` and `test_a_retry_after_a_failure_starts_a_new_job`, whose stall timeouts are short.
+The search for a leader now looks at the clock twice a second, and a longer gap counts as one second at most. `a_pause_of_the_client_does_not_count_towards_its_search` shows it.
+
+## Tests that were wrong, and were seen to fail
+
+| Test | The cause | The fix |
+|---|---|---|
+| `an_interrupted_recovery_serves_nothing_and_is_run_again` | If the first kill came late, the recovery had ended, and the test waited for ever for a second one. | `halt.c` stops the coordinator at a chosen line of its log. There are now three interruptions, and the last is always between two tables, where `tables` must fail. |
+| `a_backup_that_starts_before_the_workers_does_not_delete_a_job_that_committed_since` | A worker that was paused for some seconds was no witness in the backup, so the coordinators did not name it. | The backup waits for the worker's return, and for the job to be in the log. |
+| `a_drain_ends_when_the_drain_time_is_up`, `a_second_signal_ends_a_drain` | They waited for 10% of a join. If the frozen worker seems lost before the join starts, as after one slow `fsync`, it stays at 3%. | They wait until the departing worker has opened the join. |
+| `a_hint_leads_to_a_coordinator_that_was_not_listed` | It answered one hello, which the worker gives up after 2 s. | It answers every hello. |
+| `a_leader_that_applied_what_the_others_forgot_follows_them` | If the new leader lost its term, the harness took the frozen one for the leader, and called it with no time limit. | `find_leader` passes over frozen coordinators. |
+| `a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader` | A stall of a second rightly causes an election. | Each coordinator measures its own stalls, and only a stall of over half a second in the same round excuses a new leader. |
+
+## Found by reading, and not seen to fail
+
+- `deleted_and_flipped_manifests_are_stored_again` demanded that the damage was still there, while a scrub ran every second. It now checks the text that it writes, and first waits until both manifests exist.
+- Some helpers raised an error if what they listed went away meanwhile: `parquet_files` in the tests of the binary, `children` and `is_whole` in those of the Python package, and `executors` and two globs in those of Spark.
+- On a fresh clone, the trials installed NumPy and pandas into the environment in which S3 servers were running. pyarrow raises `AttributeError` if it finds one of their folders still empty. `./test` now installs all shared packages first.
+- The chaos tests run `cargo build`, which saw cargo's own variables as a change and built the engine again, beside the running tests. Those variables are now removed.
+- `python/test` took the newest ruff, mypy and other tools, so any release could fail it. Their versions are now fixed.
+
+## What it cost
+
+A paused client gives up later, by the length of its pause. On a fresh clone, `./test` installs the shared packages before the tests and not beside them, even if it runs only a few.
+
+## The attempt to break it
+
+Not yet made.
