@@ -19,11 +19,28 @@ A power cut in between now leaves both manifests, and the older version comes ba
 A keeper that fails or falls silent has stored nothing. So no round ends, and none with such a record begins, until one worker has each of its manifests, and the workers are asked in turn (`cluster/first_manifests.rs`).
 After three seconds, clients and `status` are told what is awaited, and reads are answered from the tables as they were.
 
+## Full disks
+
+A drop frees full disks, and it would wait behind such a round. So at first a commit that replaced nothing was still confirmed once every worker had refused its manifest for lack of room.
+If every coordinator's disk was then lost, `recover` did not find the table, and listed its files as leftovers.
+
+Now every load and join waits for its manifest, and what makes room overtakes it (`cluster/log/room.rs`). Once a manifest has been refused and has waited for three seconds, workers witness the log in a round of another kind,
+which records only the drops that clients have asked for. The leader then logs `DropsConfirmed`. From there no read shows those tables, their clients are answered, and their files are deleted, as are those of jobs that have failed or were cancelled.
+That is one valid order, since the commit that waits has not been shown to anybody. A version that was only replaced is neither recorded nor deleted. The manifest is tried again four times a second.
+
+Room that is set aside beforehand was not chosen, because a manifest has no small bound, and other writers can take the room in the moment when it is given up.
+
+`a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that_room` is a scripted test, with and without a replacement and a new leader. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` used to be an expected failure.
+The simulator's oracle takes a table as gone once `DropsConfirmed` covers its drop. This fix has had no independent review yet.
+
+It costs availability. While no disk has room for a manifest, that job and later ones exit with 3 after their stall timeouts, and so does a `cancel`, although it frees its room. If a majority of the coordinators restarts in that time,
+the new leader cannot tell which tables were confirmed, so `drop` cannot look one up, and a little room must be made on one worker by hand. The log has one new command.
+
 ## What is still open
 
-A drop frees full disks, and it would wait behind such a round. So once every worker has refused, two kinds of commit are still confirmed with no manifest: that of an attached table, which can be attached again,
-and one that replaces nothing, if every refusal was for lack of room. The manifest is stored within 30 s of there being room. If every coordinator's disk is lost before that, `recover` lists the table's files as leftovers.
-To hold these commits too would leave no way to free the disks through lazyjoin. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` is expected to fail.
+An attach is still confirmed once every worker has refused its manifest. It needs no room otherwise, so it can begin on disks that have long been full, and to wait would then stop every other job.
+The table has no data of its own, and can be attached again. Its manifest is stored within 30 s of there being room. `a_table_that_is_attached_while_every_disk_is_full_is_recovered` is expected to fail.
+A cluster that lives for one job does not wait either, since it is never recovered.
 
 ## The tests
 
@@ -35,7 +52,6 @@ another node or damaged, or two had changed places, or nothing more happened. Ev
 ## What it cost
 
 A commit that replaces a table waits for the two steps one after the other, which is one more round trip and sync. That was not measured. No format or message has changed.
-If every disk fills between the last copy of a replacement and its manifest, nothing more is confirmed, not even a drop, until one worker has room for that manifest.
 
 ## The attempt to break it
 

@@ -14,7 +14,6 @@ The search for a leader now looks at the clock twice a second, and a longer gap 
 | Test | The cause | The fix |
 |---|---|---|
 | `an_interrupted_recovery_serves_nothing_and_is_run_again` | If the first kill came late, the recovery had ended, and the test waited for ever for a second one. | `halt.c` stops the coordinator at a chosen line of its log. There are now three interruptions, and the last is always between two tables, where `tables` must fail. |
-| `a_backup_that_starts_before_the_workers_does_not_delete_a_job_that_committed_since` | A worker that was paused for some seconds was no witness in the backup, so the coordinators did not name it. | The backup waits for the worker's return, and for the job to be in the log. |
 | `a_drain_ends_when_the_drain_time_is_up`, `a_second_signal_ends_a_drain` | They waited for 10% of a join. If the frozen worker seems lost before the join starts, as after one slow `fsync`, it stays at 3%. | They wait until the departing worker has opened the join. |
 | `a_hint_leads_to_a_coordinator_that_was_not_listed` | It answered one hello, which the worker gives up after 2 s. | It answers every hello. |
 | `a_leader_that_applied_what_the_others_forgot_follows_them` | If the new leader lost its term, the harness took the frozen one for the leader, and called it with no time limit. | `find_leader` passes over frozen coordinators. |

@@ -48,8 +48,22 @@ The hint is now written on the condition that it is unchanged, which costs two m
 If that write fails and the hint is unchanged, it is made again with no condition, because HDFS and shared folders have none for an existing file. There a writer that is paused before its write, and dies right after it, can still
 put an older number back until the next commit or repeat. lazyjoin and Spark look past the hint. The first review's changes to tests only moved code into functions.
 
+## Stores with no condition
+
+The late write is now stopped in those stores too (`iceberg/write/hint.rs`). A writer puts its number in a file with a name of its own, checks that no later version exists, deletes the like files of earlier versions, and renames its own to the hint.
+A late writer's file was there before any later version was. So whoever puts a later version in the hint has deleted that file first, and the late rename fails. This needs no lock and no clock, and a writer that has died holds up nobody.
+A commit whose hint cannot be written in five tries is now tried again, where it used to be reported.
+
+`a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_condition` was an expected failure, and its first half now passes. `a_late_writer_puts_no_older_number_back_in_a_shared_folder` uses a real folder.
+It was not run on HDFS, and has had no independent review yet. Each commit to such a store costs a listing of `metadata/`, a rename and a few more reads. A writer that dies may leave a hidden file of a few bytes there until the next commit.
+
 ## What is still open
 
-That late write with no condition is the known issue "Version hint". `a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_condition` is expected to fail for it.
-Its S3 server refuses every conditional overwrite and holds the plain write that follows, and the hint goes from 3 back to 2. The test then demands that lazyjoin still reads every row, and that a repeat mends the hint.
-It was not run on HDFS or in a shared folder. No further fix was tried.
+Another program, such as Spark, deletes no such file when it commits. So a late rename of lazyjoin can still put the hint back behind that program's commit, as a late write of that program can behind any commit.
+No atomic replacement can prevent it: these stores rename without looking at the target, and the other program takes no lock that would keep it out between a check and the rename.
+The second half of the test above is expected to fail for this. By reading, the same can happen in a store that has the condition, to a writer whose conditional write failed through all its retries, since it then renames too.
+
+## A repeat that cannot be judged
+
+A repeat of a committed attach, whose files could not be compared, said both that the job "may or may not commit" and that it "committed earlier". It now says only the second, with the same exit code and `error_kind`.
+`a_repeated_attach_notices_a_rewrite_of_the_same_size` checks that.

@@ -133,7 +133,7 @@ pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
         }
         (_, Err(Refusal::Rereading)) => world.clients[at].request.clone(),
         (Operation::Drop(table), Ok(Response::Table(found, _))) => {
-            Some(Request::Drop { table, version: found.job })
+            Some(Request::Drop { table, version: found.job, token: ticket.0 })
         }
         (
             Operation::Retire(host, _),

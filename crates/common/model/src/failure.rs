@@ -56,7 +56,9 @@ pub enum Failure {
     IncompleteInput(String),
     #[error("`{0}` is outside the workers' --input; give a relative path that stays inside it")]
     PathEscapes(String),
-    #[error("cannot read `{file}` on {worker}: {reason}; repair or remove it, and attach it again")]
+    #[error(
+        "cannot read `{file}` on {worker}: {reason}; rewrite it or leave it out, and attach again"
+    )]
     BadFile { file: String, worker: Address, reason: String },
     #[error("`{0}` is not a Parquet file, and lazyjoin reads no other kind; convert it first")]
     NotParquet(String),

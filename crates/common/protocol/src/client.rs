@@ -25,10 +25,13 @@ pub enum Request {
     Status,
     Tables,
     Table(String),
-    /// Drops this version of a table, and succeeds too if it is already gone or replaced.
+    /// Drops this version of a table, and succeeds too if it has been replaced. Of all drops of one
+    /// version, only those with the token of the first are answered with [`Response::Dropped`].
     Drop {
         table: String,
         version: JobId,
+        /// Random, and the same in every copy of the request.
+        token: u64,
     },
     /// Answered with the job's status. If a job of that name exists, the answer is about that one.
     Submit(Box<JobRequest>),
@@ -149,6 +152,8 @@ pub enum Response {
     RecoveryStatus(RecoveryStatus),
     RecoveryStepTaken,
     Keys(Vec<KeyRecord>),
+    /// No copy of this drop has had an effect, or ever will.
+    DroppedByAnother,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -187,7 +192,7 @@ pub enum Refusal {
     /// long as this is the answer.
     #[error("the workers are still reading the table again")]
     Rereading,
-    /// That comparison cannot be finished, for this reason.
+    /// That comparison cannot be finished, or a drop is too old to be judged, for this reason.
     #[error("{0}")]
     Unproven(String),
 }

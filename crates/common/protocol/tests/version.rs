@@ -5,10 +5,11 @@
 //! on none of its names. So adding or removing a variant or a field changes the digest. Swapping
 //! two fields of the same type does not.
 
-use lazyjoin_catalog::{Batch, Catalog};
-use lazyjoin_protocol::client::{Request, Response};
+use lazyjoin_catalog::{Batch, Catalog, Command};
+use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::data::{DataRequest, Piece};
-use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
+use lazyjoin_protocol::objects::{CompactionTask, StorageRequest, StorageResponse, TableWrite};
+use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, Order, Question, RetainedWork};
 use lazyjoin_wire::PROTOCOL_VERSION;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -48,6 +49,15 @@ fn messages_change_only_with_the_protocol_version() {
         unread::<Piece>,
         unread::<Batch>,
         unread::<Catalog>,
+        // Few inputs reach the end of a type that lies deep in a message, so these start there.
+        unread::<Refusal>,
+        unread::<Question>,
+        unread::<Answer>,
+        unread::<StorageRequest>,
+        unread::<StorageResponse>,
+        unread::<TableWrite>,
+        unread::<CompactionTask>,
+        unread::<Command>,
     ];
     let mut shapes = Xxh3::new();
     for input in (0..INPUTS).map(input) {

@@ -83,8 +83,8 @@ pub enum Command {
     ManifestStored(JobId),
     /// Ends a job. If its past is known, this is also the tombstone of whatever it has stored.
     Fail(JobId, Failure),
-    /// Drops a table, but only if the name still refers to this version.
-    Drop {
+    /// A [`Command::Drop`] in the log of an earlier release. It is no longer written.
+    DropWithoutToken {
         table: String,
         version: JobId,
     },
@@ -179,6 +179,16 @@ pub enum Command {
     ClearSuspect(Suspect),
     /// Workers have a record of these spent job names and revoked keys.
     Recall(Vec<Fact>),
+    /// Drops a table, but only if the name still refers to this version. The first token to come for a
+    /// version is [remembered](crate::Drops).
+    Drop {
+        table: String,
+        version: JobId,
+        token: u64,
+    },
+    /// Enough workers have witnessed the drops up to this sequence. They take effect ahead of earlier
+    /// commits, whose manifests wait for the room that they make.
+    DropsConfirmed(u64),
 }
 
 /// Input that may have killed a worker: the hash of a split, a folder or a batch of objects.
@@ -217,6 +227,8 @@ impl Command {
             Lead | SetRetiring(..) | Retire(_) | ChangeMembership(_) | RevokeKey(_) => true,
             Refuse { .. } | Abandon { .. } | BeginEpoch(_) | Discard(_) | Recall(_) => true,
             Unpublished(_) | MayHaveCommitted(_) => false,
+            DropWithoutToken { .. } => true,
+            DropsConfirmed(_) => false,
             Drop { .. } | Trim { .. } | Prepare { .. } | Seal { .. } => true,
             Commit { .. } | Publish { .. } | Fail(..) | Intend { .. } | Settle { .. } => true,
             RequireRecovery { .. } | Withdraw(_) | Restore { .. } | Recovered { .. } => true,

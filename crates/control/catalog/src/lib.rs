@@ -7,6 +7,7 @@
 
 mod abridged;
 mod command;
+mod drops;
 mod forgotten;
 mod intents;
 mod jobs;
@@ -28,6 +29,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 pub use command::{Batch, Command, Denial, Suspect};
+pub use drops::Drops;
 pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
@@ -72,6 +74,8 @@ pub struct Catalog {
     keys: Keys,
     /// Oldest first.
     suspects: Vec<Suspect>,
+    #[serde(deserialize_with = "Drops::unless_absent")]
+    drops: Drops,
 }
 
 impl Catalog {
@@ -92,8 +96,8 @@ impl Catalog {
         self.sequence += 1;
         let is_commit = command.publishes().is_some()
             || matches!(command, Command::Intend { .. } | Command::RevokeKey(_));
-        let is_decision =
-            is_commit || matches!(command, Command::Drop { .. } | Command::ChangeMembership(_));
+        let is_drop = matches!(command, Command::Drop { .. } | Command::DropWithoutToken { .. });
+        let is_decision = is_commit || is_drop || matches!(command, Command::ChangeMembership(_));
         match command {
             // A new epoch may have lost a `Witnessed`, and a recovery changes names in other ways.
             Command::BeginEpoch(_)
@@ -171,12 +175,14 @@ impl Catalog {
                 None => intents::settle_late(self.jobs.unknown_mut(job)?, commit)?,
             },
             Command::OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),
-            Command::Drop { table, version } => {
-                self.note_change(&table, None);
-                if self.tables.remove_name(&table, version) && is_recoverable(&table) {
-                    self.note_drop(version);
-                }
-                self.tombstone_unused();
+            Command::DropWithoutToken { table, version } => self.drop_table(&table, version),
+            Command::Drop { table, version, token } => {
+                self.drops.note(version, token, self.sequence);
+                self.drop_table(&table, version);
+            }
+            Command::DropsConfirmed(sequence) => {
+                self.drops.confirm_until(sequence);
+                self.unconfirmed.remove_versions(|it| self.drops.is_confirmed_early(it));
             }
             Command::JobHistory { job, name, job_history } => {
                 self.history_store.write(job, name, job_history)
@@ -281,6 +287,22 @@ impl Catalog {
         Ok(())
     }
 
+    fn drop_table(&mut self, name: &str, version: JobId) {
+        self.note_change(name, None);
+        if self.tables.remove_name(name, version) && is_recoverable(name) {
+            self.note_drop(version);
+        }
+        self.tombstone_unused();
+    }
+
+    /// Whether no request has dropped this version, which has the name or has been replaced.
+    pub fn is_undropped(&self, name: &str, version: JobId) -> bool {
+        let is_named = self.tables.named(name).is_some_and(|it| it.table.job == version);
+        let ended_at = self.recovery.dropped_at(version);
+        self.drops.token_of(version).is_none()
+            && (is_named || ended_at.is_some_and(|at| self.drops.remembers_all_from(at)))
+    }
+
     /// Call this just before a commit or a drop changes what the name refers to.
     fn note_change(&mut self, name: &str, job: Option<JobId>) {
         let table = Some((name.into(), self.tables.named(name).cloned()));
@@ -370,9 +392,18 @@ impl Catalog {
         self.recovery.note_drop(version, name, self.sequence);
     }
 
-    /// What workers may have no record of yet, of the drops up to `sequence`.
+    /// What workers may have no record of yet, of the drops and replacements up to `sequence`.
     pub fn unrecorded_drops(&self, sequence: u64) -> Vec<Fact> {
-        let mut facts = self.recovery.unrecorded_drops(sequence);
+        self.mark_generated(self.recovery.unrecorded_drops(sequence))
+    }
+
+    /// The same, without the versions that were only replaced.
+    pub fn unrecorded_requested_drops(&self, sequence: u64) -> Vec<Fact> {
+        let is_requested = |version| self.drops.is_dropped_by(version, sequence);
+        self.mark_generated(self.recovery.unrecorded_drops_of(sequence, is_requested))
+    }
+
+    fn mark_generated(&self, mut facts: Vec<Fact>) -> Vec<Fact> {
         let requests =
             self.jobs.all_ended().map(|it| &it.job.request).filter(|it| it.is_name_generated);
         let generated =
@@ -405,6 +436,8 @@ impl Catalog {
 
     /// Takes away the names of versions that workers know to have been dropped or replaced.
     fn withdraw(&mut self, versions: Vec<JobId>) {
+        // Their records do not say who dropped them.
+        self.drops.forget_until(self.sequence);
         for version in versions {
             self.tables.withdraw(version, self.jobs.is_reading(version));
             if self.recovery.dropped().all(|known| known != version) {
@@ -506,6 +539,10 @@ impl Catalog {
 
     pub fn tables(&self) -> &Tables {
         &self.tables
+    }
+
+    pub fn drops(&self) -> &Drops {
+        &self.drops
     }
 
     pub fn keys(&self) -> &Keys {

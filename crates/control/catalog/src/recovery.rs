@@ -53,11 +53,28 @@ impl Recovery {
         self.dropped.iter().map(|it| it.version)
     }
 
+    /// The sequence at which the version was dropped or replaced, if that is remembered.
+    pub(crate) fn dropped_at(&self, version: JobId) -> Option<u64> {
+        self.dropped.iter().rev().find(|it| it.version == version).map(|it| it.sequence)
+    }
+
     /// The drops up to `sequence` of which workers may have no record yet.
     pub fn unrecorded_drops(&self, sequence: u64) -> Vec<Fact> {
+        self.unrecorded_drops_of(sequence, |_| true)
+    }
+
+    pub(crate) fn unrecorded_drops_of(
+        &self,
+        sequence: u64,
+        is_meant: impl Fn(JobId) -> bool,
+    ) -> Vec<Fact> {
         let recent = self.dropped.iter().rev().take_while(|it| it.sequence > self.drops_recorded);
         let facts = |it: &Dropped| [Some(Fact::Dropped(it.version)), it.name.map(Fact::Spent)];
-        recent.filter(|it| it.sequence <= sequence).flat_map(facts).flatten().collect()
+        recent
+            .filter(|it| it.sequence <= sequence && is_meant(it.version))
+            .flat_map(facts)
+            .flatten()
+            .collect()
     }
 
     pub fn has_unrecorded_revocation(&self) -> bool {

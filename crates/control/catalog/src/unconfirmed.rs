@@ -60,6 +60,13 @@ impl Unconfirmed {
         self.0.iter_mut().for_each(|changes| changes.retain(|it| it.sequence > sequence));
     }
 
+    /// No read shows these versions any more, whatever is still unconfirmed.
+    pub fn remove_versions(&mut self, is_dropped: impl Fn(JobId) -> bool) {
+        for (_, before) in self.0.iter_mut().flatten().flat_map(|change| &mut change.table) {
+            before.take_if(|version| is_dropped(version.table.job));
+        }
+    }
+
     pub fn undone_in<'a>(&'a self, tables: &'a Tables) -> Option<Visible<'a>> {
         Some(Visible { tables, hidden: self.0.as_ref()? })
     }

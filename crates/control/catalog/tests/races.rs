@@ -86,7 +86,7 @@ fn a_join_into_its_own_input_does_not_undo_a_commit_that_it_never_read() {
 
 #[test]
 fn a_dropped_table_lives_until_its_last_reader_ends() {
-    let drop = Command::Drop { table: "t".into(), version: JobId(1) };
+    let drop = Command::Drop { table: "t".into(), version: JobId(1), token: 1 };
     let readers = [submit(2, "a", false, Some(1)), submit(3, "b", false, Some(1))];
     let made = [submit(1, "t", false, None), publish(1)];
     let mut catalog = after(made.into_iter().chain(readers).chain([drop, cancel(2)]));
@@ -97,7 +97,7 @@ fn a_dropped_table_lives_until_its_last_reader_ends() {
 
 #[test]
 fn a_drop_that_is_sent_again_does_not_remove_a_newer_version() {
-    let drop = || Command::Drop { table: "t".into(), version: JobId(1) };
+    let drop = || Command::Drop { table: "t".into(), version: JobId(1), token: 1 };
     let make = |job| [submit(job, "t", false, None), publish(job)];
     let catalog = after(make(1).into_iter().chain([drop()]).chain(make(2)).chain([drop()]));
     assert_eq!(version_of(&catalog, "t"), Some(2));
@@ -201,4 +201,44 @@ fn after_the_intent_nothing_but_the_tables_log_ends_the_job() {
     let outcome = catalog.jobs().named("job-2").unwrap().1;
     assert!(matches!(outcome, Some(Outcome::Committed(it)) if it.table_version == Some(5)));
     assert_eq!(catalog.orphans()[0].published, Some(LISTS));
+}
+
+fn drop_of(version: u64, token: u64) -> Command {
+    Command::Drop { table: "t".into(), version: JobId(version), token }
+}
+
+#[test]
+fn a_drop_that_has_been_forgotten_is_not_taken_for_a_replacement() {
+    let make = |job| [submit(job, "t", true, None), publish(job)];
+    let mut catalog = after(make(1).into_iter().chain(make(2)));
+    assert!(catalog.is_undropped("t", JobId(1)));
+    catalog.apply(drop_of(1, 7)).unwrap();
+    catalog.apply(drop_of(1, 8)).unwrap();
+    assert_eq!(catalog.drops().token_of(JobId(1)), Some(7));
+
+    (10..20_010).for_each(|version| catalog.apply(drop_of(version, 9)).unwrap());
+    assert_eq!(catalog.drops().token_of(JobId(1)), None);
+    assert!(!catalog.is_undropped("t", JobId(1)));
+    assert!(catalog.is_undropped("t", JobId(2)));
+}
+
+#[test]
+fn a_drop_from_before_a_recovery_is_not_taken_for_a_replacement() {
+    assert!(!after([Command::Withdraw(vec![JobId(1)])]).is_undropped("t", JobId(1)));
+}
+
+#[test]
+fn logs_and_snapshots_from_before_drops_had_tokens_are_read() {
+    let old_drop = postcard::from_bytes(&[18, 1, b't', 1]).unwrap();
+    let make = |job, name| [submit(job, name, false, None), publish(job)];
+    let mut catalog = after(make(1, "t").into_iter().chain(make(2, "u")).chain([old_drop]));
+    assert_eq!((version_of(&catalog, "t"), tombstoned(&catalog)), (None, vec![1]));
+
+    let snapshot = postcard::to_stdvec(&catalog).unwrap();
+    let old = snapshot.strip_suffix(&postcard::to_stdvec(catalog.drops()).unwrap()[..]).unwrap();
+    assert_eq!(postcard::from_bytes::<Catalog>(old).unwrap(), catalog);
+
+    catalog.apply(drop_of(2, 7)).unwrap();
+    let snapshot = postcard::to_stdvec(&catalog).unwrap();
+    assert_eq!(postcard::from_bytes::<Catalog>(&snapshot).unwrap(), catalog);
 }

@@ -10,7 +10,7 @@ use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork}
 use crate::clients::keys::Keys;
 use crate::clients::overview::Reporter;
 use crate::clients::polls::Polls;
-use crate::clients::{limits, status};
+use crate::clients::{dropping, limits, status};
 use crate::cluster::outbox::Topic;
 use crate::handover::{self, Handover};
 use crate::jobs::attach::note_input_state;
@@ -328,6 +328,7 @@ impl Leader {
         let Leader { cluster, jobs, maintenance, .. } = self;
         match topic {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
+            Topic::Room(sequence) => cluster.log.witnessed_for_room(worker, sequence, &answer),
             Topic::Rival(rival) => self.sessions.addresses.refuse_rival(worker, rival, cluster),
             Topic::Submission(ticket, inquiry) => {
                 self.submissions.answer(ticket, inquiry, worker, answer, jobs, cluster)
@@ -422,15 +423,8 @@ impl Leader {
                 };
                 return cluster.reply_to_read(ticket, reply);
             }
-            Request::Drop { table, version } => {
-                if cluster.catalog().tables().named(&table).is_some() {
-                    if let Some(reason) = cluster.lack_of_workers() {
-                        let refusal = Action::Reply(ticket, Err(Refusal::NotReady(reason)).into());
-                        return cluster.outbox.push(refusal);
-                    }
-                    cluster.log.must_apply(Command::Drop { table, version });
-                }
-                Ok(Response::Dropped)
+            Request::Drop { table, version, token } => {
+                return dropping::answer(ticket, table, version, token, cluster);
             }
             Request::Submit(job) => {
                 return submissions.submit(ticket, *job, Mode::Start, jobs, cluster);

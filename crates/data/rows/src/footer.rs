@@ -483,7 +483,9 @@ impl<R: BufRead> Copier<R> {
     fn copy_schema(&mut self) -> Result<()> {
         let count = self.begin_list(Struct(SCHEMA_ELEMENT), 0)?;
         if count > 1 + SCHEMA_FIELDS_MAX {
-            let why = format!("it has more than {SCHEMA_FIELDS_MAX} columns and nested fields");
+            let why = format!(
+                "it has more than {SCHEMA_FIELDS_MAX} columns and nested fields, which is the most that lazyjoin reads"
+            );
             return Err(FileError::TooLarge(why));
         }
         // For each group above the next element: how many children are still to come, and the size

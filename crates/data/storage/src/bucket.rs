@@ -176,6 +176,15 @@ impl Bucket {
         self.store.put_opts(&path(url)?, bytes.into(), mode).await.map(|_| step()).map_err(fault)
     }
 
+    /// Puts one object in the place of another, unless it has been deleted.
+    pub(crate) async fn rename(&self, from: &Url, to: &Url) -> Result<()> {
+        match self.store.rename(&path(from)?, &path(to)?).await.map_err(fault) {
+            // The stores differ in how they say that it is gone.
+            Err(error) if self.exists(from).await? => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Lists every object under a folder, at any depth, except [markers](Bucket::is_marker).
     pub(crate) fn entries(
         &self,

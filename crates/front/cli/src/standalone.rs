@@ -493,7 +493,7 @@ fn in_user_terms(error: Error, inputs: &Sides<Input>) -> CliError {
             format!("cannot use `{}`: {reason}", user_path(url.key()))
         }
         Failure::BadFile { file, reason, .. } => {
-            format!("cannot read `{}`: {reason}; repair or remove it", user_path(&file))
+            format!("cannot read `{}`: {reason}; rewrite it or leave it out", user_path(&file))
         }
         Failure::NotParquet(file) => {
             return Error::from(Failure::NotParquet(user_path(&file))).into();

@@ -101,8 +101,11 @@ impl Client {
     /// Drops a table. The request names the current version, so a retry never drops a newer one.
     pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
         let (table, _) = self.table(name).await?;
-        let request = Request::Drop { table: name.to_owned(), version: table.job };
-        let response = self.ask(request, Timeouts::DEFAULT).await?;
-        expect_response!(response, Response::Dropped => ())
+        let (version, token) = (table.job, rand::random());
+        let request = Request::Drop { table: name.to_owned(), version, token };
+        match self.ask(request, Timeouts::DEFAULT).await? {
+            Response::DroppedByAnother => Err(Failure::NoSuchTable(name.to_owned()).into()),
+            response => expect_response!(response, Response::Dropped => ()),
+        }
     }
 }

@@ -52,7 +52,7 @@ pub enum Error {
     PublishedInDoubt { path: PathBuf, cause: io::Error },
     #[error("the coordinator answered another question; run the same release everywhere")]
     Misanswered,
-    #[error("cannot read `{}`: {cause}; check the path, or repair or remove the file", path.display())]
+    #[error("cannot read `{}`: {cause}; check the path, or rewrite the file or leave it out", path.display())]
     BadFile { path: PathBuf, cause: FileError },
     #[error("`{}` changed while it was being loaded; load it once it is complete", .0.display())]
     FileChanged(PathBuf),
@@ -85,8 +85,9 @@ pub enum Error {
         path.display()
     )]
     Unloadable { path: PathBuf, cause: FileError },
-    /// A repeated attach could not compare its files.
+    /// A repeated attach could not compare its files, or a drop is too old to be judged.
     #[error("{0}")]
+    #[strum(serialize = "outcome_unknown")]
     Unproven(String),
     #[error("the write to the table is unconfirmed ({0}), and the cluster keeps trying")]
     Unconfirmed(String),
@@ -167,11 +168,16 @@ impl Error {
     pub fn is_in_doubt(&self) -> bool {
         matches!(self, Error::OutcomeUnknown { .. } | Error::NoLeader { in_doubt: true, .. })
             || matches!(self, Error::RefusedInDoubt(_) | Error::PublishedInDoubt { .. })
+            || matches!(self, Error::Unproven(_))
     }
 
     /// Wraps an error that keeps the caller from learning whether `job` commits.
     pub fn leaving_unknown(self, job: &str) -> Error {
-        Error::OutcomeUnknown { job: job.to_owned(), cause: Box::new(self) }
+        match self {
+            // The job is known to have committed. It is the repeat that cannot be judged.
+            Error::Unproven(_) => self,
+            cause => Error::OutcomeUnknown { job: job.to_owned(), cause: Box::new(cause) },
+        }
     }
 
     /// Refuses a URL. The file system would take `ftp://lake/out` for a folder inside one named

@@ -57,10 +57,7 @@ impl Client {
         let timeouts = first_request_timeouts(request);
         match self.ask_about_job(Request::Submit(Box::new(request.clone())), timeouts).await {
             Err(Error::RefusedInDoubt(_)) => self.submit_for_good(request).await,
-            Err(error)
-                if error.is_in_doubt()
-                    || matches!(error, Error::Misanswered | Error::Unproven(_)) =>
-            {
+            Err(error) if error.is_in_doubt() || matches!(error, Error::Misanswered) => {
                 Err(error.leaving_unknown(&request.name))
             }
             outcome => outcome,

@@ -92,7 +92,7 @@ impl Client {
                     "job `{job}` committed earlier, but whether its files are still the same is not \
                      known: {cause}"
                 );
-                return Err(Error::Unproven(reason).leaving_unknown(&job));
+                return Err(Error::Unproven(reason));
             }
         };
         Err(Failure::JobOutdated { job, change }.into())

@@ -116,7 +116,25 @@ pub fn apply_and_check(world: &mut World, command: Command) {
             env.history.may_have_lost_workers = true;
             env.history.record_disturbance(env.now);
         }
-        Command::Drop { table, .. } => record_version(table, catalog, env),
+        Command::Drop { table, version, token } => {
+            env.history.first_drops.entry(*version).or_insert(*token);
+            record_version(table, catalog, env)
+        }
+        // A table is gone for readers from now on, although earlier commits are still unconfirmed.
+        Command::DropsConfirmed(sequence) => {
+            env.count("path: room was made for a manifest".into());
+            for versions in env.history.versions.values_mut() {
+                if let Some(at) = versions.iter().rposition(|it| it.confirmed_at.is_some())
+                    && versions[at].job.is_some_and(|it| catalog.drops().is_confirmed_early(it))
+                {
+                    let (sequence, confirmed_at) = (*sequence, Some(env.now));
+                    versions.insert(
+                        at + 1,
+                        history::TableVersion { job: None, sequence, confirmed_at },
+                    );
+                }
+            }
+        }
         Command::Witnessed(sequence) => {
             let versions = env.history.versions.values_mut().flatten();
             for version in versions.filter(|it| it.sequence <= *sequence) {

@@ -19,8 +19,18 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
     let is_true = match (request, reply) {
         (_, Ok(Response::Job(status))) => is_true_of_job(world, status, *sent_at),
         (Request::Table(name), Ok(Response::Table(table, _))) => was(name, Some(table.job)),
-        (Request::Drop { table, version }, Ok(Response::Dropped)) => {
-            world.quorum.catalog.tables().named(table).is_none_or(|it| it.table.job != *version)
+        (
+            Request::Drop { table, version, token },
+            Ok(told @ (Response::Dropped | Response::DroppedByAnother)),
+        ) => {
+            let first = world.env.history.first_drops.get(version);
+            first.is_some_and(|first| (first == token) == (*told == Response::Dropped))
+                && world
+                    .quorum
+                    .catalog
+                    .tables()
+                    .named(table)
+                    .is_none_or(|it| it.table.job != *version)
                 && world.env.history.confirmed_version(table) != Some(*version)
         }
         (_, Err(Refusal::Unconfirmed(_))) => {

@@ -51,10 +51,10 @@ impl FirstManifests {
         self.unkept.iter().any(|&job| catalog.tables().version(job).is_none())
     }
 
-    /// Asks more workers if that is due. `has_drops` says that the round takes other versions away.
+    /// Asks more workers if that is due. No recovery ever reads the manifests unless `is_lasting`.
     pub fn advance(
         &mut self,
-        has_drops: bool,
+        is_lasting: bool,
         catalog: &Catalog,
         fleet: &Fleet,
         outbox: &mut Outbox,
@@ -66,12 +66,10 @@ impl FirstManifests {
         let able = Vec::from_iter(fleet.live().filter(is_able));
         let have_all_refused =
             !able.is_empty() && able.iter().all(|it| self.refusals.contains_key(it));
-        let are_all_full = able.iter().all(|it| self.refusals.get(it) == Some(&Fault::DiskFull));
-        // Full disks are freed by a drop, which would wait behind this round. So the round waits for
-        // room only if it would otherwise leave a recovery neither version of a stored table.
+        // An attached table has no data of its own to lose, and can be attached again.
         self.unkept.retain(|&job| {
             let Some(version) = catalog.tables().version(job) else { return false };
-            !have_all_refused || version.is_stored() && (has_drops || !are_all_full)
+            !have_all_refused || version.is_stored() && is_lasting
         });
         let have_all_had_turns = able.iter().all(|it| self.had_turns.contains(it));
         if have_all_had_turns && fleet.now() < self.retry_at {
@@ -91,6 +89,12 @@ impl FirstManifests {
 
     pub fn are_stored(&self, fleet: &Fleet, outbox: &Outbox) -> bool {
         self.unkept.is_empty() && !self.is_storing(fleet, outbox)
+    }
+
+    /// Whether a manifest has been refused, and has waited for longer than a healthy cluster needs.
+    pub fn are_refused(&self, now: Duration) -> bool {
+        !(self.unkept.is_empty() || self.refusals.is_empty())
+            && now >= self.began_at + WITNESS_TIMEOUT
     }
 
     /// Whether any keeper is still at work on a manifest.
@@ -113,8 +117,8 @@ impl FirstManifests {
         (fleet.now() >= self.began_at + WITNESS_TIMEOUT).then(|| {
             format!(
                 "the latest change is logged, but cannot be confirmed until a worker has stored the \
-                 manifest of table `{}` ({reason}); start a worker, or mend the disk of one or make \
-                 a little room on it",
+                 manifest of table `{}` ({reason}); drop another table, start a worker, or mend the \
+                 disk of one or make a little room on it",
                 version.name
             )
         })

@@ -14,7 +14,10 @@
 //! ```
 //!
 //! A decision that cannot be witnessed would hold up all that follows it. So reads are
-//! then answered from [the catalog without it](Log::confirmed_instead).
+//! then answered from [the catalog without it](Log::confirmed_instead). Only what
+//! [makes room](room) overtakes a commit whose manifest the workers refuse.
+
+mod room;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -61,6 +64,7 @@ pub(crate) struct Log {
     /// The round that is to begin once its manifests are stored.
     next_round: Option<NextRound>,
     round: Option<Round>,
+    room: room::Room,
     changes: WitnessChanges,
     /// A cluster that lives for one job or in one process never restarts from its disks, and has no
     /// operator to wait for. Its set of witnesses stays empty.
@@ -277,6 +281,7 @@ impl Log {
         if self.is_lasting {
             self.changes.note_session(worker, &self.catalog);
         }
+        self.room.ask(worker, outbox);
         if let Some(position) = self.position {
             // Later drops wait for their own round.
             let sequence = self.round.as_ref().map_or(self.witnessed, |it| it.witnesses.sequence);
@@ -298,6 +303,7 @@ impl Log {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
         }
+        self.make_room(fleet, awaited, outbox);
         if self.held.iter().any(|held| held.is_reply_beyond(self.witnessed))
             && let Some(obstacle) = self.obstacle(fleet)
         {
@@ -371,21 +377,16 @@ impl Log {
             return;
         };
         let has_drops = !self.catalog.recovery().unrecorded_drops(next.sequence).is_empty();
-        let replaces = self.has_unwitnessed_drops(next.sequence);
-        next.manifests.advance(replaces, &self.catalog, fleet, outbox);
+        next.manifests.advance(self.is_lasting, &self.catalog, fleet, outbox);
         if has_drops && !next.manifests.are_stored(fleet, outbox) {
             self.next_round = Some(next);
             return;
         }
         let NextRound { position, sequence, manifests } = next;
         let facts = self.facts(sequence, self.catalog.recovery().has_unrecorded_revocation());
-        let witnesses = Witnesses::ask(position, facts, sequence, fleet.now(), outbox);
+        let witnesses =
+            Witnesses::ask(position, facts, sequence, Topic::Witness, fleet.now(), outbox);
         self.round = Some(Round { witnesses, manifests });
-    }
-
-    fn has_unwitnessed_drops(&self, sequence: u64) -> bool {
-        let count = |up_to| self.catalog.recovery().unrecorded_drops(up_to).len();
-        count(sequence) > count(self.witnessed)
     }
 
     fn plan_round(&mut self, fleet: &Fleet) -> Option<NextRound> {
@@ -405,7 +406,7 @@ impl Log {
     /// Ends the round if it has enough witnesses, and its manifests are stored.
     fn end_round(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
         let Some(Round { witnesses, manifests }) = &mut self.round else { return };
-        manifests.advance(false, &self.catalog, fleet, outbox);
+        manifests.advance(self.is_lasting, &self.catalog, fleet, outbox);
         let (roster, decision) = (self.catalog.roster(), self.catalog.unwitnessed_decision());
         let context = Context { fleet, catalog: &self.catalog, awaited };
         if !witnesses.are_enough(context) {

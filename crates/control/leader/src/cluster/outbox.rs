@@ -28,6 +28,8 @@ pub(crate) struct Outbox {
 pub(crate) enum Topic {
     /// To witness the log up to this sequence.
     Witness(u64),
+    /// The same, for the deletions that make room for a manifest.
+    Room(u64),
     /// Whether the worker still runs, now that this other incarnation has asked for its address.
     Rival(Incarnation),
     /// For the submitted request that waits under this ticket.

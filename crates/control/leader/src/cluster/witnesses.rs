@@ -40,6 +40,8 @@ pub(crate) struct Witnesses {
     drops: Vec<Fact>,
     /// The sequence of the last command at that position.
     pub sequence: u64,
+    /// Answers count only for the kind of round that asked, since the kinds record different drops.
+    topic: fn(u64) -> Topic,
     began_at: Duration,
     retried_at: Duration,
     synced: BTreeSet<WorkerId>,
@@ -82,19 +84,20 @@ impl Witnesses {
         position: WitnessedPosition,
         drops: Vec<Fact>,
         sequence: u64,
+        topic: fn(u64) -> Topic,
         now: Duration,
         outbox: &mut Outbox,
     ) -> Witnesses {
         let (synced, failed, began_at, retried_at) = (BTreeSet::new(), BTreeMap::new(), now, now);
         let witnesses =
-            Witnesses { position, drops, sequence, began_at, retried_at, synced, failed };
+            Witnesses { position, drops, sequence, topic, began_at, retried_at, synced, failed };
         outbox.sessions().into_iter().for_each(|worker| witnesses.ask_worker(worker, outbox));
         witnesses
     }
 
-    fn ask_worker(&self, worker: WorkerId, outbox: &mut Outbox) {
+    pub fn ask_worker(&self, worker: WorkerId, outbox: &mut Outbox) {
         let question = Question::Witness(self.position, self.drops.clone());
-        outbox.ask(worker, question, Topic::Witness(self.sequence));
+        outbox.ask(worker, question, (self.topic)(self.sequence));
     }
 
     pub fn hear(&mut self, worker: WorkerId, answer: &Answer) {
@@ -116,7 +119,8 @@ impl Witnesses {
         }
         self.retried_at = now;
         for &worker in self.failed.keys() {
-            if !outbox.is_asking(worker, |topic| matches!(topic, Topic::Witness(_))) {
+            let is_ours = |topic: &Topic| matches!(*topic, Topic::Witness(at) | Topic::Room(at) if *topic == (self.topic)(at));
+            if !outbox.is_asking(worker, is_ours) {
                 self.ask_worker(worker, outbox);
             }
         }

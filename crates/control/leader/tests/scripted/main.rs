@@ -165,7 +165,7 @@ fn commands_that_may_be_large_never_share_an_entry_of_the_log() {
 #[test]
 fn dropping_a_table_that_does_not_exist_logs_nothing() {
     let mut script = Script::with_two_workers();
-    script.feed([ask(Request::Drop { table: "t".repeat(1 << 20), version: JobId(1) })]);
+    script.feed([ask(Request::Drop { table: "t".repeat(1 << 20), version: JobId(1), token: 1 })]);
     assert!(!script.commands().any(|command| matches!(command, Command::Drop { .. })));
 }
 

@@ -1,6 +1,7 @@
 //! Drives a leader for a test. It plays a quorum that logs every batch at once, and records what
 //! the workers are asked, so that the test can answer for them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
@@ -27,6 +28,8 @@ pub struct Script {
     reply: Option<Reply>,
     /// The workers that were ordered to delete a surplus copy.
     pub trimmed: Vec<WorkerId>,
+    /// The jobs whose files workers were ordered to delete.
+    pub deleted: BTreeSet<JobId>,
     /// Whether the leader waits for [`Input::Confirmed`].
     is_confirming: bool,
 }
@@ -59,9 +62,19 @@ impl Script {
         let mut catalog = Catalog::default();
         logged.iter().for_each(|batch| assert!(catalog.apply_batch(batch.clone())));
         let (leader, now) = (Leader::new(settings, catalog), Duration::ZERO);
-        let (asked, ordered, copying, reply, is_confirming, trimmed) = Default::default();
-        let mut script =
-            Script { leader, now, logged, asked, ordered, copying, reply, is_confirming, trimmed };
+        let (asked, ordered, copying, reply, is_confirming, trimmed, deleted) = Default::default();
+        let mut script = Script {
+            leader,
+            now,
+            logged,
+            asked,
+            ordered,
+            copying,
+            reply,
+            is_confirming,
+            trimmed,
+            deleted,
+        };
         script.feed([]);
         (0..2).for_each(|worker| script.connect(worker, RetainedWork::default()));
         script.now = Duration::from_millis(400);
@@ -109,6 +122,7 @@ impl Script {
                 }
                 Action::Reply(_, reply) => self.reply = Some(*reply),
                 Action::Order(worker, Order::Trim(..)) => self.trimmed.push(worker),
+                Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

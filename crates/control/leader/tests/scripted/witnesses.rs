@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lazyjoin_leader::Input;
 use lazyjoin_model::*;
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{JobState, Refusal, Reply, Request, Response};
-use lazyjoin_protocol::session::{Answer, Event, Heartbeat, RetainedWork};
+use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question, RetainedWork};
 
 use crate::script::{Script, ask, request, schema};
 use crate::{confirms, keeps};
@@ -140,7 +141,11 @@ fn with_one_worker_left_nothing_is_decided_and_a_job_fails_in_time() {
     script.feed((1..6).map(|worker| Input::SessionEnded(WorkerId(worker))));
     pass(&mut script, 3, 1);
     commit(&mut script);
-    let drop = script.reply_without_witnesses(Request::Drop { table: "t".into(), version: first });
+    let drop = script.reply_without_witnesses(Request::Drop {
+        table: "t".into(),
+        version: first,
+        token: 1,
+    });
     assert!(matches!(drop, Some(Err(Refusal::NotReady(_)))), "{drop:?}");
     assert_eq!(script.leader.catalog().unwitnessed_decision(), None);
     assert_eq!(tables(&mut script), [("t".into(), first)]);
@@ -159,7 +164,7 @@ fn reads_leave_out_the_decisions_that_lack_their_witnesses_under_any_leader() {
     upload(&mut script, "second", "t");
     upload(&mut script, "third", "v");
     commit(&mut script);
-    script.feed([ask(Request::Drop { table: "u".into(), version: dropped })]);
+    script.feed([ask(Request::Drop { table: "u".into(), version: dropped, token: 1 })]);
     lose_all_but_two(&mut script);
 
     for _ in 0..2 {
@@ -273,4 +278,95 @@ fn a_worker_that_hears_nothing_holds_up_reads_only_for_a_time() {
         pass(&mut script, 6, 2);
     }
     assert_eq!(tables(&mut script), []);
+}
+
+fn drop_of(table: &str, version: JobId, token: u64) -> Request {
+    Request::Drop { table: table.into(), version, token }
+}
+
+#[test]
+fn of_several_drops_of_a_version_only_the_first_succeeds_under_any_leader() {
+    for is_replaced in [false, true] {
+        let mut script = with_workers(2);
+        pass(&mut script, 3, 2);
+        let first = upload(&mut script, "first", "t");
+        commit_and_confirm(&mut script);
+        if !is_replaced {
+            script.feed([ask(drop_of("t", first, 1))]);
+            script.witness_and_confirm();
+        }
+        let second = upload(&mut script, "second", "t");
+        commit_and_confirm(&mut script);
+        for _ in 0..2 {
+            assert_eq!(script.reply_to(drop_of("t", first, 1)), Ok(Response::Dropped));
+            assert_eq!(script.reply_to(drop_of("t", first, 2)), Ok(Response::DroppedByAnother));
+            assert_eq!(tables(&mut script), [("t".into(), second)]);
+            script = script.with_next_leader();
+            script.answer_all(keeps, Answer::Synced);
+        }
+        let unknown = script.reply_to(drop_of("t", JobId(1), 1));
+        assert!(matches!(unknown, Err(Refusal::Unproven(_))), "{unknown:?}");
+    }
+}
+
+/// Lets seconds pass in which both workers witness all, and have no room for a manifest.
+fn pass_on_full_disks(script: &mut Script, seconds: u32) {
+    for _ in 0..seconds {
+        script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
+        script.witness_and_confirm();
+        pass(script, 1, 2);
+    }
+}
+
+#[test]
+fn a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that_room() {
+    for (table, changes_leader) in [("new", false), ("new", true), ("t", false), ("t", true)] {
+        let mut script = with_workers(2);
+        pass(&mut script, 3, 2);
+        let [first, other] = ["t", "u"].map(|name| {
+            let version = upload(&mut script, name, name);
+            commit_and_confirm(&mut script);
+            version
+        });
+        let waiting = upload(&mut script, "waiting", table);
+        commit(&mut script);
+        let cancelled = upload(&mut script, "cancelled", "v");
+        pass_on_full_disks(&mut script, 5);
+        if changes_leader {
+            script = script.with_next_leader();
+            script
+                .answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![first, other]));
+            pass_on_full_disks(&mut script, 5);
+        }
+        assert_eq!(tables(&mut script), [("t".into(), first), ("u".into(), other)]);
+
+        script.feed([ask(Request::Cancel("cancelled".into())), ask(drop_of("u", other, 1))]);
+        let early = script.reply_without_witnesses(drop_of("u", other, 1));
+        assert!(matches!(early, Some(Err(Refusal::Unconfirmed(_)))), "{early:?}");
+        assert!(script.deleted.is_empty(), "files were deleted without witnesses");
+        // Only the drop is to be recorded, and not the replacement.
+        let counts_two = |it: &Question| match it {
+            Question::Witness(_, facts) => {
+                facts.iter().filter(|it| matches!(it, Fact::Dropped(_))).count() > 1
+            }
+            _ => false,
+        };
+        assert_eq!(script.asked_of(counts_two), None);
+        pass_on_full_disks(&mut script, 2);
+        assert_eq!(script.deleted, [other, cancelled].into());
+        assert_eq!(script.reply_to(drop_of("u", other, 1)), Ok(Response::Dropped));
+        assert_eq!(tables(&mut script), [("t".into(), first)]);
+        assert!(matches!(job(&mut script, "waiting"), Some(Err(Refusal::Unconfirmed(_)))));
+
+        // The version that is being replaced can be dropped too.
+        script.feed([ask(drop_of("t", first, 2))]);
+        pass_on_full_disks(&mut script, 2);
+        assert_eq!(script.deleted, [first, other, cancelled].into());
+        assert_eq!(tables(&mut script), []);
+
+        script.answer_all(keeps, Answer::Synced);
+        script.witness_and_confirm();
+        assert!(matches!(outcome(&mut script, "waiting"), Some(Outcome::Committed(_))));
+        assert_eq!(tables(&mut script), [(table.into(), waiting)]);
+    }
 }

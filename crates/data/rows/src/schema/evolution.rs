@@ -180,6 +180,8 @@ fn merge_members(ours: &[TypePtr], theirs: &[TypePtr]) -> Option<Vec<TypePtr>> {
         let by_name: HashMap<_, _> = members.iter().rev().map(|it| (it.name(), it)).collect();
         (by_name, Spellings::of(members.iter().map(|it| it.name())))
     });
+    // A name that two members have cannot say which of them another file means.
+    (own.0.len() == ours.len() && other.0.len() == theirs.len()).then_some(())?;
     let member = |member: &TypePtr, (by_name, spellings): &(HashMap<&str, &TypePtr>, Spellings)| {
         match by_name.get(member.name()) {
             Some(other) => merge(member, other),

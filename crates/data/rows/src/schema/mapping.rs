@@ -206,7 +206,10 @@ fn map_node(
     }
     for (index, child) in table.get_fields().iter().enumerate() {
         let stored_as = stored_as.and_then(|it| it.children.get(index));
-        let position = match node::is_struct(table) {
+        // Two members may have one name. Their files then list them alike, and only their places differ.
+        let is_in_place =
+            stored_as.is_none() && children.get(index).is_some_and(|it| it.name() == child.name());
+        let position = match node::is_struct(table) && !is_in_place {
             true => find(child, stored_as, children.iter())?,
             false => Some(index),
         };

@@ -52,7 +52,12 @@ fn map_members(
     leaves: &mut Vec<Option<LeafMapping>>,
 ) -> Result<(), LayoutError> {
     let name = |node: &Type| [path, &[node.name()]].concat().join(".");
-    let positions = Vec::from_iter(table.iter().map(|it| position(result, it.name())));
+    // A table may have names that differ only in case, and a column fills only the one that it names.
+    let source = |(index, member): (usize, &TypePtr)| {
+        position(result, member.name())
+            .filter(|&at| position(table, result[at].name()) == Some(index))
+    };
+    let positions = Vec::from_iter(table.iter().enumerate().map(source));
     if let Some(extra) = (0..result.len()).find(|&at| !positions.contains(&Some(at))) {
         return Err(LayoutError::NotInTable(name(&result[extra])));
     }

@@ -7,8 +7,8 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataFile, DataFileFormat, Literal, MAIN_BRANCH, ManifestContentType, PartitionSpec, Schema,
-    Transform,
+    DataFile, DataFileFormat, Literal, MAIN_BRANCH, ManifestContentType, PartitionSpec,
+    PrimitiveType, Schema, Transform,
 };
 use lazyjoin_model::{Object, Origin, PartitionValues, Url};
 use lazyjoin_protocol::Fault;
@@ -72,7 +72,14 @@ pub async fn list_iceberg(
     }
 
     let used = pruning.iter().flat_map(Pruning::columns).chain(deletes.data_file_columns());
-    let types = ColumnTypes::from_iter(used.map(|it| (it.id, it.kind.clone())));
+    let mut types = ColumnTypes::from_iter(used.map(|it| (it.id, it.kind.clone())));
+    for field in metadata.table.partition_specs_iter().flat_map(|spec| spec.fields()) {
+        if field.transform == Transform::Identity
+            && let Some(kind) = metadata.primitive_type(field.source_id)
+        {
+            types.entry(field.source_id).or_insert(kind);
+        }
+    }
     let mut manifests = pin!(manifest::read_in_parts(buckets, &metadata, of_data, &types));
     while let Some((manifest, entries)) = manifests.try_next().await? {
         let spec = metadata.spec(manifest.partition_spec_id)?;
@@ -122,6 +129,7 @@ fn identity_values(file: &DataFile, spec: &PartitionSpec, schema: &Schema) -> Pa
         let text = |value: &Literal| values::text(&value.as_primitive_literal()?, kind);
         match value {
             _ if field.transform != Transform::Identity || !is_named_plainly => None,
+            _ if may_have_other_values(file, column.id, kind, value) => None,
             Some(value) => Some((&column.name, Some(text(value)?))),
             None => Some((&column.name, None)),
         }
@@ -129,4 +137,20 @@ fn identity_values(file: &DataFile, spec: &PartitionSpec, schema: &Schema) -> Pa
     let pairs = Vec::from_iter(pairs);
     let pairs = pairs.iter().map(|(name, value)| (name.as_str(), value.as_deref()));
     PartitionValues::of_values(pairs).expect("the names were checked")
+}
+
+/// Whether the file stores the column of an identity partition, and its counts do not show that every row
+/// has the `stated` value. pyiceberg's `add_files` takes that value from the footer's minimum and maximum,
+/// which leave out nulls and NaN, and states null if there are none. A double may also
+/// [have been rounded](super::ranges::Range::before_rounding).
+fn may_have_other_values(
+    file: &DataFile,
+    id: i32,
+    kind: &PrimitiveType,
+    stated: Option<&Literal>,
+) -> bool {
+    let is_stored = file.column_sizes().contains_key(&id) || file.value_counts().contains_key(&id);
+    let nulls = if stated.is_some() { 0 } else { file.record_count() };
+    let is_float = matches!(kind, PrimitiveType::Float | PrimitiveType::Double);
+    is_stored && (is_float || file.null_value_counts().get(&id) != Some(&nulls))
 }

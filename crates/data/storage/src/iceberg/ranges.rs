@@ -55,7 +55,7 @@ impl Column {
 
     /// The range of the values that `transform` maps into `after`.
     fn before(&self, transform: Transform, after: Range) -> Range {
-        let Range { least, greatest, may_be_null, may_be_present } = after;
+        let Range { least, greatest, may_be_null, may_be_present } = after.before_rounding();
         let (least, greatest) = match transform {
             Transform::Void | Transform::Unknown => return Range::UNKNOWN,
             Transform::Bucket(_) => (None, None),
@@ -153,6 +153,19 @@ impl Range {
             may_be_null: summary.contains_null,
             may_be_present: summary.lower_bound.is_some() || !summary.contains_null || may_be_nan,
         }
+    }
+
+    /// pyiceberg rounds a partition value that is a double to a float whenever it rewrites a manifest.
+    /// This is the range of the values that were written.
+    pub fn before_rounding(self) -> Range {
+        let widened = |bound, step: fn(f32) -> f32| match bound {
+            Some(PrimitiveLiteral::Double(it)) => {
+                Some(PrimitiveLiteral::Double(f64::from(step(it.0 as f32)).into()))
+            }
+            bound => bound,
+        };
+        let least = widened(self.least, f32::next_down);
+        Range { least, greatest: widened(self.greatest, f32::next_up), ..self }
     }
 
     /// Whether some value, or null, may be in both.

@@ -27,7 +27,7 @@ use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-    Result, UploadPart,
+    RenameOptions, RenameTargetMode, Result, UploadPart,
 };
 use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
@@ -225,6 +225,20 @@ impl ObjectStore for SharedFolders {
         let mut found = self.files.list_with_delimiter(prefix).await?;
         found.objects = mem::take(&mut found.objects).into_iter().map(tagged).collect();
         Ok(found)
+    }
+
+    async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
+        let folder = from.parent().unwrap_or_default();
+        if options.target_mode != RenameTargetMode::Overwrite || to.parent() != from.parent() {
+            return Err(refusal("a file is only renamed over another in its folder"));
+        }
+        let [from, to] = [from, to].map(|it| it.filename().unwrap_or_default().to_owned());
+        let rename = move |folder: PathBuf| {
+            let folder = open_real_folder(&folder)?;
+            renameat(&folder, from, &folder, to)?;
+            folder.sync_all()
+        };
+        self.at(&folder, rename).await
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

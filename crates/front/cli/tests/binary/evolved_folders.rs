@@ -244,3 +244,24 @@ fn integers_beside_doubles_and_durations_in_two_units_keep_their_values_or_fail(
     shell.fails(&join("inexact"), 2, &["`kg`", "beyond the range"]);
     shell.fails(&join("long"), 2, &["`wait`", "beyond the range"]);
 }
+
+#[test]
+fn members_of_one_name_keep_their_own_values_and_are_not_matched_with_other_files() {
+    let Lake { s3, shell } = Lake::alone();
+    let write = r#"
+import os, pyarrow as pa, pyarrow.parquet as pq
+def write(path, *values):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    members = pa.StructArray.from_arrays([pa.array([it]) for it in values], ["a"] * len(values))
+    pq.write_table(pa.table({"id": [1], "s": members}), path)
+for path in ["alike/0.parquet", "alike/1.parquet", "unlike/1.parquet"]:
+    write(path, 3, 5)
+write("unlike/0.parquet", 3)
+pq.write_table(pa.table({"id": [1]}), "ids.parquet")
+"#;
+    s3.run_python(&shell.path(""), write).unwrap();
+    shell.ok("join alike ids.parquet --on id --into out");
+    let read = "SELECT s.* FROM 'out/*.parquet'";
+    assert_eq!(shell.sql(read), [["3", "5"], ["3", "5"]]);
+    shell.fails("join unlike ids.parquet --on id --into more", 2, &["`s`"]);
+}

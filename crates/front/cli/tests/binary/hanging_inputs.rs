@@ -202,7 +202,10 @@ fn a_repeated_attach_notices_a_rewrite_of_the_same_size() {
     let patient = shell.spawn(&format!("{attach} --stall-timeout 1h"));
     wait_until(|| shell.path("struck").exists());
     let hung = cluster.address(Node::Worker(0)).to_string();
-    shell.fails(&format!("{attach} --stall-timeout 5s"), 3, &["committed earlier", &hung]);
+    let unproven =
+        shell.fails(&format!("{attach} --stall-timeout 5s"), 3, &["committed earlier", &hung]);
+    assert!(!unproven.to_string().contains("may or may not commit"), "{unproven}");
+    assert_eq!(unproven["error_kind"], "outcome_unknown");
     fs::remove_file(shell.path("hung")).unwrap();
     assert!(patient.exits(2).stderr.contains("was rewritten"));
     write(10..20);

@@ -237,17 +237,22 @@ impl Running {
         assert_eq!(unsafe { libc::kill(self.child.id() as libc::pid_t, signal) }, 0);
     }
 
-    /// Waits for the command to end, and expects this exit code.
     #[track_caller]
-    pub fn exits(mut self, code: i32) -> Outcome {
+    pub fn wait(mut self) -> Outcome {
         wait_until(|| self.child.try_wait().unwrap().is_some());
-        let outcome = Outcome {
+        Outcome {
             command: self.line.clone(),
             code: self.child.wait().unwrap().code(),
             stdout: self.stdout(),
             stderr: self.stderr(),
             elapsed: self.began.elapsed(),
-        };
+        }
+    }
+
+    /// Waits for the command to end, and expects this exit code.
+    #[track_caller]
+    pub fn exits(self, code: i32) -> Outcome {
+        let outcome = self.wait();
         assert_eq!(outcome.code, Some(code), "{outcome:#?}");
         outcome
     }

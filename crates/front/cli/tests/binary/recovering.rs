@@ -12,7 +12,6 @@ use crate::harness::{
     JOIN, Shell, cluster, cluster_with_tables, contents, copy_folder, entries, parquet_files, spec,
     wait_until,
 };
-use crate::restoring::stopped_load;
 use crate::s3::Lake;
 use crate::samples;
 
@@ -202,8 +201,12 @@ fn an_old_backup_learns_what_was_committed_since_and_old_disks_stay_fenced_out()
 fn a_backup_that_starts_before_the_workers_does_not_delete_a_job_that_committed_since() {
     let (cluster, shell) = cluster(2);
     shell.ok("load parcels parcels");
-    let load = stopped_load(&cluster, &shell);
-    // If the paused worker has lost its place among the witnesses, it gets that back here.
+    cluster.pause(Node::Worker(0));
+    let load = shell.spawn("load scans scans --job-id late --stall-timeout 10m");
+    wait_until(|| !shell.json("status")["jobs"].as_array().unwrap().is_empty());
+    load.signal(libc::SIGSTOP);
+    cluster.resume(Node::Worker(0));
+    // A worker that was paused for long has left the witnesses, and the backup is to have both.
     cluster.wait_until_up().unwrap();
     let backup = Backup::take(&cluster);
     load.signal(libc::SIGCONT);
@@ -349,7 +352,31 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
 #[cfg(target_os = "linux")]
 fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
     let (cluster, shell) = refusing_manifests();
-    shell.ok("load new scans");
+    let old = version(&shell, "t");
+    let loading = shell.spawn("load new scans --stall-timeout 10m");
+    wait_until(|| {
+        assert_eq!(shell.tables(), ["t"], "it was confirmed with no manifest");
+        shell.json("status")["warnings"].to_string().contains("the manifest of table `new`")
+    });
+    // The drop that would make room is not held up.
+    shell.ok("drop t");
+    wait_until(|| !cluster.workers().any(|it| job_folder(&cluster, it, &old).exists()));
+    assert_eq!(shell.tables(), [""; 0]);
+
+    fs::remove_file(shell.path("refuse")).unwrap();
+    loading.exits(0);
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), ["new"]);
+    assert!(exports(&shell, &["new"]) == [contents(&shell.path("scans"))]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
+    let (cluster, shell) = refusing_manifests();
+    samples::write_tables(&cluster.input_dir(0));
+    shell.ok("attach new scans");
     lose_coordinators(&cluster);
     shell.ok("recover");
     let tables = shell.tables();

@@ -34,7 +34,7 @@ fn start(cluster: &Cluster) {
 }
 
 /// Starts the job `late`, and stops its client before all files are uploaded.
-pub fn stopped_load(cluster: &Cluster, shell: &Shell) -> Running {
+fn stopped_load(cluster: &Cluster, shell: &Shell) -> Running {
     let worker = Node::Worker(0);
     cluster.pause(worker);
     let mut load = shell.spawn("load scans scans --job-id late --stall-timeout 10m");

@@ -326,3 +326,77 @@ publish(table, "large")
     let join = "join large.metadata.json ids.parquet --on id --into more";
     lake.shell.fails(join, 2, &["column `large`", "beyond the range"]);
 }
+
+/// Makes a table of pyiceberg's into one that lazyjoin can write without a catalog.
+const WITH_HINT: &str = r#"
+def add_hint(table):
+    folder = table.location().removeprefix("file://") + "/metadata"
+    shutil.copy(table.metadata_location.removeprefix("file://"), f"{folder}/v1.metadata.json")
+    with open(f"{folder}/version-hint.text", "w") as hint:
+        hint.write("1")
+"#;
+
+#[test]
+fn a_double_that_a_manifest_has_rounded_is_read_filtered_and_replaced_by_its_true_value() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1, 2, 2, 3], "rate": [0.1, 0.7, 1e300, 5.0]})
+pq.write_table(rows, "rows.parquet")
+pq.write_table(pa.table({"id": [1], "rate": [0.7]}), "new.parquet")
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("rate").commit()
+table.append(rows)
+table.delete("id = 3")
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let (shell, join) =
+        (&lake.shell, "join warehouse/n/t ids.parquet --on id --into out --replace");
+    for filter in ["true", "rate=0.1", "rate>=0.7", "rate=1e300"] {
+        shell.ok(&format!("{join} --left-where {filter}"));
+        shell.check_sql("out", &format!("FROM 'rows.parquet' WHERE id < 3 AND {filter}"));
+    }
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    shell.ok(&format!("join new.parquet ids.parquet --on id {into}"));
+    shell.ok(join);
+    let kept = "FROM 'rows.parquet' WHERE id < 3 AND rate <> 0.7";
+    shell.check_sql("out", &format!("{kept} UNION ALL FROM 'new.parquet'"));
+}
+
+#[test]
+fn an_imported_file_keeps_the_values_that_its_partition_leaves_out() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1, 2], "depot": ["OSL", None], "rate": pa.array([1.5, float("nan")], pa.float32())})
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("depot").add_identity("rate").commit()
+os.mkdir("files")
+for has_statistics in [True, False]:
+    pq.write_table(rows, f"files/{has_statistics}.parquet", write_statistics=has_statistics)
+    table.add_files([f"{here}/files/{has_statistics}.parquet"])
+publish(table, "t")
+"#;
+    write_iceberg(&lake, code);
+    lake.shell.ok("join t.metadata.json ids.parquet --on id --into out");
+    lake.shell.check_sql("out", "FROM 'files/*.parquet'");
+}
+
+#[test]
+fn a_column_fills_only_one_of_two_whose_names_differ_in_case() {
+    let lake = Lake::alone();
+    let code = r#"
+pq.write_table(pa.table({"id": [1], "a": [10], "s": [{"B": 20}]}), "new.parquet")
+schema = pa.table({"id": [1], "A": [0], "a": [0], "s": [{"b": 0, "B": 0}]}).schema
+add_hint(catalog.create_table("n.t", schema))
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let shell = &lake.shell;
+    shell.ok("join new.parquet ids.parquet --on id --into warehouse/n/t --format iceberg --append");
+    shell.ok("join warehouse/n/t ids.parquet --on id --into out");
+    let check = r#"
+import pyarrow.parquet as pq
+rows = pq.read_table("out").to_pylist()
+assert rows == [{"id": 1, "A": None, "a": 10, "s": {"b": None, "B": 20}}], rows
+"#;
+    lake.s3.run_python(&shell.path(""), check).unwrap();
+}

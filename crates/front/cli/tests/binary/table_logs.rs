@@ -279,13 +279,26 @@ fn a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_
     let before = hint_writes();
     lake.release(ServerMode::CreateOnly);
     wait_until(|| hint_writes() > before);
-    lazyjoin_testbed::known_issue("Version hint", "the hint is 2", || assert_hint(&lake, 3));
+    assert_hint(&lake, 3);
+
+    // Another program makes the later commit, and knows nothing of the late writer.
+    drop(held_at(&lake, Gate::Hint, &line("last")));
+    python(
+        &lake,
+        "latest = s3.get_object(Bucket='lake', Key='out/metadata/v4.metadata.json')['Body'].read()\n\
+         s3.put_object(Bucket='lake', Key='out/metadata/v5.metadata.json', Body=latest)\n\
+         s3.put_object(Bucket='lake', Key='out/metadata/version-hint.text', Body=b'5')",
+    );
+    let before = hint_writes();
+    lake.release(ServerMode::CreateOnly);
+    wait_until(|| hint_writes() > before);
+    lazyjoin_testbed::known_issue("Version hint", "the hint is 4", || assert_hint(&lake, 5));
 
     // The engine looks past the hint, and a repeat mends it.
     let read = lake.shell.json("join s3://lake/out s3://lake/ids --on id --how semi --into read");
-    assert_eq!(read["rows"], 6);
+    assert_eq!(read["rows"], 8);
     lake.shell.ok(&line("later"));
-    assert_hint(&lake, 3);
+    assert_hint(&lake, 5);
 }
 
 #[test]
@@ -406,7 +419,11 @@ fn a_replacement_keeps_the_commits_that_came_after_it_read_the_table_under_any_n
     let join = held_at(&lake, Gate::Read, &replace("s3a://lake/out"));
     python(&lake, "append(2)");
     lake.release(ServerMode::Normal);
-    assert!(join.exits(1).stderr.contains("changed rows that this job would remove"));
+    // A new leader lists the table again, and then the join has read the appended row.
+    let outcome = join.wait();
+    let is_refused = outcome.stderr.contains("changed rows that this job would remove");
+    assert_eq!(outcome.code, Some(is_refused.into()), "{outcome:#?}");
+    python(&lake, "holds(1, 2)");
 
     lake.shell.ok("attach earlier s3://lake/out");
     python(&lake, "append(3)");
@@ -424,7 +441,11 @@ fn a_table_that_a_join_names_in_two_ways_is_read_at_one_version() {
     let join = held_at(&lake, Gate::Read, line);
     python(&lake, "append(2)");
     lake.release(ServerMode::Normal);
-    assert_eq!(join.exits(0).json().unwrap()["rows"], 1);
+    // A new leader lists the table again, so it may be either version. Every row finds itself.
+    let summary = join.exits(0).json().unwrap();
+    let all = serde_json::json!({"matched": summary["rows"], "unmatched": 0});
+    assert_eq!(summary["matches"], serde_json::json!({"left": all, "right": all}));
+    assert!(summary["rows"] == 1 || summary["rows"] == 2, "{summary}");
 
     let lake = with_ids(lake_with_catalog());
     lake.shell.ok(&copy_ids(CATALOG_TABLE, ""));

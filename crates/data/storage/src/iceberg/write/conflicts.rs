@@ -6,8 +6,8 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataFile, ManifestFile, ManifestStatus, Operation, PartitionSpec, Schema, Snapshot, Struct,
-    Transform,
+    DataFile, Datum, Literal, ManifestFile, ManifestStatus, Operation, PartitionField,
+    PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct, Transform,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -44,7 +44,7 @@ impl<'a> Replaced<'a> {
         spec: &'a PartitionSpec,
         schema: &Schema,
     ) -> Replaced<'a> {
-        let source = |field: &iceberg::spec::PartitionField| {
+        let source = |field: &PartitionField| {
             let kind = schema.field_by_id(field.source_id)?.field_type.as_primitive_type()?.clone();
             Some(Column {
                 id: field.source_id,
@@ -76,9 +76,9 @@ impl<'a> Replaced<'a> {
                 if spec.spec_id() == manifest.partition_spec_id =>
             {
                 let may_have = |it: &Struct| {
-                    it.iter()
-                        .zip(&ranges)
-                        .all(|(value, range)| Range::exactly(value).may_overlap(range))
+                    it.iter().zip(&ranges).all(|(value, range)| {
+                        Range::exactly(value).before_rounding().may_overlap(range)
+                    })
                 };
                 values.iter().any(may_have)
             }
@@ -92,7 +92,7 @@ impl<'a> Replaced<'a> {
             Replaced::Nothing => Overlap::None,
             Replaced::Everything => Overlap::Whole,
             Replaced::Partitions { spec: ours, values, .. } if ours.spec_id() == spec.spec_id() => {
-                if values.contains(file.partition()) {
+                if values.contains(&written_partition(file, spec)) {
                     Overlap::Whole
                 } else {
                     Overlap::None
@@ -193,4 +193,22 @@ impl<'a> Replaced<'a> {
         }
         Ok(false)
     }
+}
+
+/// A file's partition, with each double that its manifest [may have rounded](Range::before_rounding)
+/// taken from the file's statistics.
+fn written_partition(file: &DataFile, spec: &PartitionSpec) -> Struct {
+    let value = |(field, stated): (&PartitionField, Option<&Literal>)| {
+        let bounds = [file.lower_bounds(), file.upper_bounds()];
+        match (stated, bounds.map(|it| it.get(&field.source_id).map(Datum::literal))) {
+            (
+                Some(Literal::Primitive(PrimitiveLiteral::Double(stated))),
+                [Some(PrimitiveLiteral::Double(least)), Some(PrimitiveLiteral::Double(greatest))],
+            ) if least == greatest && f64::from(least.0 as f32) == stated.0 => {
+                Some(Literal::double(least.0))
+            }
+            _ => stated.cloned(),
+        }
+    };
+    spec.fields().iter().zip(file.partition().iter()).map(value).collect()
 }

@@ -13,10 +13,10 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
+use super::hint::update_hint;
 use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
-use super::publish::update_hint;
 use super::{
     Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, committed_earlier, conflict, decode, encode,
     receipt_property, refused, snapshot_id, summary,

@@ -12,6 +12,7 @@
 
 mod conflicts;
 mod definition;
+mod hint;
 mod intend;
 mod manifests;
 mod named;

@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
+use super::hint::update_hint;
 use super::prepare::{data_folder, has_every_snapshot};
-use super::publish::update_hint;
 use super::{commit_in, receipt, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;

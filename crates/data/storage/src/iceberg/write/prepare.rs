@@ -10,7 +10,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::publish::update_hint;
+use super::hint::{STAGED_HINT, update_hint};
 use super::{Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, summary};
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::Metadata;
@@ -254,8 +254,9 @@ async fn check_vacant(buckets: &Buckets, write: &TableWrite, folder: &Url) -> Re
     let mut entries = pin!(bucket.entries(folder)?);
     while let Some(entry) = entries.try_next().await? {
         // Another job may be making the first commit at this very moment.
-        let is_first_commit =
-            [VERSION_HINT, "metadata/v1.metadata.json"].contains(&&*entry.relative);
+        let is_first_commit = [VERSION_HINT, "metadata/v1.metadata.json"]
+            .contains(&&*entry.relative)
+            || entry.relative.starts_with(STAGED_HINT);
         if !is_first_commit && !entry.relative.contains(lazyjoin_model::JOB_FOLDER_PREFIX) {
             let name = entry.relative;
             return Err(refused(

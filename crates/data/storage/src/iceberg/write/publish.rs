@@ -16,13 +16,12 @@ use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::hint::update_hint;
 use super::prepare::destination;
 use super::{Base, decode, encode, receipt, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
-use crate::iceberg::table::{
-    Table, VERSION_HINT, latest_file, load_file, parse_loaded, version_hint,
-};
+use crate::iceberg::table::{Table, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
 use crate::{Buckets, Result};
 
@@ -288,32 +287,6 @@ fn empty_table(Base { uuid, location, schema, spec, .. }: &Base) -> Result<Table
         "next-row-id": 0,
     });
     serde_json::from_value(json).map_err(unreadable)
-}
-
-/// Spark looks past the hint for newer files, but other readers take it as it is. So it is written
-/// on a condition, lest a write that arrives late put an older number back, and until it is seen to be
-/// right, since other writers and some stores have no such condition.
-///
-/// Whoever reports a commit must call this first, since its writer may have stopped short of it.
-pub(super) async fn update_hint(buckets: &Buckets, table: &Table) -> Result<()> {
-    const TRIES_MAX: usize = 5;
-    let Table::InFolder(folder) = table else { return Ok(()) };
-    let (bucket, url) = (buckets.of(folder)?, folder.join(VERSION_HINT));
-    for _ in 0..TRIES_MAX {
-        let latest = latest_file(buckets, folder).await?.map(|(version, _)| version);
-        let seen = bucket.version(&url).await?;
-        if version_hint(buckets, folder).await? >= latest {
-            break;
-        }
-        let number = || latest.unwrap_or(1).to_string().into();
-        // If it is refused and nobody else has written, the store has no such condition.
-        if bucket.put_over(&url, seen.clone(), number()).await.is_err()
-            && bucket.version(&url).await? == seen
-        {
-            bucket.put(&url, number()).await?;
-        }
-    }
-    Ok(())
 }
 
 fn unknown(why: &str) -> Fault {

@@ -1,0 +1,79 @@
+//! Which request dropped each version, so that of several drops exactly one succeeds, however often
+//! each is sent.
+//!
+//! A version may have been replaced since a client looked it up. The first drop of it still succeeds,
+//! and takes its place in the order just before that replacement. It never touches the newer version.
+
+use std::collections::VecDeque;
+
+use lazyjoin_model::JobId;
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// As many as there are tombstones.
+const DROPS_MAX: usize = 20_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Drops {
+    /// Oldest first.
+    latest: VecDeque<Entry>,
+    /// Drops up to this sequence may be missing.
+    forgotten_until: u64,
+    /// See [`Command::DropsConfirmed`](crate::Command::DropsConfirmed).
+    confirmed_until: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Entry {
+    sequence: u64,
+    version: JobId,
+    token: u64,
+}
+
+impl Drops {
+    /// The snapshots of earlier releases end where these begin.
+    pub(crate) fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Drops, D::Error> {
+        Ok(Drops::deserialize(from).unwrap_or_default())
+    }
+
+    fn of(&self, version: JobId) -> Option<&Entry> {
+        self.latest.iter().rev().find(|it| it.version == version)
+    }
+
+    /// The token of the request that dropped the version, if that is remembered.
+    pub fn token_of(&self, version: JobId) -> Option<u64> {
+        self.of(version).map(|it| it.token)
+    }
+
+    /// Whether the version's drop has been confirmed ahead of the commits before it.
+    pub fn is_confirmed_early(&self, version: JobId) -> bool {
+        self.is_dropped_by(version, self.confirmed_until)
+    }
+
+    pub(crate) fn is_dropped_by(&self, version: JobId, sequence: u64) -> bool {
+        self.of(version).is_some_and(|it| it.sequence <= sequence)
+    }
+
+    pub(crate) fn remembers_all_from(&self, sequence: u64) -> bool {
+        sequence > self.forgotten_until
+    }
+
+    pub(crate) fn note(&mut self, version: JobId, token: u64, sequence: u64) {
+        if self.of(version).is_some() {
+            return;
+        }
+        self.latest.push_back(Entry { sequence, version, token });
+        if self.latest.len() > DROPS_MAX
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.forget_until(oldest.sequence);
+        }
+    }
+
+    pub(crate) fn forget_until(&mut self, sequence: u64) {
+        self.forgotten_until = self.forgotten_until.max(sequence);
+    }
+
+    pub(crate) fn confirm_until(&mut self, sequence: u64) {
+        self.confirmed_until = self.confirmed_until.max(sequence);
+    }
+}

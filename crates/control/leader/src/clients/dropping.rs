@@ -1,0 +1,30 @@
+//! Answers a request to drop a version of a table. It may be a copy, or one of several.
+
+use lazyjoin_catalog::Command;
+use lazyjoin_model::JobId;
+use lazyjoin_protocol::client::{Refusal, Response};
+
+use crate::{Action, Cluster, Ticket};
+
+pub fn answer(ticket: Ticket, table: String, version: JobId, token: u64, cluster: &mut Cluster) {
+    if cluster.catalog().is_undropped(&table, version) {
+        if let Some(reason) = cluster.lack_of_workers() {
+            let refusal = Action::Reply(ticket, Err(Refusal::NotReady(reason)).into());
+            return cluster.outbox.push(refusal);
+        }
+        cluster.log.must_apply(Command::Drop { table: table.clone(), version, token });
+    }
+    let drops = cluster.catalog().drops();
+    let reply = match drops.token_of(version) {
+        Some(first) if first == token => Ok(Response::Dropped),
+        Some(_) => Ok(Response::DroppedByAnother),
+        None => Err(Refusal::Unproven(format!(
+            "the version of `{table}` that this command looked up is gone, and the cluster no \
+             longer knows whether this command dropped it; see `lazyjoin tables`"
+        ))),
+    };
+    match drops.is_confirmed_early(version) {
+        true => cluster.log.when_logged(Action::Reply(ticket, reply.into())),
+        false => cluster.reply(ticket, reply),
+    }
+}

@@ -1,0 +1,34 @@
+# New: an Iceberg partition's value replaced the values in its files
+
+## How it showed
+
+An independent review compared random histories of Iceberg tables with pyiceberg 0.12, and then tried related cases by hand. In each of these the join exited with 0, and pyiceberg read the true values:
+
+- A table was partitioned by a double, and pyiceberg deleted a row. lazyjoin then read 0.1 as 0.10000000149011612.
+- `add_files` imported a file whose partition column had one value and some nulls. lazyjoin gave every row that value.
+- It imported a file with no statistics. lazyjoin gave every row a null.
+
+## The cause
+
+The column of an identity partition was taken from the manifest, as Spark takes it, and never from the file. Iceberg's specification asks for that only if the file lacks the column.
+pyiceberg reads a manifest's doubles as floats, and writes them back so. Its `add_files` takes a partition from the footer's minimum and maximum, which leave out nulls and NaN.
+
+## The fix
+
+The manifest's value is used only if the file has no size or count for the column, or its null count agrees with that value and it is not a float (`storage/iceberg/input.rs`).
+Pruning allows for the rounding of a double, and `--replace-partitions` finds a rounded partition by its file's bounds, so that the old rows do not stay beside the new ones.
+
+Pruning otherwise still trusts the partition. `depot IS NULL` leaves out a file that `add_files` has put in the partition `OSL`, and so does pyiceberg. Such a table breaks Iceberg's rule that a file's rows share their partition.
+
+## The test
+
+`a_double_that_a_manifest_has_rounded_is_read_filtered_and_replaced_by_its_true_value` and `an_imported_file_keeps_the_values_that_its_partition_leaves_out`, which fail without the fix.
+
+## What it cost
+
+The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression. This was not measured.
+On such a table the command now differs from Spark. The Spark plugin's lists of files are unchanged. No format or message changed.
+
+## The attempt to break it
+
+Not yet made.
