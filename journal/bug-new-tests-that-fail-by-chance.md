@@ -3,11 +3,15 @@
 These have no numbers. They were found by reading the tests, and by running them in four ways: with the whole process tree stopped again and again for up to 5 s,
 with the test 4 s late after each of its waits, with one `fsync` in thirty taking up to 2.5 s, and with single nodes stopped.
 
-## A fault of the system
+## Faults of the system
 
 **A client counted its own pause against the coordinators.** If its machine stopped for 5 s, the client woke with its time used up, while the coordinators were still electing a leader, and exited with 3.
 It showed in `test_a_stuck_job_shows_progress_and_fails` and `test_a_retry_after_a_failure_starts_a_new_job`, whose stall timeouts are short.
 The search for a leader now looks at the clock twice a second, and a longer gap counts as one second at most. `a_pause_of_the_client_does_not_count_towards_its_search` shows it.
+
+**An election hid what the cluster was waiting for.** A client that gave up reported only each coordinator's last answer. So `two_workers_go_on_when_all_others_die_at_once` was told that nobody leads,
+and not that workers were missing, and failed for another reason than its known issue's. The error now also has the last obstacle that a leader named.
+`a_search_that_ends_in_an_election_still_says_what_the_leader_waited_for` shows it.
 
 ## Tests that were wrong, and were seen to fail
 
@@ -15,6 +19,8 @@ The search for a leader now looks at the clock twice a second, and a longer gap 
 |---|---|---|
 | `an_interrupted_recovery_serves_nothing_and_is_run_again` | If the first kill came late, the recovery had ended, and the test waited for ever for a second one. | `halt.c` stops the coordinator at a chosen line of its log. There are now three interruptions, and the last is always between two tables, where `tables` must fail. |
 | `a_drain_ends_when_the_drain_time_is_up`, `a_second_signal_ends_a_drain` | They waited for 10% of a join. If the frozen worker seems lost before the join starts, as after one slow `fsync`, it stays at 3%. | They wait until the departing worker has opened the join. |
+| `a_replacement_waits_until_some_worker_can_store_its_manifest` | It lists the jobs while a commit is unconfirmed, which a newly elected leader refuses. | Its cluster has one coordinator, which no stall deposes. |
+| `test_a_retry_after_the_commit_repeats_nothing` | It compared the counts of unavailable files too, which change while a worker reconnects. | It compares each table's name, version, rows, bytes and files. |
 | `a_hint_leads_to_a_coordinator_that_was_not_listed` | It answered one hello, which the worker gives up after 2 s. | It answers every hello. |
 | `a_leader_that_applied_what_the_others_forgot_follows_them` | If the new leader lost its term, the harness took the frozen one for the leader, and called it with no time limit. | `find_leader` passes over frozen coordinators. |
 | `a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader` | A stall of a second rightly causes an election. | Each coordinator measures its own stalls, and only a stall of over half a second in the same round excuses a new leader. |

@@ -24,9 +24,13 @@ def try_task(client: Client, **options: Unpack[JobOptions]) -> str:
 
 
 def test_a_retry_after_the_commit_repeats_nothing(client: Client) -> None:
+    def contents() -> list[tuple[object, ...]]:
+        """The counts of short and unavailable files change whenever a worker reconnects."""
+        return [(it.name, it.version, it.rows, it.bytes, it.files) for it in client.tables()]
+
     assert try_task(client) == "task.1"
-    tables = client.tables()
-    assert (try_task(client), client.tables()) == ("task.1", tables)
+    before = contents()
+    assert (try_task(client), contents()) == ("task.1", before)
 
 
 def test_a_committed_try_is_found_though_an_earlier_one_is_unknown(client: Client) -> None:

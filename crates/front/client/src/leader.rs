@@ -331,6 +331,8 @@ struct Search {
     keys_accepted: bool,
     /// When a leader first said that its answer lacks witnesses.
     unconfirmed_since: Option<Instant>,
+    /// The last thing that a leader said it waits for. It tells more than a later election does.
+    obstacle: Option<String>,
     /// The first error that suggests wrong keys or a wrong release, and when it came.
     misconfiguration: Option<(Instant, WireError)>,
     /// This client's key is revoked or expired. The search only waits for attempts under way.
@@ -348,6 +350,7 @@ impl Search {
             members: BTreeSet::new(),
             keys_accepted: false,
             unconfirmed_since: None,
+            obstacle: None,
             misconfiguration: None,
             key_rejection: None,
         }
@@ -378,6 +381,7 @@ impl Search {
         self.keys_accepted = true;
         if matches!(refusal, Refusal::Unconfirmed(_)) {
             self.unconfirmed_since.get_or_insert_with(Instant::now);
+            self.obstacle = Some(format!("{address}: {refusal}"));
         }
         if matches!(refusal, Refusal::Rereading) {
             self.moved_at = Instant::now();
@@ -424,11 +428,12 @@ impl Search {
         match (self.misconfigured_since(in_doubt), self.misconfiguration, self.key_rejection) {
             (_, _, Some((_, error))) if !in_doubt => Error::Misconfigured(error),
             (Some(_), Some((_, error)), _) => Error::Misconfigured(error),
-            _ => Error::NoLeader {
-                waited: self.started.elapsed(),
-                reasons: self.reasons.into_values().collect(),
-                in_doubt,
-            },
+            _ => {
+                let mut reasons = Vec::from_iter(self.reasons.into_values());
+                let earlier = self.obstacle.filter(|it| !reasons.contains(it));
+                reasons.extend(earlier.map(|it| format!("earlier, {it}")));
+                Error::NoLeader { waited: self.started.elapsed(), reasons, in_doubt }
+            }
         }
     }
 }
@@ -436,6 +441,19 @@ impl Search {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_search_that_ends_in_an_election_still_says_what_the_leader_waited_for() {
+        for is_deposed in [false, true] {
+            let (mut search, leader) = (Search::new(Timeouts::DEFAULT), Address("a:1".into()));
+            search.refused(&leader, &Refusal::Unconfirmed("start worker b".into()));
+            if is_deposed {
+                search.refused(&leader, &Refusal::NotLeader { leader: None });
+            }
+            let error = search.give_up(false).to_string();
+            assert_eq!(error.matches("start worker b").count(), 1, "{error}");
+        }
+    }
 
     /// The paused clock runs on to the next timer by itself, and `advance` imitates SIGSTOP.
     #[tokio::test(start_paused = true)]

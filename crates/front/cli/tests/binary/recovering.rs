@@ -311,10 +311,11 @@ fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_h
 
 /// It has the table `t`, and its workers can store no further manifest.
 #[cfg(target_os = "linux")]
-fn refusing_manifests() -> (Cluster, Shell) {
+fn refusing_manifests(coordinators: usize) -> (Cluster, Shell) {
     let shell = Shell::new();
     let env = shell.preload(include_str!("no_manifests.c"), "NO_MANIFESTS");
-    let cluster = Cluster::start(lazyjoin_testbed::ClusterSpec { env, ..spec(2) }).unwrap();
+    let cluster =
+        Cluster::start(lazyjoin_testbed::ClusterSpec { coordinators, env, ..spec(2) }).unwrap();
     let shell = shell.on(&cluster);
     shell.ok("load t parcels");
     fs::write(shell.path("refuse"), "").unwrap();
@@ -325,7 +326,8 @@ fn refusing_manifests() -> (Cluster, Shell) {
 #[cfg(target_os = "linux")]
 fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
     for loses_coordinators in [true, false] {
-        let (cluster, shell) = refusing_manifests();
+        // A new leader could not know which failures it may list, and a lone one is never replaced.
+        let (cluster, shell) = refusing_manifests(1);
         let old = version(&shell, "t");
         let replacing = shell.spawn("load t scans --replace --stall-timeout 10m");
         wait_until(|| {
@@ -351,7 +353,7 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
-    let (cluster, shell) = refusing_manifests();
+    let (cluster, shell) = refusing_manifests(3);
     let old = version(&shell, "t");
     let loading = shell.spawn("load new scans --stall-timeout 10m");
     wait_until(|| {
@@ -374,7 +376,7 @@ fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
-    let (cluster, shell) = refusing_manifests();
+    let (cluster, shell) = refusing_manifests(3);
     samples::write_tables(&cluster.input_dir(0));
     shell.ok("attach new scans");
     lose_coordinators(&cluster);
