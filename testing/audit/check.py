@@ -44,10 +44,11 @@ def outcomes(history, judged):
     for job in history.jobs.values():
         judged["jobs"] += 1
         for later in job.sightings:
+            outcome = job.outcome if not job.doubt else job.commit if later.state == "committed" or later.begin > job.commit.end else job.doubt
             if job.known and later.state == "absent" and later.begin > job.known.end:
                 yield Violation("P32", f"A job that had been {(job.commit or job.known).state} was forgotten.", [(job.commit or job.known).request, later.request])
-            elif job.outcome and later.state != job.outcome.state and (later.begin > job.outcome.end or later.state not in ("absent", "running")):
-                yield Violation("P21", f"A job was {job.outcome.state}, and then {later.state}.", [job.outcome.request, later.request])
+            elif outcome and later.state != outcome.state and (later.begin > outcome.end or later.state not in ("absent", "running")):
+                yield Violation("P21", f"A job was {outcome.state}, and then {later.state}.", [outcome.request, later.request])
             elif later.request.last and later.state == "running":
                 yield Violation("P39", "A job never ended.", [job.submissions[0], later.request])
             else:
@@ -454,7 +455,7 @@ def nodes(history, judged):
     settings, reported = history.settings, set()
     for exit in history.events["exit"]:
         judged["lives of nodes"] += 1
-        own_disk = any(exit.node in fault.nodes and fault.kind in ("full disk", "unmounted input", "foreign disk") for fault in history.faults_during(exit.time - 2, exit.time))
+        own_disk = any(exit.node in fault.nodes and fault.kind in ("full disk", "unmounted input", "foreign disk", "pulled disk") for fault in history.faults_during(exit.time - 2, exit.time))
         if exit.node in settings["racks"] and exit.peak_kib > (settings["memory_mib"] + 64) * 1024:
             yield Violation("P44", f"A worker with --memory {settings['memory_mib']}MiB reached {exit.peak_kib // 1024} MiB.", [exit])
         if exit.sent == "SIGTERM" and exit.age > 5 and (exit.code != 0 or exit.seconds > 35):

@@ -97,7 +97,7 @@ class Client:
         kind = self.rng.choice(kinds or list(TABLES_OF_A_KIND))
         return f"{kind}{self.rng.randrange(to_change and self.rng.random() > 0.02, TABLES_OF_A_KIND[kind])}"
 
-    def plan(self, command, table, holders=None):
+    def plan(self, command, table, holders=None, inputs=None):
         """A job's own words, and what they mean. Unless `holders` says otherwise, an attached file lies in two racks."""
         kind, rng = table.rstrip("0123456789"), self.rng
         if table in LAKE_TABLES:
@@ -105,7 +105,7 @@ class Client:
             words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", Path("lake", table).resolve().as_uri(), "--format", kind, "--how", how]
             return ["join", *words], {"table": table, "left": left, "right": right, "how": how}
         if command == "join":
-            left, right = rng.sample([self.table(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)
+            left, right = inputs or rng.sample([self.table(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)
             how, placement = rng.choice(HOWS), rng.choice(["lazy"] * 4 + ["weighted", "even"])
             where = f"{left[:-1]}_id % 3 <> 0" if left[:-1] in ROWS_AT_MOST and rng.random() < 0.2 else None
             words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", table, "--how", how, "--placement", placement]

@@ -11,10 +11,11 @@ import random
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 PORT = 7400
@@ -59,6 +60,7 @@ class Cluster:
     """Node N keeps its data in `N/disk/data`. A worker's input lies in `N/files`, which is mounted on `N/input`. All workers share `lake`.
 
     The spare is an address for a coordinator. It runs nothing until it takes a seat, and the one that it replaced is then the spare.
+    The standby is a machine with no address. While it has a node's, the node's name means the process, the link and the disk of the standby.
     """
 
     def __init__(self, binary, settings, record, logs):
@@ -67,19 +69,22 @@ class Cluster:
         self.nodes, self.spare = self.coordinators + self.workers, settings["spare"]
         self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare], 1)}
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
+        self.stood_in_for, self.blocks = None, {}
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
         self.processes, self.started, self.peaks, self.full, self.lock = {}, {}, {}, set(), threading.RLock()
         shell(binary, "keygen", "keys")
+        shell("cc", "-shared", "-fPIC", "-o", "clock.so", Path(__file__).with_name("clock.c"))
         Path("lake").mkdir()
         shell("ip", "link", "add", "name", "switch", "up", "type", "bridge")
-        for name, host in self.hosts.items():
+        for name in [*self.hosts, "standby"]:
             Path(name).mkdir()
             Path(name, "net").touch()
             shell("unshare", f"--net={name}/net", "true")
             shell("ip", "link", "add", "name", f"to-{name}", "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", Path(name, "net").resolve())
-            shell(*self.inside(name), "ip", "-batch", "-", input=f"address add {host}/24 dev eth0\nlink set eth0 up\nlink set lo up\n")
-            self.shape(name)
-        for name in [*self.nodes, self.spare]:
+        for name in self.hosts:
+            self.connect(name)
+        for name in [*self.nodes, self.spare, "standby"]:
+            Path(name, "clock").write_bytes(bytes(8))
             Path(name, "disk").mkdir()
             shell("mount", "-t", "tmpfs", "-o", f"size={DISK}", name, f"{name}/disk")
         for name in self.workers:
@@ -87,8 +92,44 @@ class Cluster:
             Path(name, "files", "README").write_text("Each night has a folder here.\n")
             self.mount_input(name)
 
+    def machine(self, name):
+        return "standby" if name == self.stood_in_for else name
+
     def inside(self, name):
-        return ["nsenter", f"--net={name}/net"]
+        return ["nsenter", f"--net={self.machine(name)}/net"]
+
+    def connect(self, name):
+        """The hardware address follows from the other, so that neighbours reach a standby at once."""
+        host = self.hosts[name]
+        steps = ["address flush dev eth0", f"link set eth0 address 02:00:00:00:00:{int(host.split('.')[-1]):02x}", f"address add {host}/24 dev eth0", "link set eth0 up", "link set lo up"]
+        shell(*self.inside(name), "ip", "-batch", "-", input="".join(f"{step}\n" for step in steps))
+        self.shape(name)
+
+    @contextmanager
+    def standby(self, name, label, paused):
+        """A node is unplugged, and the standby runs at its address on a copy of a disk or on none. In the end the standby dies, and the first process is back."""
+        with self.lock:
+            sleeper, started = self.processes.pop(name), self.started[name]
+        if paused:
+            sleeper.send_signal(signal.SIGSTOP)
+        shell("ip", "link", "set", f"to-{name}", "nomaster")
+        self.stood_in_for = name
+        self.connect(name)
+        shell("ip", "link", "set", "to-standby", "master", "switch")
+        self.replace_disk(name, label)
+        self.start(name)
+        yield
+        shell("ip", "link", "set", "to-standby", "nomaster")
+        self.stop([name])
+        self.stood_in_for = None
+        shell("ip", "link", "set", f"to-{name}", "master", "switch")
+        sleeper.send_signal(signal.SIGCONT)
+        with self.lock:
+            self.processes[name], self.started[name] = sleeper, started
+
+    def set_clock(self, name, seconds):
+        with open(f"{name}/clock", "r+b") as file:
+            file.write(struct.pack("q", seconds))
 
     def address(self, name):
         return f"{self.hosts[name]}:{PORT}"
@@ -102,7 +143,7 @@ class Cluster:
         self.spare = old
 
     def data(self, name):
-        return Path(name, "disk", "data")
+        return Path(self.machine(name), "disk", "data")
 
     def files(self, name):
         return [Path(folder, file) for folder, _, files in os.walk(self.data(name)) for file in files]
@@ -132,9 +173,10 @@ class Cluster:
                 words = ["worker", "--input", f"{name}/input", "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name], "--threads", "2"]
                 words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.settings['scratch_mib']}MiB", "--shared", Path("lake").resolve()]
             words += ["--listen", self.address(name), "--data", self.data(name), *flags]
+            clock = ["env", f"LD_PRELOAD={Path('clock.so').resolve()}", f"AUDIT_CLOCK={self.machine(name)}/clock"]
             with self.lock, open(self.logs / f"{name}.log", "a") as log:
-                print(f"--- started at {self.record.now()}", file=log, flush=True)
-                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, self.binary, *words], stdout=log, stderr=log, start_new_session=True)
+                print(f"--- started at {self.record.now()} on {self.machine(name)}", file=log, flush=True)
+                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], stdout=log, stderr=log, start_new_session=True)
                 self.started[name] = time.monotonic()
 
     def send(self, names, number):
@@ -161,6 +203,7 @@ class Cluster:
             process.wait(30)
         process.kill()
         self.ended(name, process.wait(), sent=why)
+        return process.returncode
 
     def ended(self, name, code, **fields):
         self.record.add("exit", node=name, code=code, peak_kib=self.peaks.pop(name, 0), **fields)
@@ -186,15 +229,16 @@ class Cluster:
 
     def shape(self, name, inbound=1.0, outbound=1.0):
         mbit = self.settings["worker_mbit"] if name in self.workers else 100
-        for prefix, device, share in ([], f"to-{name}", inbound), (self.inside(name), "eth0", outbound):
+        for prefix, device, share in ([], f"to-{self.machine(name)}", inbound), (self.inside(name), "eth0", outbound):
             shell(*prefix, "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", f"{mbit * share}mbit", "burst", "32kb", "latency", "100ms")
 
     def block(self, label, sources, target, rule):
         hosts = ", ".join(self.hosts[name] for name in sources)
+        self.blocks[label, target] = self.inside(target)
         shell(*self.inside(target), "nft", "-f", "-", input=f"table ip {label} {{ chain cut {{ type filter hook input priority 0; ip saddr {{ {hosts} }} {rule}; }}; }}")
 
     def unblock(self, label, target):
-        shell(*self.inside(target), "nft", "delete", "table", "ip", label)
+        shell(*self.blocks.pop((label, target)), "nft", "delete", "table", "ip", label)
 
     def mount_input(self, name):
         Path(name, "input").mkdir(exist_ok=True)
@@ -216,6 +260,12 @@ class Cluster:
             self.full.remove(name)
         Path(name, "disk", "filler").unlink()
         shell("mount", "-o", f"remount,size={DISK}", f"{name}/disk")
+
+    def limit_inodes(self, name, exhausted):
+        disk = os.statvfs(f"{name}/disk")
+        with suppress(subprocess.CalledProcessError):  # The node has just made another file.
+            return shell("mount", "-o", f"remount,nr_inodes={disk.f_files - disk.f_ffree if exhausted else 2**20}", f"{name}/disk")
+        self.limit_inodes(name, exhausted)
 
     def back_up(self, name, label):
         """The copy is what a crash would leave, since the node is stopped while it is taken."""

@@ -4,7 +4,9 @@ Their inputs do not follow from the seed alone, so each *claim* records both wha
 They run while at most one worker and a minority of the coordinators are troubled, so the cluster always has enough for them.
 """
 
+import datetime
 import hashlib
+import json
 import shutil
 import subprocess
 import time
@@ -278,6 +280,85 @@ def an_existing_iceberg_table(it):
     it.claim("P130", "the rows that pruning by partitions leaves", table.scan("day = 2 AND id IN (5, 6, 7, 8, 9)").to_arrow(), it.sql(f"{kept} WHERE day = 2 AND id BETWEEN 5 AND 9"))
     definition = lambda table: [str(table.schema()), str(table.spec()), table.format_version, [table.properties.get(name) for name in before.properties]]
     it.claim("P134", "the definition of an Iceberg table", definition(table), definition(before))
+
+
+def spark_schema(**columns):
+    fields = [{"name": name, "type": type, "nullable": True, "metadata": {"delta.columnMapping.physicalName": stored}} for name, (type, stored) in columns.items()]
+    return {"type": "struct", "fields": fields}
+
+
+@an_errand
+def a_file_list(it):
+    """The list leaves out a file that lies beside the others, renames a column, and deletes rows by position in one file and by key in two."""
+    def entry(name, rows):
+        pq.write_table(rows, it.lake / name, row_group_size=2000)
+        return {"url": (it.lake / name).as_uri(), "bytes": (it.lake / name).stat().st_size}
+
+    days = [it.sql(f"SELECT id, scan FROM scans WHERE day = {day}") for day in range(4)]
+    files = [entry(f"{day}.parquet", rows) | {"partition_values": {"day": str(day)}} for day, rows in enumerate(days)][:3]
+    gone = np.arange(0, len(days[0]), 7)
+    deletes = [entry("positions.parquet", pa.table({"file_path": [files[0]["url"]] * len(gone), "pos": gone}))]
+    deletes.append(entry("keys.parquet", pa.table({"id": np.arange(0, 8_000, 3)})) | {"key": spark_schema(id=("long", "id"))})
+    files[0]["delete_files"], files[1]["delete_files"] = [0, 1], [1]
+    schema = spark_schema(id=("long", "id"), number=("long", "SCAN"), day=("long", "day"))
+    (path := it.folder / "list.json").write_text(json.dumps({"location": it.lake.as_uri(), "schema": schema, "files": files, "delete_files": deletes}))
+    kept = "SELECT *, 0::BIGINT AS day FROM first UNION ALL SELECT id, scan, day FROM scans WHERE day IN (1, 2)"
+    truth = f"FROM (SELECT id, scan AS number, day FROM ({kept}) WHERE day = 2 OR id IS NULL OR id % 3 <> 0) LEFT JOIN parcels USING (id)"
+    words = [f"list:{path}", it.upload("parcels", it.parcels), "--on", "id", "--how", "left"]
+    it.join("P112", "a join of a file list", it.sql(truth, first=days[0].take(np.setdiff1d(np.arange(len(days[0])), gone))), *words)
+    entry("2.parquet", days[2][:100])
+    it.ask("P112", "join", *words, "--into", it.table("changed"), refused=True)
+
+
+@an_errand
+def a_layout(it):
+    folder, tables = it.lake / "joined", [it.upload("scans", it.scans), it.upload("parcels", it.parcels)]
+    folder.mkdir()
+    pq.write_table(it.parcels, folder / "mine.parquet")
+    schema = spark_schema(id=("long", "id"), scan=("long", "scan"), day=("long", "day"), parcel=("long", "parcel"))
+    layout = {"schema": schema, "partition_by": [{"name": "day", "source": ["day"], "transform": "identity"}], "stores_partition_columns": True}
+    (path := it.folder / "layout.json").write_text(json.dumps(layout))
+    told = it.ask("P131", "join", *tables, "--on", "id", "--select", "id,scan,day,parcel", "--into", f"{folder.as_uri()}/", "--layout", path)
+    time.sleep(5)  # Leftovers are deleted meanwhile, and no listed file may be.
+    listed = list(map(json.loads, Path(told["file_list"].removeprefix("file://")).read_text().splitlines()))
+    files = [pq.ParquetFile(folder / file["path"]).read() for file in listed if (folder / file["path"]).exists()]
+    it.claim("P131", "the rows of the listed files", files and pa.concat_tables(files), it.sql("SELECT id, scan, day, parcel FROM scans JOIN parcels USING (id)"))
+    it.claim("P131", "the size and the partitions of each listed file", [[len(rows), len(rows["day"].unique())] for rows in files], [[file["rows"], 1] for file in listed])
+    it.claim("P131", "whether a stranger's file is still there", (folder / "mine.parquet").exists(), True)
+
+
+@an_errand
+def legacy_dates(it):
+    """One file has the numbers of Spark's legacy calendar, which is the Julian one before 1582, and the other has the same dates as everyone stores them."""
+    def julian(date):
+        year, month = date.year + 4800 - (date.month < 3), (date.month + 9) % 12
+        return date.day + (153 * month + 2) // 5 + 365 * year + year // 4 - 32083 - 2440588
+
+    dates = [datetime.date(it.rng.randint(1, 1581), it.rng.randint(1, 12), it.rng.randint(1, 28)) for _ in range(5000)]
+    true, legacy = (pa.table({"born": pa.array(values, pa.date32()), "scan": np.arange(len(dates))}) for values in (dates, list(map(julian, dates))))
+    it.save("dates/0.parquet", legacy.replace_schema_metadata({"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": ""}))
+    it.save("dates/1.parquet", true)
+    it.ask("P117", "load", it.table("dates"), it.folder / "dates")
+    right = it.sql("SELECT born, scan AS parcel FROM t WHERE scan % 2 = 0", t=true)
+    truth = it.sql("FROM (FROM t UNION ALL FROM t) LEFT JOIN r USING (born)", r=right)
+    it.join("P117", "a join on dates of both calendars", truth, it.table("dates"), it.upload("right", right), "--on", "born", "--how", "left")
+
+
+def every_copy_away(it, damage):
+    """Every copy of a table's file is damaged, so that it can be neither read nor joined. Then one is put back."""
+    scans, parcels = it.upload("scans", it.scans), it.upload("parcels", it.parcels)
+    version = it.ask("P122", "describe", scans)["version"]
+    copies = {path: path.read_bytes() for worker in it.cluster.workers for path in (it.cluster.data(worker) / "store" / version).glob("*.parquet")}
+    for path in copies:
+        damage(path)
+    for words in ["export", scans, str(it.folder / "nothing")], ["cat", scans], ["join", scans, parcels, "--on", "id", "--into", it.table("nothing")]:
+        it.client.ask([*words, "--patience", "6s"], errand=it.name, expected=("P17", [1, 2]))
+    path = it.rng.choice(list(copies))
+    path.parent.mkdir(exist_ok=True)
+    path.unlink(missing_ok=True)
+    path.write_bytes(copies[path])
+    time.sleep(40)  # The scrub has 30 s to find it.
+    it.claim("P97", "a table of which one copy was put back", it.export("P97", scans), it.scans)
 
 
 @an_errand

@@ -63,6 +63,7 @@ class History:
             rollback = max((fault.begin for fault in self.faults_during(0, job.outcome.end if job.outcome else inf) if fault.kind == "old coordinators"), default=0)
             job.known = next((sighting for sighting in job.sightings if sighting is job.outcome or (sighting.state == "running" and sighting.begin > rollback)), None)
             job.commit = next((sighting for sighting in job.sightings if sighting.state == "committed"), None)
+            job.doubt = self.doubt(job)
         for fault in self.faults:
             fault.mended = next((event.time for event in self.events["settled"] if event.time > fault.end and not event.away and not event.short), inf)
 
@@ -74,6 +75,14 @@ class History:
         if request.command in ("job", "cancel"):
             state = request.reply.get("state")
             return "absent" if request.error_kind == "no_such_job" else state if request.code == 0 or state == "committed" else None
+
+    @staticmethod
+    def doubt(job):
+        """The first sighting as `unknown` of a job in a table with a log, if a repeat can have found its commit afterwards."""
+        if not job.commit or not any(submission.table in LAKE_TABLES for submission in job.submissions):
+            return None
+        first = next((sighting for sighting in job.sightings if sighting.state == "unknown" and sighting.begin < job.commit.end), None)
+        return first if first and any(repeat.end > first.begin and repeat.begin < job.commit.end for repeat in job.submissions[1:]) else None
 
     def loss_before(self, request):
         """The loss of every coordinator's disk that lets a job be unknown, as any may be that did not make a recovered table."""

@@ -16,23 +16,23 @@ from pathlib import Path
 from clients import TABLES, Client, Workload
 from cluster import Cluster, Recorder, shell
 from data import LAKE_TABLES
-from nemesis import ROUNDS, Nemesis
+from nemesis import NEED_MANY_WORKERS, ROUNDS, Nemesis
 
 JOBS_REMEMBERED = 9_000  # The promise is for the last 10,000.
 
 
-def draw_settings(seed):
+def draw_settings(seed, small):
     rng = random.Random(f"settings {seed}")
-    workers = range(rng.choice([8, 10]))
+    workers = range(rng.choice([3, 4, 5] if small else [8, 10]))
     return {
         "seed": seed,
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
         "racks": {f"w{number}": f"rack{number % 4}" for number in workers},
         "machines": {f"w{number}": f"machine{number % 8}" for number in workers},
-        "clients": [f"client{number}" for number in range(6)],
+        "clients": [f"client{number}" for number in range(3 if small else 6)],
         "keys": rng.choice([["parcel"], ["label"], ["parcel", "zone"]]),
-        "scale": rng.choice([0.5, 2, 5]),
+        "scale": rng.choice([0.1, 0.5] if small else [0.5, 2, 5]),
         "worker_mbit": rng.choice([10, 40]),
         "memory_mib": rng.choice([16, 32, 128]),
         "scratch_mib": rng.choice([32, 256]),
@@ -74,12 +74,12 @@ def require_fields(operator):
         sys.exit(2)
 
 
-def record(binary, seed, minutes, out, rounds):
+def record(binary, seed, minutes, out, rounds, small):
     threading.excepthook = give_up
     shell("mount", "-t", "tmpfs", "-o", "size=4g", "audit", out / "work")
     os.chdir(out / "work")
     binary = Path(shutil.copy(binary, "lazyjoin")).resolve()  # So that a build in the meantime changes nothing.
-    history, settings = Recorder(out / "history.jsonl"), draw_settings(seed)
+    history, settings = Recorder(out / "history.jsonl"), draw_settings(seed, small)
     history.add("begin", settings=settings, clock=time.time())
     cluster = Cluster(binary, settings, history, out / "logs")
     workload = Workload(cluster)
@@ -93,7 +93,7 @@ def record(binary, seed, minutes, out, rounds):
     for table in [*TABLES, *LAKE_TABLES]:
         operator.write("join" if "joined" in table or table in LAKE_TABLES else "attach" if table.endswith("1") else "load", table)
 
-    steps = [Client.watch] * 2 + [Client.work] * (len(cluster.clients) - 2)
+    steps = [Client.watch, Client.work, Client.work] if small else [Client.watch] * 2 + [Client.work] * 4
     clients = [threading.Thread(target=Client(name, workload).run, args=[step], daemon=True) for name, step in zip(cluster.clients, steps)]
     for client in clients:
         client.start()
@@ -128,6 +128,7 @@ def main():
     cli.add_argument("--out", metavar="DIR", help="a new folder for history.jsonl and the nodes' logs [default: a new one in $TMPDIR]")
     cli.add_argument("--only", nargs="+", choices=ROUNDS, default=[name for name, (_, weight) in ROUNDS.items() if weight], metavar="ROUND", help=f"play only these of: {', '.join(ROUNDS)}")
     cli.add_argument("--skip", nargs="+", choices=ROUNDS, default=[], metavar="ROUND")
+    cli.add_argument("--small", action="store_true", help="three to five workers, three clients and small tables, without the rounds that need more")
     cli.add_argument("--check", metavar="HISTORY", help="check this record, and run nothing")
     cli.add_argument("--all", action="store_true", help="show every violation, and not only the first of each kind")
     cli.add_argument("--self-test", action="store_true", help="show that each check can fail")
@@ -135,7 +136,7 @@ def main():
     args = cli.parse_args()
     out = Path(args.out or f"{tempfile.gettempdir()}/lazyjoin-audit-{args.seed}-{time.strftime('%Y%m%d-%H%M%S')}").resolve()
     if args.inside:
-        return record(args.binary, args.seed, args.minutes, out, [name for name in args.only if name not in args.skip])
+        return record(args.binary, args.seed, args.minutes, out, [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small], args.small)
     if args.self_test:
         from selftest import self_test
         return self_test()

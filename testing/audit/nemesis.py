@@ -8,6 +8,7 @@ cluster says that it is whole. Only a round that ends with `recover` destroys th
 import fcntl
 import os
 import random
+import resource
 import shutil
 import signal
 import time
@@ -16,11 +17,12 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from clients import TABLES, Client
-from cluster import PORT, shell
+from cluster import PORT, fingerprint, shell
 from data import LAKE_TABLES, ROWS_AT_MOST
-from errands import ERRANDS, Errand
+from errands import ERRANDS, Errand, every_copy_away
 
 ROUNDS = {}
+NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder"]
 DAMAGES = ["delete", "truncate", "flip bits"]
 
 
@@ -147,13 +149,87 @@ class Nemesis:
                 self.cluster.replace_disk(node, None)
             self.cluster.start(*nodes)
 
-    def damage(self, paths, how):
-        for path in [path for path in paths if self.rng.random() < 0.8]:
+    @contextmanager
+    def stood_in_for(self, nodes):
+        (node,), disk, paused = nodes, self.rng.choice([None, "backup", "twin"]), self.rng.random() < 0.6
+        self.cluster.back_up(node, "twin")
+        with self.fault("standby", nodes, destroys=nodes, disk=disk, paused=paused), self.cluster.standby(node, disk, paused):
+            yield
+
+    @contextmanager
+    def patched(self, nodes):
+        """A restore of the backup is left half done, so that a node starts on some old files and some new ones."""
+        with self.killed(nodes, "patchwork disk", destroys=nodes):
+            for node in nodes:
+                shutil.copytree(f"{node}/backup", self.cluster.data(node), dirs_exist_ok=True, copy_function=lambda old, new: self.rng.random() < 0.5 and shutil.copy2(old, new))
+            yield
+
+    @contextmanager
+    def cloned(self, nodes):
+        """Nodes start on copies of the disk of another of their kind, which runs on."""
+        original = self.rng.choice([name for name in (self.workers if nodes[0] in self.workers else self.coordinators) if name not in nodes])
+        self.cluster.back_up(original, "twin")
+        with self.fault("cloned disk", nodes, destroys=nodes, original=original):
+            self.cluster.stop(nodes)
+            for node in nodes:
+                self.cluster.replace_disk(node, f"../{original}/twin")
+            self.cluster.start(*nodes)
+            yield
+
+    @contextmanager
+    def pulled(self, nodes):
+        """The data folder becomes an old one, or vanishes, under a process that runs on. It restarts only in the end."""
+        disk = self.rng.choice([None, "backup"])
+        with self.fault("pulled disk", nodes, destroys=nodes, disk=disk):
+            with self.cluster.lock:
+                self.cluster.send(nodes, signal.SIGSTOP)
+                time.sleep(0.1)
+                for node in nodes:
+                    self.cluster.replace_disk(node, disk)
+                self.cluster.send(nodes, signal.SIGCONT)
+            yield
+            self.restart(nodes)
+
+    @contextmanager
+    def out_of_inodes(self, nodes):
+        with self.fault("full disk", nodes, how="inodes"):
+            for node in nodes:
+                self.cluster.limit_inodes(node, True)
+            yield
+            for node in nodes:
+                self.cluster.limit_inodes(node, False)
+
+    @contextmanager
+    def out_of_descriptors(self, nodes):
+        with self.fault("no descriptors", nodes):
+            limits = {process: resource.prlimit(process.pid, resource.RLIMIT_NOFILE) for process in map(self.cluster.processes.get, nodes)}
+            for process, (_, hard) in limits.items():
+                resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (self.rng.choice([3, 16, 32]), hard))
+            yield
+            for process, limit in limits.items():
+                if process.returncode is None:
+                    resource.prlimit(process.pid, resource.RLIMIT_NOFILE, limit)
+
+    @contextmanager
+    def shifted(self, nodes):
+        """Wall clocks jump, and jump back in the end. That excuses nothing."""
+        jumps = {node: self.rng.choice([-1, 1]) * self.rng.choice([30, 600, 3000]) for node in nodes}
+        with self.fault("clock jump", [], jumps=jumps):
+            for node, seconds in jumps.items():
+                self.cluster.set_clock(node, seconds)
+            yield
+            for node in nodes:
+                self.cluster.set_clock(node, 0)
+
+    def damage(self, paths, how, share=0.8):
+        for path in [path for path in paths if self.rng.random() < share]:
             with suppress(OSError, ValueError):  # The file may have been removed meanwhile, or be empty.
                 if how == "delete":
                     path.unlink()
                 elif how == "forbid":
                     path.chmod(0)
+                elif how == "misplace":
+                    path.write_bytes(self.rng.choice(list(self.load.originals)).read_bytes())
                 elif how == "truncate":
                     os.truncate(path, self.rng.randrange(path.stat().st_size))
                 else:
@@ -175,8 +251,20 @@ class Nemesis:
             faults += [self.wiped, self.aged] + [self.damaged] * (nodes[0] in self.workers)
         return self.rng.choice(faults)(nodes)
 
+    def any_outage(self, nodes):
+        """A fault that destroys nothing."""
+        return self.rng.choice([self.killed, self.killed, self.paused, self.paused, self.cut, self.filled, self.out_of_inodes, self.out_of_descriptors])(nodes)
+
+    def any_loss(self, node):
+        """A fault after which a node has forgotten something."""
+        return self.rng.choice([self.wiped, self.aged, self.aged, self.patched, self.cloned, self.pulled, self.stood_in_for, self.stood_in_for])([node])
+
+    def change_a_table(self):
+        table, command = self.operator.table(*ROWS_AT_MOST, to_change=True), self.rng.choice(["load", "load", "load", "drop"])
+        return self.operator.ask(["drop", table], table=table) if command == "drop" else self.operator.write(command, table, read=0)
+
     def some(self, names, at_most):
-        return self.rng.sample(names, self.rng.randint(1, at_most))
+        return self.rng.sample(names, self.rng.randint(1, min(at_most, len(names))))
 
     def sharing(self, kind):
         """The workers of one of the racks, or of one of the machines."""
@@ -423,11 +511,15 @@ class Nemesis:
         self.operator.ask(["recover", *self.operator.patience], expected=("P101", [2]))
         if self.operator.write("load", self.operator.table(*ROWS_AT_MOST, to_change=True)) != 0:
             return  # Only a commit makes the backups old.
-        disks = self.rng.choice([[None], ["backup"], [None, "backup"]])
         self.await_commit(self.rng.choice(self.workers))
+        self.lose_coordinators()
+
+    def lose_coordinators(self, meanwhile=lambda: None):
+        disks = self.rng.choice([[None], ["backup"], [None, "backup"]])
         with ExitStack() as resting:
             with self.fault("old coordinators", self.coordinators, self.coordinators, lost=True):
                 self.cluster.stop(self.coordinators)
+                meanwhile()
                 self.restart(self.rng.choice([[], self.some(self.workers, 4)]))
                 time.sleep(1)
                 for name in self.coordinators:
@@ -477,12 +569,15 @@ class Nemesis:
             self.operator.write("load", "scans10", expected=("P89", [1]))
             self.operator.write("load", "parcels10", across="machines", expected=("P91", [0]))
         self.settle()
-        self.operator.write("join", "joined10", across="machines", expected=("P91", [0]))
+        inputs = ["scans11", "parcels11"]  # No client drops these.
+        for table in inputs:
+            self.operator.write("load", table)
+        self.operator.write("join", "joined10", inputs=inputs, across="machines", expected=("P91", [0]))
         with self.wiped(self.sharing("machines")):
             for table in "parcels10", "joined10":
                 self.operator.export(table)
         self.settle()
-        for table in "scans10", "parcels10", "joined10":
+        for table in "scans10", "parcels10", "joined10", *inputs:
             self.operator.export(table)
             self.operator.ask(["drop", table], table=table)
 
@@ -796,6 +891,171 @@ class Nemesis:
                 self.hold(long=0.1)
                 for _, process in running:
                     process.send_signal(signal.SIGCONT)
+
+    @a_round(2)
+    def a_standby(self):
+        """A standby takes the address of one node, whose first process returns later."""
+        with self.stood_in_for([self.rng.choice([self.leader or self.coordinators[0], *self.some(self.coordinators, 1), *self.some(self.workers, 2)])]):
+            self.hold(long=0.1)
+
+    @a_round(3)
+    def forgetful_witness(self):
+        """Some workers are out during a commit. The coordinators go back to before it, those workers return, the others go out, and one has forgotten it."""
+        doomed, *others = self.rng.sample(self.workers, len(self.workers))
+        count = self.rng.randint(len(others) // 2, len(self.workers) * 3 // 5)
+        unaware, aware, has_standby = others[:count], others[count:], self.rng.random() < 0.5
+        with ExitStack() as later, ExitStack() as earlier:
+            def change_sides():
+                later.enter_context(self.rng.choice([self.killed, self.paused])(aware))
+                if not has_standby:
+                    with self.rng.choice([self.aged, self.wiped, self.patched])([doomed]):
+                        pass
+                earlier.close()
+
+            for name in [doomed, *self.coordinators]:
+                self.cluster.back_up(name, "backup")
+            earlier.enter_context(self.any_outage(unaware))
+            if has_standby:
+                earlier.enter_context(self.stood_in_for([doomed]))
+            time.sleep(self.rng.choice([0, 2, 12]))
+            self.change_a_table()
+            self.roll_back(change_sides)
+
+    @a_round(3)
+    def forgetful_majority(self):
+        """A bare majority of the coordinators confirms a commit. Then those that missed it return, another forgets it, and the rest go out. Workers may be out too."""
+        if not (leader := self.find_leader()):
+            return
+        followers, half = self.rng.sample([name for name in self.coordinators if name != leader], len(self.coordinators) - 1), len(self.coordinators) // 2
+        doomed, unaware, aware = followers[0], followers[1 : half + 1], [leader, *followers[half + 1 :]]
+        with ExitStack() as later, ExitStack() as earlier:
+            self.cluster.back_up(doomed, "backup")
+            if has_standby := self.rng.random() < 0.6:
+                earlier.enter_context(self.stood_in_for([doomed]))
+                time.sleep(self.rng.choice([0, 4]))
+            earlier.enter_context(self.rng.choice([self.paused, self.paused, self.killed, self.filled, lambda nodes: self.cut(nodes, "in two")])(unaware))
+            self.change_a_table()
+            later.enter_context(self.rng.choice([self.killed, self.paused])(aware + self.rng.choice([[], self.workers, self.some(self.workers, len(self.workers))])))
+            if not has_standby:
+                earlier.enter_context(self.rng.choice([self.aged, self.wiped, self.patched, self.pulled])([doomed]))
+            earlier.close()
+            time.sleep(self.rng.uniform(6, 14))
+
+    @a_round(2)
+    def swapped_disks(self):
+        """Two workers or two coordinators start on each other's disks, and may get their own back."""
+        pair = self.rng.sample(self.rng.choice([self.workers, self.workers, self.coordinators]), 2)
+        for _ in range(self.rng.randint(1, 2)):
+            with self.killed(pair, "swapped disks", destroys=pair):
+                for name in pair:
+                    self.cluster.back_up(name, "backup")
+                for name, other in zip(pair, reversed(pair)):
+                    self.cluster.replace_disk(name, f"../{other}/backup")
+            self.hold(long=0)
+
+    @a_round(4)
+    def three_at_once(self):
+        """One worker and one follower forget something, while other workers are out and clocks may jump."""
+        doomed, *others = self.rng.sample(self.workers, len(self.workers))
+        follower = self.rng.choice([name for name in self.coordinators if name != self.leader])
+        faults = [lambda: self.any_loss(doomed), lambda: self.any_outage(self.some(others, 3)), lambda: self.shifted(self.some(self.cluster.nodes, 6))]
+        faults.append(lambda: self.rng.choice([self.wiped, self.aged, self.patched, self.pulled])([follower]))
+        with ExitStack() as stack:
+            self.await_commit(doomed)
+            # A disk is cloned only from a node that no fault has stopped, since taking the copy would wake it.
+            for fault in [faults[0], *self.rng.sample(faults[1:], 2)]:
+                stack.enter_context(fault())
+                time.sleep(self.rng.uniform(0, 2))
+            self.hold(long=0)
+
+    @a_round(2)
+    def clock_jumps(self):
+        """Clocks jump around the backups and a commit, and the coordinators may go back to those backups on either side of the jump back."""
+        with ExitStack() as jumped:
+            for name in self.coordinators:
+                self.cluster.back_up(name, "backup")
+            jumped.enter_context(self.shifted(self.rng.choice([self.coordinators, self.cluster.nodes, self.some(self.cluster.nodes, 6)])))
+            with self.killed(self.rng.choice([self.minority(), self.coordinators, self.some(self.workers, 1)])):
+                pass
+            self.settle()
+            for name in self.coordinators if self.rng.random() < 0.5 else []:
+                self.cluster.back_up(name, "backup")
+            self.change_a_table()
+            self.roll_back(self.rng.choice([jumped.close, lambda: None]))
+
+    @a_round(1)
+    def racing_changes(self):
+        """Several drops of one table, and loads that may not replace it, reach a leader that has been stopped for a moment."""
+        for _ in range(4):
+            table, leader = self.operator.table(*ROWS_AT_MOST, to_change=True), self.find_leader()
+            self.operator.write("load", table, read=0)
+            with ThreadPoolExecutor() as pool, self.paused([leader] if leader and self.rng.random() < 0.7 else []):
+                changes = [pool.submit(self.operator.ask, ["drop", table], table=table) for _ in range(3)]
+                changes += [pool.submit(self.operator.write, "load", table, replace=False) for _ in range(self.rng.choice([0, 2]))]
+                time.sleep(self.rng.uniform(0.1, 0.6))
+            for change in changes:
+                change.result()
+
+    @a_round(1)
+    def full_then_lost(self):
+        """Commits are asked for while no worker can save anything, and then every coordinator's disk is lost."""
+        if self.operator.write("load", self.operator.table(*ROWS_AT_MOST, to_change=True)) != 0:
+            return  # Only a commit makes the backups old.
+        with ExitStack() as full:
+            self.await_commit(self.rng.choice(self.workers))
+            full.enter_context(self.rng.choice([self.filled, self.filled, self.out_of_inodes])(self.workers))
+            self.attach()
+            self.lose_coordinators(full.close)
+
+    @a_round(2)
+    def lost_with_a_worker(self):
+        """Every coordinator's disk is lost or old, and so is one worker's."""
+        def lose_a_worker():
+            with self.rng.choice([self.wiped, self.aged, self.patched])(self.some(self.workers, 1)):
+                pass
+
+        if self.operator.write("load", self.operator.table(*ROWS_AT_MOST, to_change=True)) == 0:
+            self.lose_coordinators(lose_a_worker)
+
+    @a_round(2)
+    def rot(self):
+        """Any file of a running worker may be damaged at any moment, as it is written or before it is read. It gets a new disk in the end."""
+        (worker,), how = self.some(self.workers, 1), self.rng.choice([*DAMAGES, "flip bits", "misplace"])
+        with self.fault("pulled disk", [worker], destroys=[worker], how=how):
+            seen, deadline = set(), time.monotonic() + 12
+            while time.monotonic() < deadline:
+                files = set(self.cluster.files(worker))
+                self.damage(files - seen, how, share=0.3)
+                seen = files
+                time.sleep(self.rng.uniform(0, 0.1))
+            with self.wiped([worker]):
+                pass
+
+    @a_round(1)
+    def no_sound_copy(self):
+        how = self.rng.choice([*DAMAGES, "forbid", "misplace"])
+        Errand(self.load, self.workers).run(lambda it: every_copy_away(it, lambda path: self.damage([path], how, share=1)))
+
+    @a_round(1)
+    def another_format(self):
+        """A node is started on a disk that names a later format. It must refuse that, and leave every byte alone."""
+        node = self.rng.choice(self.cluster.nodes)
+        contents = lambda: {str(path): fingerprint(path) for path in self.cluster.files(node)}
+        with self.killed([node]):
+            for marker in list(self.cluster.data(node).glob("*-format-*")):
+                later = marker.rename(marker.with_name(f"{marker.name}99"))
+                before = contents()
+                self.cluster.leaving.add(node)
+                self.cluster.start(node)
+                code = self.cluster.await_exit(node, "another format")
+                self.cluster.leaving.remove(node)
+                self.record.add("claim", promise="P55", what="the exit code, and the files that changed", found=[code, sorted(contents().items() ^ before.items())], truth=[2, []])
+                later.rename(marker)
+
+    @a_round(1)
+    def no_descriptors(self):
+        with self.out_of_descriptors(self.rng.choice([self.workers, self.coordinators, self.some(self.cluster.nodes, 8)])):
+            self.hold(long=0.5)
 
     @a_round(3)
     def storm(self):
