@@ -165,16 +165,18 @@ class Nemesis:
             yield
 
     @contextmanager
-    def cloned(self, nodes):
-        """Nodes start on copies of the disk of another of their kind, which runs on."""
-        original = self.rng.choice([name for name in (self.workers if nodes[0] in self.workers else self.coordinators) if name not in nodes])
-        self.cluster.back_up(original, "twin")
-        with self.fault("cloned disk", nodes, destroys=nodes, original=original):
-            self.cluster.stop(nodes)
+    def cloned(self, nodes, originals=None):
+        """Nodes start on the backup of another of their kind."""
+        original = self.rng.choice(originals or [name for name in (self.workers if nodes[0] in self.workers else self.coordinators) if name not in nodes])
+        with self.killed(nodes, "cloned disk", destroys=nodes):
             for node in nodes:
-                self.cluster.replace_disk(node, f"../{original}/twin")
-            self.cluster.start(*nodes)
+                self.cluster.replace_disk(node, f"../{original}/backup")
             yield
+
+    def forget(self, node, unaware):
+        """A node restarts without what it has lately saved, and may have the backup of one that never knew of it."""
+        with self.rng.choice([self.aged, self.wiped, self.patched, self.pulled, *[lambda nodes: self.cloned(nodes, unaware)] * 2])([node]):
+            pass
 
     @contextmanager
     def pulled(self, nodes):
@@ -898,21 +900,20 @@ class Nemesis:
         with self.stood_in_for([self.rng.choice([self.leader or self.coordinators[0], *self.some(self.coordinators, 1), *self.some(self.workers, 2)])]):
             self.hold(long=0.1)
 
-    @a_round(3)
-    def forgetful_witness(self):
+    @a_round(2)
+    def forgetful_witness(self, has_standby=False):
         """Some workers are out during a commit. The coordinators go back to before it, those workers return, the others go out, and one has forgotten it."""
         doomed, *others = self.rng.sample(self.workers, len(self.workers))
         count = self.rng.randint(len(others) // 2, len(self.workers) * 3 // 5)
-        unaware, aware, has_standby = others[:count], others[count:], self.rng.random() < 0.5
+        unaware, aware = others[:count], others[count:]
         with ExitStack() as later, ExitStack() as earlier:
             def change_sides():
                 later.enter_context(self.rng.choice([self.killed, self.paused])(aware))
                 if not has_standby:
-                    with self.rng.choice([self.aged, self.wiped, self.patched])([doomed]):
-                        pass
+                    self.forget(doomed, unaware)
                 earlier.close()
 
-            for name in [doomed, *self.coordinators]:
+            for name in self.cluster.nodes:
                 self.cluster.back_up(name, "backup")
             earlier.enter_context(self.any_outage(unaware))
             if has_standby:
@@ -921,23 +922,34 @@ class Nemesis:
             self.change_a_table()
             self.roll_back(change_sides)
 
-    @a_round(3)
-    def forgetful_majority(self):
+    @a_round(1)
+    def sleeping_witness(self):
+        """The worker that has forgotten is one whose address a standby had during the commit."""
+        self.forgetful_witness(has_standby=True)
+
+    @a_round(1)
+    def sleeping_coordinator(self):
+        """The coordinator that has forgotten is one whose address a standby had during the commit."""
+        self.forgetful_majority(has_standby=True)
+
+    @a_round(2)
+    def forgetful_majority(self, has_standby=False):
         """A bare majority of the coordinators confirms a commit. Then those that missed it return, another forgets it, and the rest go out. Workers may be out too."""
         if not (leader := self.find_leader()):
             return
         followers, half = self.rng.sample([name for name in self.coordinators if name != leader], len(self.coordinators) - 1), len(self.coordinators) // 2
         doomed, unaware, aware = followers[0], followers[1 : half + 1], [leader, *followers[half + 1 :]]
         with ExitStack() as later, ExitStack() as earlier:
-            self.cluster.back_up(doomed, "backup")
-            if has_standby := self.rng.random() < 0.6:
+            for name in followers:
+                self.cluster.back_up(name, "backup")
+            if has_standby:
                 earlier.enter_context(self.stood_in_for([doomed]))
                 time.sleep(self.rng.choice([0, 4]))
             earlier.enter_context(self.rng.choice([self.paused, self.paused, self.killed, self.filled, lambda nodes: self.cut(nodes, "in two")])(unaware))
             self.change_a_table()
             later.enter_context(self.rng.choice([self.killed, self.paused])(aware + self.rng.choice([[], self.workers, self.some(self.workers, len(self.workers))])))
             if not has_standby:
-                earlier.enter_context(self.rng.choice([self.aged, self.wiped, self.patched, self.pulled])([doomed]))
+                self.forget(doomed, unaware)
             earlier.close()
             time.sleep(self.rng.uniform(6, 14))
 
@@ -962,8 +974,7 @@ class Nemesis:
         faults.append(lambda: self.rng.choice([self.wiped, self.aged, self.patched, self.pulled])([follower]))
         with ExitStack() as stack:
             self.await_commit(doomed)
-            # A disk is cloned only from a node that no fault has stopped, since taking the copy would wake it.
-            for fault in [faults[0], *self.rng.sample(faults[1:], 2)]:
+            for fault in self.rng.sample([faults[0], *self.rng.sample(faults[1:], 2)], 3):
                 stack.enter_context(fault())
                 time.sleep(self.rng.uniform(0, 2))
             self.hold(long=0)
@@ -1030,6 +1041,31 @@ class Nemesis:
                 time.sleep(self.rng.uniform(0, 0.1))
             with self.wiped([worker]):
                 pass
+
+    @a_round(1)
+    def one_after_another(self):
+        """Each of three workers loses its disk at the first moment at which the cluster says that it has got over the loss of the last."""
+        def await_state(worker, is_up):
+            listed = lambda: [node["state"] == "up" for node in self.operator.ask(["status"])[1].get("workers", []) if node["address"] == self.cluster.address(worker)]
+            while time.monotonic() < deadline and listed() != [is_up]:
+                time.sleep(0.1)
+
+        is_whole = lambda: not any(table["files_short"] or table["files_unavailable"] for table in self.operator.ask(["tables"])[1].get("tables", [{"files_short": 1}]))
+        deadline = time.monotonic() + 90
+        for worker in self.rng.sample(self.workers, 3):
+            with self.rng.choice([self.wiped, self.aged, self.patched, self.cloned])([worker]):
+                await_state(worker, False)
+            await_state(worker, True)
+            while time.monotonic() < deadline and not is_whole():
+                time.sleep(0.1)
+            if time.monotonic() > deadline:
+                return
+
+    @a_round(0)
+    def long_sleep(self):
+        """The leader and a worker sleep through every default timeout, so this is played only when it is named."""
+        with self.rng.choice([self.paused, self.cut])([self.leader or self.coordinators[0], *self.some(self.workers, 1)]):
+            time.sleep(150)
 
     @a_round(1)
     def no_sound_copy(self):
