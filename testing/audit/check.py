@@ -219,6 +219,10 @@ def was_publishing(history, job, cancel):
     return not job.outcome or job.outcome.state == "committed" or job.outcome.request.error_kind in ("forestalled", "table_exists")
 
 
+def lost_to_an_append(history, request, begin, end):
+    return request.replace and any(not change.request.replace and change.begin < end and change.end > begin for change in history.changes(request.table))
+
+
 def has_a_reason(history, request):
     """Whether a request failed for a reason other than faults. `one_order`, `outcomes` and `errands` check that those reasons are true."""
     if request.error_kind in ("table_exists", "no_such_table", "no_such_job") or request.reply.get("state") == "committed":
@@ -226,7 +230,7 @@ def has_a_reason(history, request):
     if (request.bad_filter or request.promise) and request.code == 2:
         return True
     if request.error_kind == "forestalled" and request.replace:
-        return any(not change.request.replace and change.begin < request.end and change.end > history.failed_since(request) for change in history.changes(request.table))
+        return lost_to_an_append(history, request, history.failed_since(request), request.end)
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
     if request.command in READS:
@@ -281,6 +285,8 @@ def orphans(history, judged):
         versions = [version for table in (first.left, first.right) for version in history.current(table, first.begin, job.outcome.end)]
         lacked = hardship(history, Event(end=job.outcome.end), first.begin, versions)
         if lacked == "too much" or job.outcome.request.error_kind == "table_exists" or any(other.command == "cancel" and other.job == name for other in history.events["ask"]):
+            continue
+        if job.outcome.request.error_kind == "forestalled" and lost_to_an_append(history, first, first.begin, job.outcome.end):
             continue
         judged["joins that had to go on without their client"] += 1
         if not job.commit:

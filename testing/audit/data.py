@@ -40,9 +40,9 @@ def make_file(settings, kind, number):
         return pa.array(values, type, mask=rng.random(rows) < 0.03)
 
     keys = {"parcel": parcel, "label": [f"TG-{key:09}" for key in parcel], "zone": [f"zone {key % 7}" for key in parcel + (rng.random(rows) < 0.1)]}
-    columns = {name: with_nulls(keys[name]) for name in settings["keys"]}
+    columns = {name: with_nulls(keys[name], pa.int64() if name == "parcel" else pa.string()) for name in settings["keys"]}
     columns[f"{kind}_id"] = number * 1_000_000 + np.arange(rows)
-    columns[f"{kind}_note"] = with_nulls([f"{word:x}" * (1 + word % 3) for word in rng.integers(0, 2**62, rows)])
+    columns[f"{kind}_note"] = with_nulls([f"{word:x}" * (1 + word % 3) for word in rng.integers(0, 2**62, rows)], pa.string())
     if kind == "scans":
         columns["time"] = with_nulls(rng.integers(0, 2**50, rows), pa.timestamp("us"))
     elif kind == "parcels":

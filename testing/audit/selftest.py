@@ -95,6 +95,9 @@ class Story:
     def join_of_nothing(self):
         return self.ask("drop", {"state": "dropped"}, table="scans0").fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN)
 
+    def kill_the_client(self):
+        return self.add("fault", kind="kill a client", nodes=[], destroys=[], ask=len(self.lines) - 1)
+
     def wait(self, seconds):
         self.time += seconds
         return self
@@ -132,7 +135,7 @@ STORIES = {
     "P17 a failed export leaves a folder": lambda s: s.fault("w0", "w1").read(RESULT, **STUCK),
     "P17 an export of a load is damaged": lambda s: s.read(SCANS, table="scans0", changed={"sum": "1"}),
     "P18 a failed stream looks whole": lambda s: s.fault("w0", "w1").read(RESULT, "cat", **STUCK),
-    "a stream that is killed looks whole": lambda s: s.read(SCANS, "cat", code=-9).add("fault", kind="kill a client", nodes=[], destroys=[], ask=len(s.lines) - 1),
+    "a stream that is killed looks whole": lambda s: s.read(SCANS, "cat", code=-9).kill_the_client(),
     "P18 a stream that succeeded is broken": lambda s: s.read(None, "cat"),
     "P19 a replaced version is read": lambda s: s.load("m", NEW_SCANS).read(SCANS, table="scans0"),
     "P19 a replaced version is listed": lambda s: s.load("m", NEW_SCANS).tables(),
@@ -175,7 +178,7 @@ STORIES = {
     "P24 a client panics": lambda s: s.fault("c0", "c1").ask("status", None, code=101),
     "P25 there is no JSON": lambda s: s.ask("status", None),
     "P25 the status has no leader": lambda s: s.ask("status", {"workers": []}),
-    "P26 a join ends with its client": lambda s: s.join("k", RESULT, code=-9).add("fault", kind="kill a client", nodes=[], destroys=[], ask=len(s.lines) - 1).job("k", "cancelled"),
+    "P26 a join ends with its client": lambda s: s.join("k", RESULT, code=-9).kill_the_client().job("k", "cancelled"),
     "P27 a file is on one machine": lambda s: s.read(RESULT, copies=[["w0", "w1"], ["w2"]]),
     "P27 a file is on two workers of one machine": lambda s: s.read(RESULT, copies=[["w0", "w8"]]),
     "a file is on one machine before its repair": lambda s: s.fault("w0", kind="wipe").read(RESULT, copies=[["w1"]]),
@@ -246,8 +249,10 @@ STORIES = {
     "P121 the left side of a left join is not counted": lambda s: s.join("k", RESULT, told={"matches": {"left": None}}),
     "P125 an earlier version loses its files": lambda s: s.join("d", RESULT, **DELTA).look(("d", RESULT)).look(("d",), last=True),
     "a replacement conflicts with an append": lambda s: s.join("d", RESULT, replace=False, **DELTA).join("e", RESULT, ago=0.5, **DELTA, **CONFLICT),
+    "a replacement whose client died conflicts with an append": lambda s: s.join("d", RESULT, replace=False, **DELTA).join("e", RESULT, ago=0.5, code=-9, **DELTA).kill_the_client().job("e", None, error="forestalled"),
+    "P26 a replacement whose client died conflicts with an earlier append": lambda s: s.join("d", RESULT, replace=False, **DELTA).join("e", RESULT, code=-9, **DELTA).kill_the_client().job("e", None, error="forestalled"),
     "a cancel is too late for a job that writes a log": lambda s: s.join("d", RESULT, **DELTA).ask("cancel", {}, code=1, error="too_late", ago=0.5, job="d"),
-    "P37 a cancel is too late for a job that is cancelled afterwards": lambda s: s.join("d", RESULT, code=-9, **DELTA).add("fault", kind="kill a client", nodes=[], destroys=[], ask=len(s.lines) - 1).ask("cancel", {}, code=1, error="too_late", job="d").ask("cancel", {"state": "cancelled"}, job="d"),
+    "P37 a cancel is too late for a job that is cancelled afterwards": lambda s: s.join("d", RESULT, code=-9, **DELTA).kill_the_client().ask("cancel", {}, code=1, error="too_late", job="d").ask("cancel", {"state": "cancelled"}, job="d"),
     "P37 a cancel is too late for a job that has no log to write": lambda s: s.join("k", RESULT).ask("cancel", {}, code=1, error="too_late", ago=0.5, job="k"),
     "P37 P43 a replacement conflicts with nothing": lambda s: s.join("e", RESULT, **DELTA, **CONFLICT),
     "P128 a job commits twice": lambda s: s.join("d", RESULT, **DELTA).look(("d", RESULT), ("d", RESULT)),
