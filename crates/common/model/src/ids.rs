@@ -35,10 +35,26 @@ pub struct WitnessedPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u32);
 
-/// One run of a worker's process, drawn at random when it starts. What an earlier incarnation said
-/// about its disk must be confirmed again by the new one.
+/// One run of a worker's process. What an earlier incarnation said about its disk must be confirmed
+/// again by the new one. The upper half is its [`Place`], and the lower is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    pub fn at(place: Place, random: u32) -> Incarnation {
+        Incarnation(u64::from(place.0) << 32 | u64::from(random))
+    }
+
+    pub fn place(self) -> Place {
+        Place((self.0 >> 32) as u32)
+    }
+}
+
+/// A digest of the socket on which a worker listens, in one boot of one machine. The kernel gives that
+/// socket to one process at a time, so a process proves that all before it in the same place have
+/// ended. One that has the same address in another place proves nothing of the kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place(pub u32);
 
 /// A join, a load or an attach: whatever makes one version of a table. Drawn at random and never
 /// used twice, unlike the name that a user gives with `--job-id`.

@@ -58,7 +58,7 @@ pub use folders::{
 };
 pub use formats::{TableFormat, split_version};
 pub use ids::{
-    Address, ClusterId, Incarnation, JobId, SegmentId, SplitId, WitnessedPosition, WorkerId,
+    Address, ClusterId, Incarnation, JobId, Place, SegmentId, SplitId, WitnessedPosition, WorkerId,
 };
 pub use input::{InputChange, InputContents, InputHistory, InputState, Inputs};
 pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work};
@@ -91,5 +91,5 @@ pub use table::{
 pub use timestamp::Timestamp;
 pub use units::{GIB, KIB, MIB};
 pub use url::{ICEBERG_PREFIX, StoreKind, Url};
-pub use witnesses::{Vouching, WitnessCounts, WitnessSets, witnesses_needed};
+pub use witnesses::{Moves, Vouching, WitnessCounts, WitnessSets, witnesses_needed};
 pub use workers::{Direction, WorkerState};

@@ -3,9 +3,10 @@
 //!
 //! Safety rests on [`WitnessSets`] alone. The workers that must record a commit, and the workers
 //! that must be heard before coordinators trust their disks, always have a member in common.
+//! If that member could have lost what it recorded, they have two in common: see [`Moves`] and [`Vouching`].
 //! [`witnesses_needed`] only makes the leader wait for more copies than that while it can get them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -47,10 +48,18 @@ impl<W: Ord> WitnessSets<W> {
         self.sets().any(|set| set.contains(worker))
     }
 
-    /// How many more members must record a position before it may be confirmed.
+    /// How many more members must record a position before it may be confirmed, if none has moved.
     pub fn shortfall(&self, has_recorded: impl Fn(&W) -> bool) -> usize {
+        self.shortfall_after(&Moves::default(), has_recorded)
+    }
+
+    /// The same after these moves. The process that a member has moved away from may live on, and vouch
+    /// for a log that lacks the position. So with such a member it takes one more, if the set has one more.
+    pub fn shortfall_after(&self, moves: &Moves<W>, has_recorded: impl Fn(&W) -> bool) -> usize {
         let of = |set: &BTreeSet<W>| {
-            write_quorum(set.len()).saturating_sub(set.iter().filter(|it| has_recorded(it)).count())
+            let recorders = || set.iter().filter(|it| has_recorded(it));
+            let spare = usize::from(recorders().any(|it| moves.contains(it)));
+            (write_quorum(set.len()) + spare).min(set.len()).saturating_sub(recorders().count())
         };
         self.sets().map(of).max().unwrap_or(0)
     }
@@ -68,10 +77,48 @@ impl<W: Ord> WitnessSets<W> {
     }
 }
 
+/// The witnesses whose address has passed to a process in another [`Place`](crate::Place), as after a
+/// reboot or when a standby takes over. Until that is confirmed, a log may still name the earlier place.
+/// A change of the sets confirms the moves that were logged before it began, even if it keeps every member.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Moves<W: Ord> {
+    /// Whether the change under way began after each.
+    is_covered: BTreeMap<W, bool>,
+}
+
+impl<W: Ord> Default for Moves<W> {
+    fn default() -> Self {
+        Self { is_covered: BTreeMap::new() }
+    }
+}
+
+impl<W: Ord> Moves<W> {
+    pub fn note(&mut self, worker: W) {
+        self.is_covered.insert(worker, false);
+    }
+
+    /// Call this with each entry that begins or ends a change.
+    pub fn follow(&mut self, sets: &WitnessSets<W>) {
+        match sets.next {
+            Some(_) => self.is_covered.values_mut().for_each(|is_covered| *is_covered = true),
+            None => self.is_covered.retain(|_, is_covered| !*is_covered),
+        }
+    }
+
+    pub fn contains(&self, worker: &W) -> bool {
+        self.is_covered.contains_key(worker)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.is_covered.is_empty()
+    }
+}
+
 /// How a worker knows that its position is the newest that it has ever witnessed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vouching {
-    /// A leader gave the position to the process that still runs.
+    /// A leader gave the position to the process that still runs, in the place that the log has
+    /// confirmed for its address.
     FromMemory,
     FromDisk,
 }
@@ -120,6 +167,22 @@ mod tests {
                 let shared = (wrote & read).count_ones();
                 assert!(!vouch(Vouching::FromMemory) || shared >= 1);
                 assert!(!vouch(Vouching::FromDisk) || shared >= wrote.count_ones().min(2));
+            }
+        }
+    }
+
+    #[test]
+    fn those_that_confirm_and_those_that_vouch_meet_in_a_member_other_than_one_that_has_moved() {
+        let mut moves = Moves::default();
+        moves.note(0);
+        for size in 2..=8 {
+            let sets = WitnessSets::of(0..size);
+            let has = |bits: u32, member: &u32| bits >> member & 1 == 1;
+            let confirms = |&bits: &u32| sets.shortfall_after(&moves, |it| has(bits, it)) == 0;
+            let vouch =
+                |&bits: &u32| sets.have_vouched(|it| has(bits, it).then_some(Vouching::FromMemory));
+            for wrote in (0..1 << size).filter(confirms) {
+                assert!((0..1 << size).filter(vouch).all(|read| wrote & read & !1 != 0));
             }
         }
     }

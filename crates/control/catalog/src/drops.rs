@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use lazyjoin_model::JobId;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// As many as there are tombstones.
 const DROPS_MAX: usize = 20_000;
@@ -30,11 +30,6 @@ struct Entry {
 }
 
 impl Drops {
-    /// The snapshots of earlier releases end where these begin.
-    pub(crate) fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Drops, D::Error> {
-        Ok(Drops::deserialize(from).unwrap_or_default())
-    }
-
     fn of(&self, version: JobId) -> Option<&Entry> {
         self.latest.iter().rev().find(|it| it.version == version)
     }

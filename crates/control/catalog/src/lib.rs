@@ -22,11 +22,11 @@ use std::collections::HashSet;
 use lazyjoin_history::HistoryStore;
 use lazyjoin_ledger::{Confirmations, Entry, Rejection};
 use lazyjoin_model::{
-    CommitOrder, Fact, Failure, Inputs, JobId, JobRequest, KeyInfo, Membership, OrphanObjects,
-    Outcome, Plan, RecoveryState, Redundancy, Roster, SegmentId, Sides, Summary, Table, TableFile,
-    Timestamp, WitnessSets, WorkerId,
+    Address, CommitOrder, Fact, Failure, Inputs, JobId, JobRequest, KeyInfo, Membership, Moves,
+    OrphanObjects, Outcome, Place, Plan, RecoveryState, Redundancy, Roster, SegmentId, Sides,
+    Summary, Table, TableFile, Timestamp, WitnessSets, WorkerId, WorkerRecord,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use command::{Batch, Command, Denial, Suspect};
 pub use drops::Drops;
@@ -74,8 +74,17 @@ pub struct Catalog {
     keys: Keys,
     /// Oldest first.
     suspects: Vec<Suspect>,
-    #[serde(deserialize_with = "Drops::unless_absent")]
+    #[serde(deserialize_with = "unless_the_snapshot_ends")]
     drops: Drops,
+    #[serde(deserialize_with = "unless_the_snapshot_ends")]
+    moves: Moves<WorkerId>,
+}
+
+/// Reads a field that earlier snapshots end without. A snapshot's checksums have ruled out damage.
+fn unless_the_snapshot_ends<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Catalog {
@@ -123,7 +132,7 @@ impl Catalog {
             Command::MayHaveCommitted(job) => self.tables.forget_doubtful(job),
             Command::Discard(job) => self.discard(job),
             Command::HandOver => self.jobs.count_handover(),
-            Command::Enrol(member) => self.roster.enrol(member),
+            Command::Enrol(member) => self.enrol(member),
             Command::Input(change) => self.inputs.apply(change),
             Command::SetRetiring(worker, losses) => self.roster.set_retiring(worker, losses),
             Command::Retire(worker) => {
@@ -204,7 +213,10 @@ impl Catalog {
             Command::Trim { segment, surplus, retained } => {
                 self.trim(segment, surplus, retained)?
             }
-            Command::SetWitnesses(witnesses) => self.witnesses = witnesses,
+            Command::SetWitnesses(witnesses) => {
+                self.moves.follow(&witnesses);
+                self.witnesses = witnesses;
+            }
             Command::Witnessed(sequence) => {
                 self.unconfirmed.confirm(sequence);
                 self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
@@ -226,6 +238,15 @@ impl Catalog {
             self.unwitnessed_commit = Some(self.sequence);
         }
         Ok(())
+    }
+
+    fn enrol(&mut self, member: WorkerRecord) {
+        let worker = self.roster.id_for(&member.address);
+        let earlier = self.roster.get(worker).map(|it| it.incarnation.place());
+        if self.witnesses.contains(&worker) && earlier != Some(member.incarnation.place()) {
+            self.moves.note(worker);
+        }
+        self.roster.enrol(member);
     }
 
     fn submit(
@@ -523,6 +544,21 @@ impl Catalog {
 
     pub fn witnesses(&self) -> &WitnessSets<WorkerId> {
         &self.witnesses
+    }
+
+    pub fn moves(&self) -> &Moves<WorkerId> {
+        &self.moves
+    }
+
+    /// How many more of the witnesses must record a position before it may be confirmed.
+    pub fn witness_shortfall(&self, has_recorded: impl Fn(&WorkerId) -> bool) -> usize {
+        self.witnesses.shortfall_after(&self.moves, has_recorded)
+    }
+
+    /// The address and the place of each witness, but for those whose move is yet to be confirmed.
+    pub fn confirmed_places(&self) -> impl Iterator<Item = (&Address, Place)> {
+        let settled = self.witnesses.members().into_iter().filter(|it| !self.moves.contains(it));
+        settled.map(|&it| (&self.roster[it].address, self.roster[it].incarnation.place()))
     }
 
     pub fn roster(&self) -> &Roster {

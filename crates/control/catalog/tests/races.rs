@@ -235,7 +235,8 @@ fn logs_and_snapshots_from_before_drops_had_tokens_are_read() {
     assert_eq!((version_of(&catalog, "t"), tombstoned(&catalog)), (None, vec![1]));
 
     let snapshot = postcard::to_stdvec(&catalog).unwrap();
-    let old = snapshot.strip_suffix(&postcard::to_stdvec(catalog.drops()).unwrap()[..]).unwrap();
+    let newer_fields = postcard::to_stdvec(&(catalog.drops(), catalog.moves())).unwrap();
+    let old = snapshot.strip_suffix(&newer_fields[..]).unwrap();
     assert_eq!(postcard::from_bytes::<Catalog>(old).unwrap(), catalog);
 
     catalog.apply(drop_of(2, 7)).unwrap();

@@ -17,12 +17,13 @@ mod runtime;
 mod sessions;
 mod term;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, Membership, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, Membership, Place, WitnessSets, WitnessedPosition};
 pub use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::{Quorum, StateMachine};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
@@ -243,6 +244,10 @@ impl StateMachine for Replica {
 
     fn witnesses(&self) -> WitnessSets<Address> {
         self.0.witnesses().map(|&worker| self.0.roster()[worker].address.clone())
+    }
+
+    fn places(&self) -> BTreeMap<Address, Place> {
+        self.0.confirmed_places().map(|(address, place)| (address.clone(), place)).collect()
     }
 
     fn mark_incomplete(&mut self, epoch: u64) {

@@ -48,7 +48,8 @@ async fn admit(node: &Node, hello: Hello) -> Outcome {
     // When a host replaces a coordinator, it begins a new cluster at the same address. The old
     // cluster's workers must not stop that one from forming, and return to it with empty disks.
     let position = hello.witnessed_position.filter(|_| !node.is_hosted);
-    let report = WorkerReport { position, is_from_memory: hello.has_witnessed };
+    let place = hello.incarnation.place();
+    let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place };
     node.quorum.witness(hello.address.clone(), report);
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that

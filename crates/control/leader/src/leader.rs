@@ -160,7 +160,7 @@ impl Leader {
 
     /// Whether a quorum of the witnesses is with this leader.
     pub fn is_followed(&self) -> bool {
-        self.cluster.catalog().witnesses().shortfall(|&it| self.cluster.fleet.is_live(it)) == 0
+        self.cluster.catalog().witness_shortfall(|&it| self.cluster.fleet.is_live(it)) == 0
     }
 
     /// Adds a key that a node is using to the catalog's list.

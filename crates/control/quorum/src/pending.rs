@@ -1,13 +1,13 @@
 //! A Raft node that is in no epoch yet: how it decides to join or to bootstrap one, and what it
 //! starts from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, WitnessSets};
+use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets};
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +44,7 @@ pub(crate) struct PendingNode {
     pub history: Option<LogHistory>,
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
+    pub places: BTreeMap<Address, Place>,
     pub loan: Option<Arc<Loan>>,
     /// Whether a peer may have that loan now.
     pub is_lending: bool,
@@ -132,6 +133,7 @@ impl<M: StateMachine> LoadedStore<M> {
             invitation: None,
             history: self.stored.as_ref().map(Stored::history),
             witnesses: self.machine.witnesses(),
+            places: self.machine.places(),
             loan: self.stored.clone().map(Loan::new),
             is_lending: false,
         }

@@ -1,5 +1,6 @@
 //! The handle through which a coordinator uses the quorum.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets, WitnessedPosition};
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
 use serde::Serialize;
@@ -50,6 +51,12 @@ pub trait StateMachine:
 
     /// The workers whose reports count when an epoch is bootstrapped from this state.
     fn witnesses(&self) -> WitnessSets<Address>;
+
+    /// Where each of those workers is confirmed to run. Only a process in that place is believed to
+    /// know all that its address has witnessed.
+    fn places(&self) -> BTreeMap<Address, Place> {
+        BTreeMap::new()
+    }
 
     /// Tells the state that it lacks commands that were confirmed before this epoch began. See
     /// [`Quorum::recover`].

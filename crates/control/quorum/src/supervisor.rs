@@ -190,6 +190,7 @@ impl<M: StateMachine> Supervisor<M> {
                         .and_then(|it| it.other_members(&members.membership)),
                     claimed_by: self.claimant(members),
                     witnesses: pending.witnesses.clone(),
+                    places: pending.places.clone(),
                     has_caught_up: memory.has_caught_up,
                     workers: memory.witnessed.clone(),
                     listened: memory.listened,
@@ -287,7 +288,7 @@ impl<M: StateMachine> Supervisor<M> {
         let memory = &mut *self.memory.lock();
         if memory.witnessed.len() < WITNESSES_MAX || memory.witnessed.contains_key(&worker) {
             memory.called_at.insert(worker.clone(), Instant::now());
-            memory.witnessed.insert(worker, report);
+            memory.witnessed.entry(worker).or_insert(report).update(report);
         }
     }
 

@@ -5,12 +5,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, Incarnation, Site};
+use lazyjoin_model::{Address, Incarnation, Place, Site};
 use lazyjoin_protocol::session::Hello;
 use lazyjoin_wire::{Cap, Listener, Security};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::budget::Budget;
 use crate::data_lock::{self, Held};
@@ -81,7 +82,7 @@ impl Worker {
         let hello = Hello {
             address,
             site: Site { machine, rack: config.rack },
-            incarnation: Incarnation(rand::random()),
+            incarnation: Incarnation::at(place_of(&listener), rand::random()),
             // `session` fills this in from the witness for each connection.
             witnessed_position: None,
             has_witnessed: false,
@@ -132,6 +133,17 @@ impl Worker {
         timeout(CLEANUP_TIME_MAX, node.disk.file_ops.run(clear)).await.ok();
         outcome
     }
+}
+
+/// The worker must hold the listener for as long as it calls coordinators. Where the kernel does not name
+/// its boot and its network, every process has a place of its own, which is safe.
+fn place_of(listener: &Listener) -> Place {
+    let socket = || {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let network = fs::read_link("/proc/thread-self/ns/net")?;
+        io::Result::Ok(format!("{boot} {} {}", network.display(), listener.local_address()))
+    };
+    Place(socket().map_or_else(|_| rand::random(), |it| xxh3_64(it.as_bytes()) as u32))
 }
 
 /// Locks the data folder and clears its scratch. Returns the lock, and the bytes that are free.

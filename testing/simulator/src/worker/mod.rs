@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    FileStats, Incarnation, JobId, Location, SegmentId, Side, Sides, Span, WorkerId,
+    FileStats, Incarnation, JobId, Location, Place, SegmentId, Side, Sides, Span, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -89,7 +89,7 @@ pub struct Process {
 impl Process {
     pub fn start(hardware: &Hardware, env: &mut Environment) -> Box<Process> {
         Box::new(Process {
-            incarnation: Incarnation(env.random.random()),
+            incarnation: Incarnation::at(Place(0), env.random.random::<u64>() as u32),
             session: None,
             term_followed: 0,
             heard_at: env.now,

@@ -7,7 +7,8 @@
 //! A worker joins the set once it has synced a position. It leaves when it retires or has been
 //! lost for a second, or as soon as a status shows it as lost or a decision is confirmed without it.
 //! Each change needs a quorum of the old set, so a cluster can lose its workers a few at a time, but
-//! waits if it loses most of them at once.
+//! waits if it loses most of them at once. A change also confirms that members have
+//! [moved](lazyjoin_model::Moves), so one is made for that alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -110,8 +111,9 @@ impl WitnessChanges {
                 && self.synced.get(&worker) != Some(&false)
         };
         let has_synced = |worker: &WorkerId| is_able(worker) && self.synced.contains_key(worker);
-        let has_quorum =
-            || sets.shortfall(|it| has_synced(it) || is_given_up(*it, roster, fleet)) == 0;
+        let has_quorum = || {
+            catalog.witness_shortfall(|it| has_synced(it) || is_given_up(*it, roster, fleet)) == 0
+        };
         match self.stage {
             Stage::Idle(_) => {
                 let review = self.review.take()?;
@@ -131,7 +133,7 @@ impl WitnessChanges {
                 if awaited == 0 && left >= roster.staying().count().saturating_sub(1).clamp(1, 2) {
                     next.retain(|it| !is_lost(it));
                 }
-                (next != sets.current && has_quorum())
+                ((next != sets.current || !catalog.moves().is_empty()) && has_quorum())
                     .then(|| Step::Begin(WitnessSets { next: Some(next), ..sets.clone() }))
             }
             Stage::Witnessing(_) => {

@@ -65,7 +65,7 @@ pub(super) fn absence(catalog: &Catalog, fleet: &Fleet) -> Option<String> {
         !(fleet.seems_lost(worker) || fleet.is_disk_stalled(worker))
             || is_given_up(worker, roster, fleet)
     };
-    let shortfall = Some(sets.shortfall(may_count)).filter(|&it| it > 0)?;
+    let shortfall = Some(catalog.witness_shortfall(may_count)).filter(|&it| it > 0)?;
     let away = roster.iter().filter(|(worker, _)| sets.contains(worker) && !may_count(worker));
     let reasons = away.take(WORKERS_NAMED_MAX).map(|(worker, member)| {
         let reason =
@@ -138,12 +138,12 @@ impl Witnesses {
         let Context { fleet, catalog, awaited } = context;
         let may_sync = |&it: &WorkerId| self.counts(it, context) || self.may_answer(it, context);
         let on_their_way = if fleet.now() < self.began_at + WITNESS_TIMEOUT { awaited } else { 0 };
-        catalog.witnesses().shortfall(may_sync) > on_their_way
+        catalog.witness_shortfall(may_sync) > on_their_way
     }
 
     /// How many more of the catalog's witnesses it takes to make their quorum.
     pub fn shortfall(&self, context: Context) -> usize {
-        context.catalog.witnesses().shortfall(|&worker| self.counts(worker, context))
+        context.catalog.witness_shortfall(|&worker| self.counts(worker, context))
     }
 
     fn counts(&self, worker: WorkerId, Context { fleet, catalog, .. }: Context) -> bool {

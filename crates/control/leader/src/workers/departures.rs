@@ -356,7 +356,7 @@ fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {
 /// Explains why the worker cannot leave the set of witnesses, if too few of them are up.
 fn witnesses_in_the_way(worker: WorkerId, cluster: &Cluster) -> Option<String> {
     let sets = cluster.catalog().witnesses();
-    let shortfall = sets.shortfall(|&it| cluster.fleet.is_live(it));
+    let shortfall = cluster.catalog().witness_shortfall(|&it| cluster.fleet.is_live(it));
     (sets.contains(&worker) && shortfall > 0).then(|| {
         format!(
             "too few workers are up to witness the retirement; start {shortfall} more, or retire \

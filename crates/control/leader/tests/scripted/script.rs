@@ -83,11 +83,15 @@ impl Script {
     }
 
     pub fn connect(&mut self, worker: u32, retained: RetainedWork) {
+        self.connect_as(worker, Incarnation(1), retained);
+    }
+
+    pub fn connect_as(&mut self, worker: u32, incarnation: Incarnation, retained: RetainedWork) {
         let hello = Hello {
             input_path: None,
             address: Address(format!("m{worker}:1")),
             site: Site { machine: format!("m{worker}"), rack: None },
-            incarnation: Incarnation(1),
+            incarnation,
             witnessed_position: None,
             has_witnessed: false,
             capacity: Capacity {

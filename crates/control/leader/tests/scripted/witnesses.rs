@@ -101,6 +101,69 @@ fn commit_and_confirm(script: &mut Script) {
     assert_eq!(script.leader.catalog().unwitnessed_decision(), None);
 }
 
+/// Of three workers, the third is lost, and a new process in `place` has the address of the first. It and
+/// the second then record a commit.
+fn commit_with_a_new_process(place: Place) -> Script {
+    let mut script = with_workers(3);
+    pass(&mut script, 3, 3);
+    lose(&mut script, 2);
+    script.connect_as(0, Incarnation::at(place, 2), RetainedWork::default());
+    upload(&mut script, "first", "t");
+    commit(&mut script);
+    record_with(&mut script, 2);
+    script
+}
+
+/// Lets the first `alive` workers record all that they are asked to, for longer than any timeout.
+fn record_with(script: &mut Script, alive: u32) {
+    for _ in 0..4 {
+        script.witness_and_confirm();
+        script.answer_all(keeps, Answer::Synced);
+        pass(script, 4, alive);
+    }
+    script.witness_and_confirm();
+}
+
+#[test]
+fn a_worker_that_restarts_in_its_place_confirms_a_commit_with_one_other() {
+    let mut script = commit_with_a_new_process(Place(0));
+    assert!(matches!(outcome(&mut script, "first"), Some(Outcome::Committed(_))));
+}
+
+/// The process that had the address may only sleep, and it and the third could vouch for an old log.
+#[test]
+fn a_standby_takes_one_more_witness_to_confirm_a_commit_under_any_leader() {
+    let mut script = commit_with_a_new_process(Place(1));
+    for _ in 0..2 {
+        assert!(script.leader.catalog().unwitnessed_commit().is_some());
+        let Some(Err(Refusal::Unconfirmed(why))) = job(&mut script, "first") else { panic!() };
+        assert!(why.contains("3 workers") && why.contains("worker m2:1"), "{why}");
+        script = script.with_next_leader();
+        script.connect_as(0, Incarnation::at(Place(1), 2), RetainedWork::default());
+        record_with(&mut script, 2);
+    }
+    script.connect(2, RetainedWork::default());
+    record_with(&mut script, 3);
+    assert!(matches!(outcome(&mut script, "first"), Some(Outcome::Committed(_))));
+}
+
+#[test]
+fn a_standby_counts_in_full_once_the_others_have_witnessed_its_move() {
+    let mut script = with_workers(3);
+    pass(&mut script, 3, 3);
+    let places =
+        |it: &Script| Vec::from_iter(it.leader.catalog().confirmed_places().map(|it| it.1.0));
+    script.connect_as(0, Incarnation::at(Place(1), 2), RetainedWork::default());
+    assert_eq!(places(&script), [0, 0]);
+    assert_eq!(settled(&mut script), [0, 1, 2]);
+    assert_eq!(places(&script), [1, 0, 0]);
+    lose(&mut script, 2);
+    upload(&mut script, "first", "t");
+    commit(&mut script);
+    record_with(&mut script, 2);
+    assert!(matches!(outcome(&mut script, "first"), Some(Outcome::Committed(_))));
+}
+
 /// Six workers, and the confirmed version of the table `t`.
 fn with_a_table() -> (Script, JobId) {
     let mut script = with_workers(6);

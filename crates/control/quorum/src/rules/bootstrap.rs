@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{Address, ClusterId, Vouching, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Place, Vouching, WitnessSets, WitnessedPosition};
 use serde::{Deserialize, Serialize};
 
 use super::{LogHistory, majority};
@@ -41,6 +41,8 @@ pub struct LogReport {
     pub claimed_by: Option<Address>,
     /// The witnesses as of the end of this log.
     pub witnesses: WitnessSets<Address>,
+    /// The place that this log has confirmed for each of them, unless it has moved since.
+    pub places: BTreeMap<Address, Place>,
     /// Whether this process has caught up with a leader, and its disk has not failed since.
     pub has_caught_up: bool,
     /// What each worker has last reported to this process.
@@ -56,6 +58,20 @@ pub struct WorkerReport {
     /// Whether a leader has given a position to the process that reports, so that the report does
     /// not depend on the worker's disk.
     pub is_from_memory: bool,
+    pub place: Place,
+}
+
+impl WorkerReport {
+    /// Takes a later report from the same address, unless that is of a process in another place which
+    /// knows less. Both may be running, and the objection of one must not be lost.
+    pub fn update(&mut self, later: WorkerReport) {
+        let positions = self.position.zip(later.position);
+        let knows_less =
+            positions.is_some_and(|(own, its)| own.cluster == its.cluster && its < own);
+        if later.place == self.place || !knows_less {
+            *self = later;
+        }
+    }
 }
 
 /// All that is known at one coordinator when it decides.
@@ -152,10 +168,11 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
         reports.iter().filter(|report| counts(report)).count() >= majority(*members)
     };
-    if is_majority(&|report| report.backs(log, witnesses)) {
+    if is_majority(&|report| report.backs(log, &reports[at])) {
         return Ok(BootstrapDecision::Bootstrapper { at, is_verified: true });
     }
-    if are_all_present && is_majority(&|it| it.backs(log, witnesses) || it.has_heard(witnesses)) {
+    if are_all_present && is_majority(&|it| it.backs(log, &reports[at]) || it.has_heard(witnesses))
+    {
         return match evidence.shows_fork(log) {
             true => Err(BootstrapObstacle::Forked),
             false => Ok(BootstrapDecision::Bootstrapper { at, is_verified: false }),
@@ -260,15 +277,17 @@ impl Evidence {
 }
 
 impl LogReport {
-    fn backs(&self, best: &LogHistory, witnesses: &WitnessSets<Address>) -> bool {
+    /// `holder` is the report of the node that has the best log.
+    fn backs(&self, best: &LogHistory, holder: &LogReport) -> bool {
         let vouches = |worker: &Address| {
-            let &WorkerReport { position, is_from_memory } = self.workers.get(worker)?;
+            let &WorkerReport { position, is_from_memory, place } = self.workers.get(worker)?;
             let position = position.filter(|it| it.cluster == best.cluster)?;
-            let how = if is_from_memory { Vouching::FromMemory } else { Vouching::FromDisk };
+            let knows_all = is_from_memory && holder.places.get(worker) == Some(&place);
+            let how = if knows_all { Vouching::FromMemory } else { Vouching::FromDisk };
             best.contains(position.into()).then_some(how)
         };
         self.has_caught_up && self.history.as_ref().is_some_and(|own| best.descends_from(own))
-            || self.listened >= LISTEN_MIN && witnesses.have_vouched(vouches)
+            || self.listened >= LISTEN_MIN && holder.witnesses.have_vouched(vouches)
     }
 
     fn has_heard(&self, witnesses: &WitnessSets<Address>) -> bool {
@@ -307,6 +326,19 @@ mod tests {
         assert!(lenders(&[5, 9, 5], true).is_empty());
     }
 
+    #[test]
+    fn a_process_that_slept_does_not_silence_the_one_that_took_its_address() {
+        let report = |place, index| {
+            let position = Some(LogPosition { term: 1, index }.in_cluster(ClusterId(1)));
+            WorkerReport { position, is_from_memory: true, place: Place(place) }
+        };
+        let mut kept = report(1, 5);
+        for (later, expected) in [((2, 9), (2, 9)), ((1, 5), (2, 9)), ((2, 3), (2, 3))] {
+            kept.update(report(later.0, later.1));
+            assert_eq!(kept, report(expected.0, expected.1));
+        }
+    }
+
     /// The borrower may not hear the coordinator that has this objection.
     #[test]
     fn a_log_is_not_lent_by_a_node_that_knows_of_a_later_position() {
@@ -314,7 +346,7 @@ mod tests {
         let history = Some(LogHistory::new(ClusterId(1)).continued_to(at(9)));
         for (index, is_lent) in [(9, true), (10, false)] {
             let position = Some(at(index).in_cluster(ClusterId(1)));
-            let report = WorkerReport { position, is_from_memory: true };
+            let report = WorkerReport { position, is_from_memory: true, place: Place(0) };
             let workers = [(Address("worker:1".into()), report)].into();
             let own = LogReport { history: history.clone(), ..LogReport::default() };
             let reports = vec![own, LogReport { workers, ..LogReport::default() }];

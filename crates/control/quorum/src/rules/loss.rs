@@ -84,7 +84,7 @@ mod tests {
 
     fn report(log: Option<LogPosition>, witnessed: &[WitnessedPosition]) -> LogReport {
         let workers = (0..).map(|number| Address(format!("w{number}:1")));
-        let report = |&it| WorkerReport { position: Some(it), is_from_memory: false };
+        let report = |&it| WorkerReport { position: Some(it), ..WorkerReport::default() };
         LogReport {
             history: log.map(|end| LogHistory::new(ClusterId(1)).continued_to(end)),
             workers: workers.zip(witnessed.iter().map(report)).collect(),

@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lazyjoin_model::{Address, ClusterId, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Place, WitnessSets, WitnessedPosition};
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_quorum::{
     Config, ConfirmLeadershipError, MemberState, ProposeError, Quorum, StateMachine,
@@ -59,6 +59,10 @@ impl StateMachine for TestState {
 
     fn witnesses(&self) -> WitnessSets<Address> {
         WitnessSets::of(self.roster.clone())
+    }
+
+    fn places(&self) -> BTreeMap<Address, Place> {
+        self.roster.iter().map(|worker| (worker.clone(), Place(0))).collect()
     }
 }
 
@@ -215,7 +219,11 @@ impl Cluster {
         loop {
             for process in self.processes.iter().flatten() {
                 for (worker, &position) in &self.workers {
-                    let report = WorkerReport { position, is_from_memory: position.is_some() };
+                    let report = WorkerReport {
+                        position,
+                        is_from_memory: position.is_some(),
+                        place: Place(0),
+                    };
                     process.quorum.witness(worker.clone(), report);
                 }
             }

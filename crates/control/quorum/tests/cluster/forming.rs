@@ -80,7 +80,10 @@ fn init_waits_for_the_next_call_of_a_running_worker() {
             let mut state = quorum.member_state();
             state.wait_for(|it| *it != MemberState::CatchingUp).await.unwrap();
             tokio::time::sleep(LISTEN_MIN / 4).await;
-            quorum.witness(worker, WorkerReport { position, is_from_memory: true });
+            quorum.witness(
+                worker,
+                WorkerReport { position, is_from_memory: true, place: Default::default() },
+            );
         };
         tokio::join!(quorum.init(true), report).0
     });

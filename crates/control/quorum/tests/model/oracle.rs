@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use lazyjoin_model::{Address, ClusterId, WitnessSets};
+use lazyjoin_model::{Address, ClusterId, Place, WitnessSets};
 use lazyjoin_quorum::rules::{
     BootstrapDecision, Epoch, Evidence, LISTEN_MAX, LogHistory, LogPosition, LogReport,
     WorkerReport, choose_bootstrapper, majority,
@@ -98,7 +98,11 @@ fn decide(bounds: &Bounds, mut reports: Vec<LogReport>) -> Option<usize> {
 /// Every worker starts with a position that every log contains.
 fn first_report() -> WorkerReport {
     let position = LogPosition { term: FIRST_EPOCH.bootstrap_term() + 1, index: 0 };
-    WorkerReport { position: Some(position.in_cluster(CLUSTER)), is_from_memory: true }
+    WorkerReport {
+        position: Some(position.in_cluster(CLUSTER)),
+        is_from_memory: true,
+        place: Place(0),
+    }
 }
 
 /// The numbers that the new epoch may get. If the clock has jumped back, the number may be below
@@ -138,7 +142,11 @@ fn report(
         let position = witnessed[worker].map(|it| position(world, it).in_cluster(CLUSTER));
         (
             name(worker),
-            WorkerReport { position: position.or(first_report().position), is_from_memory: true },
+            WorkerReport {
+                position: position.or(first_report().position),
+                is_from_memory: true,
+                place: Place(0),
+            },
         )
     };
     let member = world.members[at];
@@ -147,6 +155,7 @@ fn report(
         other_members: None,
         claimed_by: None,
         witnesses: WitnessSets::of((0..bounds.workers).map(name)),
+        places: (0..bounds.workers).map(|worker| (name(worker), Place(0))).collect(),
         has_caught_up: member.has_caught_up,
         workers: reporting.iter().map(report).collect(),
         listened: LISTEN_MAX,

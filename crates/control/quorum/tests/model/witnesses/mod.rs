@@ -5,7 +5,8 @@
 //! [`past`] finds every history in which a commit is confirmed while workers come, go and miss
 //! positions, and the set of witnesses changes. [`outage`] then tries to bootstrap from each log that
 //! is too old for that commit, with every node in every condition: silent, still running, restarted,
-//! or back on an old, an empty or a foreign disk.
+//! or back on an old, an empty or a foreign disk. A worker's address may also pass to a standby and
+//! back, while the process that had it sleeps.
 
 mod outage;
 mod past;
@@ -19,6 +20,8 @@ struct Bounds {
     workers: usize,
     /// How often the set of witnesses may change.
     changes: usize,
+    /// How often an address may pass between its two places.
+    moves: usize,
     flaw: Option<Flaw>,
 }
 
@@ -34,6 +37,12 @@ enum Flaw {
     ChangeWithoutTheOldSet,
     EmptyWorkerVouches,
     DiskVouchesLikeMemory,
+    /// A process that has taken an address counts like the one before it.
+    ConfirmAsIfNoneHadMoved,
+    /// A move counts as confirmed when a change ends, even one that began before it.
+    ForgetMovesAtEveryChange,
+    /// A process that has run on vouches from memory, wherever it runs.
+    VouchFromAnyPlace,
     IgnoreRunningCoordinators,
     /// The promise is made although two witnesses may return with old disks.
     PromiseWithTwoOldWitnesses,
@@ -43,9 +52,10 @@ enum Flaw {
     PromiseWithTheFirstLog,
 }
 
-const SMALL: Bounds = Bounds { coordinators: 3, workers: 3, changes: 2, flaw: None };
+const SMALL: Bounds = Bounds { coordinators: 3, workers: 3, changes: 2, moves: 0, flaw: None };
 /// The fewest workers of which a bootstrap need not hear all, if they have restarted.
-const SIX_WORKERS: Bounds = Bounds { coordinators: 1, workers: 6, changes: 0, flaw: None };
+const SIX_WORKERS: Bounds =
+    Bounds { coordinators: 1, workers: 6, changes: 0, moves: 0, flaw: None };
 
 fn search(bounds: Bounds) -> Option<Loss> {
     let exposures = past::exposures(&bounds);
@@ -66,12 +76,30 @@ fn nothing_confirmed_is_lost_by_a_lone_coordinator() {
     assert!(search(SIX_WORKERS).is_none());
 }
 
+const MOVING: Bounds = Bounds { coordinators: 1, changes: 1, moves: 2, ..SMALL };
+
+#[test]
+fn nothing_confirmed_is_lost_when_a_worker_sleeps_while_a_standby_has_its_address() {
+    assert!(search(MOVING).is_none());
+    assert!(search(Bounds { workers: 5, changes: 0, moves: 1, ..MOVING }).is_none());
+}
+
+#[test]
+fn every_part_of_the_rule_for_moves_is_needed() {
+    use Flaw::*;
+    for flaw in [ConfirmAsIfNoneHadMoved, ForgetMovesAtEveryChange, VouchFromAnyPlace] {
+        assert!(search(Bounds { flaw: Some(flaw), moves: 1, ..MOVING }).is_some(), "{flaw:?}");
+    }
+}
+
 #[test]
 #[ignore = "it takes minutes"]
 fn nothing_confirmed_is_lost_among_more_nodes() {
     assert!(search(Bounds { workers: 4, ..SMALL }).is_none());
     assert!(search(Bounds { workers: 5, changes: 1, ..SMALL }).is_none());
     assert!(search(Bounds { coordinators: 5, ..SMALL }).is_none());
+    assert!(search(Bounds { moves: 1, ..SMALL }).is_none());
+    assert!(search(Bounds { workers: 4, moves: 1, ..MOVING }).is_none());
 }
 
 #[test]

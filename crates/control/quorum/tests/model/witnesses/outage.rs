@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_model::{Address, ClusterId, WitnessSets};
+use lazyjoin_model::{Address, ClusterId, Place, WitnessSets};
 use lazyjoin_quorum::rules::{
     BootstrapDecision, Epoch, Evidence, LISTEN_MAX, LogHistory, LogPosition, LogReport,
     WorkerReport, choose_bootstrapper, majority,
@@ -26,11 +26,22 @@ enum Condition {
     StillInItsEpoch,
     Restarted,
     OldDisk,
+    /// A worker's process that has run on in the place that the old log has for it, while another had its
+    /// address. Like the next, it has an old disk, and counts as one in the promise.
+    Sleeper,
+    /// The same in another place.
+    SleeperElsewhere,
     EmptyDisk,
     /// The disk of a younger cluster on the same addresses, with witnesses of its own.
     ForeignDisk,
 }
 use Condition::*;
+
+impl Condition {
+    fn is_old(self) -> bool {
+        matches!(self, OldDisk | Sleeper | SleeperElsewhere)
+    }
+}
 
 /// A node, and whether it had got beyond the old log before the outage.
 type Node = (bool, Condition);
@@ -50,13 +61,21 @@ pub fn find_loss(bounds: &Bounds, exposure: &Exposure) -> Option<Loss> {
     let has_commit = (0..bounds.coordinators).map(|at| at < majority(bounds.coordinators));
     let all = [Silent, Running, StillInItsEpoch, Restarted, OldDisk, EmptyDisk, ForeignDisk];
     let quorums = assignments(has_commit.map(|it| (it, ())), &all);
-    let roles = exposure.workers.iter().map(|it| (it.knows_better, (it.is_current, it.is_next)));
-    let fleets = assignments(roles, &[Silent, Running, Restarted, OldDisk, EmptyDisk, ForeignDisk]);
+    let roles = exposure.workers.iter().map(|it| (it.knows_better, it));
+    let mut conditions = vec![Silent, Running, Restarted, OldDisk, EmptyDisk, ForeignDisk];
+    conditions.extend([Sleeper, SleeperElsewhere].into_iter().filter(|_| bounds.moves > 0));
+    let mut fleets = assignments(roles, &conditions);
+    fleets.retain(|fleet| {
+        fleet
+            .iter()
+            .zip(&exposure.workers)
+            .all(|(node, it)| node.1 != Sleeper || it.was_passed_over)
+    });
     let sets = exposure.sets();
     let outages = quorums.iter().flat_map(|quorum| fleets.iter().map(move |fleet| (quorum, fleet)));
     let losses = outages.filter(|(coordinators, workers)| {
         is_promised(bounds, &sets, coordinators, workers)
-            && loses_the_commit(bounds, &sets, coordinators, workers)
+            && loses_the_commit(bounds, exposure, coordinators, workers)
     });
     let loss = |(coordinators, workers): (&Vec<Node>, &Vec<Node>)| Loss {
         spoiled_disks: coordinators.iter().chain(workers).filter(|it| it.1 >= OldDisk).count(),
@@ -77,7 +96,7 @@ fn assignments<R: Copy + Eq>(
         let is_alike = previous.replace(node) == Some(node);
         let longer = all.iter().flat_map(|earlier| {
             let least = earlier.last().filter(|_| is_alike).map_or(Silent, |it| it.1);
-            let fits = move |it: &&Condition| **it >= least && (is_ahead || **it != OldDisk);
+            let fits = move |it: &&Condition| **it >= least && (is_ahead || !it.is_old());
             conditions.iter().filter(fits).map(|&it| [&earlier[..], &[(is_ahead, it)]].concat())
         });
         all = longer.collect();
@@ -95,7 +114,7 @@ fn is_promised(
     let shows_it =
         |&(is_ahead, condition): &Node| is_ahead && Silent < condition && condition < OldDisk;
     let are_all_pending = coordinators.iter().all(|it| ![Silent, StillInItsEpoch].contains(&it.1));
-    let old_witnesses = sets.members().into_iter().filter(|&&at| workers[at].1 == OldDisk).count();
+    let old_witnesses = sets.members().into_iter().filter(|&&at| workers[at].1.is_old()).count();
     let has_lost_all = |set: &BTreeSet<usize>| {
         let witnesses = Vec::from_iter(set.iter().filter(|&&at| workers[at].0));
         let is_a_quorum = WitnessSets::of(set).shortfall(|it| witnesses.contains(it)) == 0;
@@ -121,7 +140,7 @@ fn is_promised(
 
 fn loses_the_commit(
     bounds: &Bounds,
-    sets: &WitnessSets<usize>,
+    exposure: &Exposure,
     coordinators: &[Node],
     workers: &[Node],
 ) -> bool {
@@ -131,6 +150,8 @@ fn loses_the_commit(
         return false;
     }
     let name = |worker: &usize| Address(worker.to_string());
+    let sets = exposure.sets();
+    let settled = (0..workers.len()).filter(|&at| !exposure.workers[at].has_moved);
     let heard = workers.iter().enumerate();
     let heard = heard.filter_map(|(at, &node)| Some((name(&at), worker_report(bounds, node)?)));
     let report = |&&node: &&Node| LogReport {
@@ -142,6 +163,7 @@ fn loses_the_commit(
             ForeignDisk => WitnessSets::of([name(&usize::MAX)]),
             _ => sets.map(name),
         },
+        places: settled.clone().map(|at| (name(&at), Place(0))).collect(),
         has_caught_up: node.1 == Running,
         workers: heard.clone().collect(),
         listened: LISTEN_MAX,
@@ -169,7 +191,7 @@ fn state((is_ahead, condition): Node) -> Option<(ClusterId, LogPosition)> {
     match condition {
         EmptyDisk => None,
         ForeignDisk => Some((FOREIGN, at(2, OLD))),
-        _ => Some((OURS, at(1, if is_ahead && condition != OldDisk { NEW } else { OLD }))),
+        _ => Some((OURS, at(1, if is_ahead && !condition.is_old() { NEW } else { OLD }))),
     }
 }
 
@@ -178,6 +200,10 @@ fn worker_report(bounds: &Bounds, (is_ahead, condition): Node) -> Option<WorkerR
     let state = state((is_ahead, if is_trusted { OldDisk } else { condition }));
     (condition != Silent).then_some(WorkerReport {
         position: state.map(|(cluster, position)| position.in_cluster(cluster)),
-        is_from_memory: condition == Running || bounds.flaw == Some(Flaw::DiskVouchesLikeMemory),
+        is_from_memory: matches!(condition, Running | Sleeper | SleeperElsewhere)
+            || bounds.flaw == Some(Flaw::DiskVouchesLikeMemory),
+        place: Place(u32::from(
+            condition == SleeperElsewhere && bounds.flaw != Some(Flaw::VouchFromAnyPlace),
+        )),
     })
 }

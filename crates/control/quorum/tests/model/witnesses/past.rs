@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use lazyjoin_model::WitnessSets;
+use lazyjoin_model::{Moves, WitnessSets};
 
 use super::{Bounds, Flaw};
 use crate::oracle::subsets;
@@ -24,6 +24,10 @@ pub struct Worker {
     pub is_next: bool,
     /// Whether it has witnessed a position that the log lacks.
     pub knows_better: bool,
+    /// Whether it did so only in another place than the one that the log has for it.
+    pub was_passed_over: bool,
+    /// Whether the log has a move of it that is not confirmed.
+    pub has_moved: bool,
 }
 
 impl Exposure {
@@ -36,23 +40,37 @@ impl Exposure {
     }
 }
 
+/// The witnesses as of one entry.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Entry {
+    sets: WitnessSets<usize>,
+    moves: Moves<usize>,
+    /// Which of its two places has each worker's address.
+    places: Vec<usize>,
+}
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Past {
-    /// The witnesses as of each entry.
-    log: Vec<WitnessSets<usize>>,
-    /// The index that each worker has witnessed.
-    positions: Vec<usize>,
+    log: Vec<Entry>,
+    /// The index that each worker has witnessed in each of its places.
+    positions: Vec<[usize; 2]>,
     /// The index of the commit.
     commit: Option<usize>,
     changes: usize,
+    moves: usize,
 }
 
 pub fn exposures(bounds: &Bounds) -> BTreeSet<Exposure> {
     let start = |size| Past {
-        log: vec![WitnessSets::of(0..size)],
-        positions: vec![0; bounds.workers],
+        log: vec![Entry {
+            sets: WitnessSets::of(0..size),
+            moves: Moves::default(),
+            places: vec![0; bounds.workers],
+        }],
+        positions: vec![[0; 2]; bounds.workers],
         commit: None,
         changes: 0,
+        moves: 0,
     };
     let mut open = Vec::from_iter((0..=bounds.workers).map(start));
     let (mut seen, mut exposures) = (HashSet::new(), BTreeSet::new());
@@ -68,36 +86,57 @@ pub fn exposures(bounds: &Bounds) -> BTreeSet<Exposure> {
 }
 
 impl Past {
-    fn sets(&self) -> &WitnessSets<usize> {
+    fn last(&self) -> &Entry {
         self.log.last().expect("a log has its first entry")
     }
 
+    fn position(&self, worker: usize) -> usize {
+        self.positions[worker][0].max(self.positions[worker][1])
+    }
+
     fn is_witnessed(&self, sets: &WitnessSets<usize>, index: usize) -> bool {
-        sets.shortfall(|&worker| self.positions[worker] >= index) == 0
+        sets.shortfall_after(&self.last().moves, |&worker| self.position(worker) >= index) == 0
     }
 
     /// The leader goes by its newest sets, even if the commit came before them.
     fn may_confirm(&self, bounds: &Bounds, commit: usize) -> bool {
-        let witnesses = self.positions.iter().filter(|&&position| position >= commit).count();
+        let witnesses = (0..bounds.workers).filter(|&it| self.position(it) >= commit).count();
         match bounds.flaw {
             Some(Flaw::ConfirmWithWhoeverIsAlive | Flaw::Release01) => witnesses >= 2,
-            _ => witnesses >= 1 && self.is_witnessed(self.sets(), commit),
+            _ => witnesses >= 1 && self.is_witnessed(&self.last().sets, commit),
         }
     }
 
     fn steps(&self, bounds: &Bounds) -> Vec<Past> {
-        let (sets, end) = (self.sets(), self.log.len() - 1);
-        let logging = |sets| Past { log: [&self.log[..], &[sets]].concat(), ..self.clone() };
+        let (Entry { sets, places, .. }, end) = (self.last(), self.log.len() - 1);
+        let appending = |entry| Past { log: [&self.log[..], &[entry]].concat(), ..self.clone() };
+        let logging = |sets| {
+            let mut entry = Entry { sets, ..self.last().clone() };
+            entry.moves.follow(&entry.sets);
+            if bounds.flaw == Some(Flaw::ForgetMovesAtEveryChange) && entry.sets.next.is_none() {
+                entry.moves = Moves::default();
+            }
+            appending(entry)
+        };
         let mut steps = Vec::from_iter((0..bounds.workers).map(|worker| {
             let mut next = self.clone();
-            next.positions[worker] = end;
+            next.positions[worker][places[worker]] = end;
             next
         }));
         if self.commit.is_none() {
-            steps.push(Past { commit: Some(end + 1), ..logging(sets.clone()) });
+            steps.push(Past { commit: Some(end + 1), ..appending(self.last().clone()) });
+        }
+        for worker in (0..bounds.workers).filter(|_| self.moves < bounds.moves) {
+            let mut entry = self.last().clone();
+            entry.places[worker] ^= 1;
+            if sets.contains(&worker) && bounds.flaw != Some(Flaw::ConfirmAsIfNoneHadMoved) {
+                entry.moves.note(worker);
+            }
+            steps.push(Past { moves: self.moves + 1, ..appending(entry) });
         }
         if let Some(next) = &sets.next {
-            let began = self.log.iter().rposition(|it| it.next.is_none()).expect("the first") + 1;
+            let began =
+                self.log.iter().rposition(|it| it.sets.next.is_none()).expect("the first") + 1;
             let next = WitnessSets::of(next.clone());
             let asked =
                 if bounds.flaw == Some(Flaw::ChangeWithoutTheOldSet) { &next } else { sets };
@@ -117,13 +156,16 @@ impl Past {
     }
 
     fn exposure(&self, end: usize) -> Exposure {
-        let WitnessSets { current, next } = &self.log[end];
-        let worker = |(worker, &position): (usize, &usize)| Worker {
+        let Entry { sets: WitnessSets { current, next }, moves, places } = &self.log[end];
+        let worker = |worker: usize| Worker {
             is_current: current.contains(&worker),
             is_next: next.as_ref().is_some_and(|next| next.contains(&worker)),
-            knows_better: position > end,
+            knows_better: self.position(worker) > end,
+            was_passed_over: self.position(worker) > end
+                && self.positions[worker][places[worker]] <= end,
+            has_moved: moves.contains(&worker),
         };
-        let mut workers = Vec::from_iter(self.positions.iter().enumerate().map(worker));
+        let mut workers = Vec::from_iter((0..places.len()).map(worker));
         workers.sort();
         Exposure { workers, is_changing: next.is_some() }
     }
