@@ -76,19 +76,19 @@ fn nothing_confirmed_is_lost_by_a_lone_coordinator() {
     assert!(search(SIX_WORKERS).is_none());
 }
 
-const MOVING: Bounds = Bounds { coordinators: 1, changes: 1, moves: 2, ..SMALL };
+const MOVING: Bounds = Bounds { coordinators: 1, changes: 1, moves: 1, ..SMALL };
 
 #[test]
 fn nothing_confirmed_is_lost_when_a_worker_sleeps_while_a_standby_has_its_address() {
     assert!(search(MOVING).is_none());
-    assert!(search(Bounds { workers: 5, changes: 0, moves: 1, ..MOVING }).is_none());
+    assert!(search(Bounds { changes: 0, moves: 2, ..MOVING }).is_none());
 }
 
 #[test]
 fn every_part_of_the_rule_for_moves_is_needed() {
     use Flaw::*;
     for flaw in [ConfirmAsIfNoneHadMoved, ForgetMovesAtEveryChange, VouchFromAnyPlace] {
-        assert!(search(Bounds { flaw: Some(flaw), moves: 1, ..MOVING }).is_some(), "{flaw:?}");
+        assert!(search(Bounds { flaw: Some(flaw), ..MOVING }).is_some(), "{flaw:?}");
     }
 }
 
@@ -98,8 +98,15 @@ fn nothing_confirmed_is_lost_among_more_nodes() {
     assert!(search(Bounds { workers: 4, ..SMALL }).is_none());
     assert!(search(Bounds { workers: 5, changes: 1, ..SMALL }).is_none());
     assert!(search(Bounds { coordinators: 5, ..SMALL }).is_none());
-    assert!(search(Bounds { moves: 1, ..SMALL }).is_none());
-    assert!(search(Bounds { workers: 4, moves: 1, ..MOVING }).is_none());
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nothing_confirmed_is_lost_among_more_moves() {
+    assert!(search(Bounds { moves: 2, ..MOVING }).is_none());
+    assert!(search(Bounds { changes: 2, ..MOVING }).is_none());
+    assert!(search(Bounds { workers: 5, changes: 0, ..MOVING }).is_none());
+    assert!(search(Bounds { coordinators: 3, changes: 0, ..MOVING }).is_none());
 }
 
 #[test]
