@@ -73,7 +73,7 @@ impl PeerSet {
 /// The id of a Raft node: a random number, with the member's index in its low bits. The node lives
 /// in one process and enters at most one epoch, so it can never forget a vote or an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct NodeId(u64);
+pub struct NodeId(u64);
 
 impl NodeId {
     const MEMBER_BITS: u32 = 3;

@@ -45,6 +45,7 @@ pub(crate) struct PendingNode {
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
     pub places: BTreeMap<Address, Place>,
+    pub voters: Vec<BTreeSet<NodeId>>,
     pub loan: Option<Arc<Loan>>,
     /// Whether a peer may have that loan now.
     pub is_lending: bool,
@@ -134,6 +135,7 @@ impl<M: StateMachine> LoadedStore<M> {
             history: self.stored.as_ref().map(Stored::history),
             witnesses: self.machine.witnesses(),
             places: self.machine.places(),
+            voters: self.stored.as_ref().map(Stored::voters).unwrap_or_default(),
             loan: self.stored.clone().map(Loan::new),
             is_lending: false,
         }

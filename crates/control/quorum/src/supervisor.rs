@@ -49,6 +49,8 @@ const REVERSE_AFTER: Duration = Duration::from_secs(1);
 const REVERSE_CONNECTIONS_MAX: usize = 12;
 /// Longer than a coordinator waits for a peer's answer before it asks again.
 const CLAIM_AGE_MAX: Duration = Duration::from_secs(5);
+/// A process that a log names by a still earlier id needs the workers to vouch for that log.
+const EARLIER_IDS_MAX: usize = 64;
 /// The most workers whose reports are kept.
 const WITNESSES_MAX: usize = 16_384;
 
@@ -87,6 +89,8 @@ enum Phase<M: StateMachine> {
 struct ProcessMemory {
     /// Whether some Raft node of this process has caught up with a leader.
     has_caught_up: bool,
+    /// The ids of its latest Raft nodes, oldest first.
+    earlier_ids: Vec<NodeId>,
     /// What each worker has last reported.
     witnessed: BTreeMap<Address, WorkerReport>,
     /// When each of those workers last called.
@@ -99,8 +103,15 @@ struct ProcessMemory {
 
 impl ProcessMemory {
     fn blank() -> Self {
-        let (witnessed, called_at, applied) = Default::default();
-        Self { has_caught_up: false, witnessed, called_at, applied, listened: Duration::ZERO }
+        let (earlier_ids, witnessed, called_at, applied) = Default::default();
+        Self {
+            has_caught_up: false,
+            earlier_ids,
+            witnessed,
+            called_at,
+            applied,
+            listened: Duration::ZERO,
+        }
     }
 }
 
@@ -191,6 +202,8 @@ impl<M: StateMachine> Supervisor<M> {
                     claimed_by: self.claimant(members),
                     witnesses: pending.witnesses.clone(),
                     places: pending.places.clone(),
+                    voters: pending.voters.clone(),
+                    earlier_ids: memory.earlier_ids.clone(),
                     has_caught_up: memory.has_caught_up,
                     workers: memory.witnessed.clone(),
                     listened: memory.listened,
@@ -456,11 +469,15 @@ impl<M: StateMachine> Supervisor<M> {
             self.deactivate();
             raft_node.raft.shutdown().await.ok();
             let mut memory = self.memory.lock();
+            let mut earlier_ids = std::mem::take(&mut memory.earlier_ids);
+            earlier_ids.push(node_id);
+            earlier_ids.drain(..earlier_ids.len().saturating_sub(EARLIER_IDS_MAX));
             if memory.has_caught_up || raft_node.has_caught_up() {
                 // This node may have helped to confirm a commit since the workers last reported, so
                 // their reports are stale, and must be collected again.
                 *memory = ProcessMemory { has_caught_up: true, ..ProcessMemory::blank() };
             }
+            memory.earlier_ids = earlier_ids;
             served.unwrap_or(Ok(()))
         };
         let served = served.await;

@@ -8,6 +8,8 @@
 //! - The process has restarted since. Whatever workers have told the new process is then recent
 //!   enough to show the commit's position.
 //!
+//! A process that is not a voter of the best log counts as restarted, since another may have had its seat.
+//!
 //! So the best log is safe to use if each of a majority *backs* it, either from its own memory or
 //! because enough of that log's own witnesses vouch for it. If the log is old and the witnesses have
 //! changed since, then the first change that it lacks was witnessed by its own set, and shows too.
@@ -22,6 +24,7 @@ use lazyjoin_model::{Address, ClusterId, Place, Vouching, WitnessSets, Witnessed
 use serde::{Deserialize, Serialize};
 
 use super::{LogHistory, majority};
+use crate::members::NodeId;
 
 /// How long a coordinator collects workers' reports before they count. It is longer than a worker's
 /// longest pause between two calls, so that every worker that runs can object, even if the witnesses
@@ -45,6 +48,10 @@ pub struct LogReport {
     pub places: BTreeMap<Address, Place>,
     /// Whether this process has caught up with a leader, and its disk has not failed since.
     pub has_caught_up: bool,
+    /// The ids of the Raft nodes that this process has run.
+    pub earlier_ids: Vec<NodeId>,
+    /// The voters as of the end of this log. There are two sets while they change.
+    pub voters: Vec<BTreeSet<NodeId>>,
     /// What each worker has last reported to this process.
     pub workers: BTreeMap<Address, WorkerReport>,
     /// For how long those reports have been collected.
@@ -286,7 +293,11 @@ impl LogReport {
             let how = if knows_all { Vouching::FromMemory } else { Vouching::FromDisk };
             best.contains(position.into()).then_some(how)
         };
-        self.has_caught_up && self.history.as_ref().is_some_and(|own| best.descends_from(own))
+        // A process that has lost its vote may have slept while another had its seat, and confirmed commits.
+        let has_voted_in = |set: &BTreeSet<_>| self.earlier_ids.iter().any(|id| set.contains(id));
+        self.has_caught_up
+            && holder.voters.iter().all(has_voted_in)
+            && self.history.as_ref().is_some_and(|own| best.descends_from(own))
             || self.listened >= LISTEN_MIN && holder.witnesses.have_vouched(vouches)
     }
 
@@ -324,6 +335,27 @@ mod tests {
         assert_eq!(lenders(&[9, 5], true), [0]);
         assert_eq!(lenders(&[5, 9, 5], false), [1]);
         assert!(lenders(&[5, 9, 5], true).is_empty());
+    }
+
+    /// The second of three coordinators has the best log, which names these voters. No worker answers.
+    #[test]
+    fn a_coordinator_backs_a_log_from_memory_only_if_that_log_has_it_as_a_voter() {
+        let is_founded = |voters: &[[u64; 3]]| {
+            let report = |id: u64| {
+                let end = LogPosition { term: Epoch(1).bootstrap_term() + 1, index: id };
+                LogReport {
+                    history: Some(LogHistory::new(ClusterId(1)).continued_to(end)),
+                    has_caught_up: true,
+                    earlier_ids: vec![id.into(), (10 + id).into()],
+                    voters: voters.iter().map(|set| set.map(NodeId::from).into()).collect(),
+                    ..LogReport::default()
+                }
+            };
+            let reports = vec![report(1), report(2)];
+            decide(&Evidence { members: 3, reports, active: Vec::new() }).is_ok()
+        };
+        assert!(is_founded(&[[1, 2, 3]]) && is_founded(&[[1, 2, 3], [11, 2, 3]]));
+        assert!(!is_founded(&[[4, 2, 3]]) && !is_founded(&[[1, 2, 3], [4, 2, 3]]));
     }
 
     #[test]

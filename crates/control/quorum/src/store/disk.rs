@@ -9,18 +9,21 @@
 //! A new snapshot is written to the spare slot, and a new epoch's entries under their own keys. So
 //! the old contents stay intact until a single write moves the head.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use openraft::LogIdOptionExt;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{decode, encode};
+use crate::members::NodeId;
 use crate::raft::{Entry, EpochInfo, LogId, Snapshot, SnapshotMeta, position};
 use crate::rules::{Epoch, LogHistory};
 
@@ -210,6 +213,15 @@ impl Change {
 impl Stored {
     pub fn last(&self) -> Option<LogId> {
         self.entries.last().map(|entry| entry.log_id).or(self.snapshot.meta.last_log_id)
+    }
+
+    /// The voters as of the end of the log. There are two sets while they change.
+    pub fn voters(&self) -> Vec<BTreeSet<NodeId>> {
+        let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        logged.unwrap_or(self.snapshot.meta.last_membership.membership()).get_joint_config().clone()
     }
 
     pub fn history(&self) -> LogHistory {

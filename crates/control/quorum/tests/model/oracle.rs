@@ -159,6 +159,7 @@ fn report(
         has_caught_up: member.has_caught_up,
         workers: reporting.iter().map(report).collect(),
         listened: LISTEN_MAX,
+        ..LogReport::default()
     }
 }
 

@@ -167,6 +167,7 @@ fn loses_the_commit(
         has_caught_up: node.1 == Running,
         workers: heard.clone().collect(),
         listened: LISTEN_MAX,
+        ..LogReport::default()
     };
     let is_heard = bounds.flaw != Some(Flaw::IgnoreRunningCoordinators);
     let active = coordinators.iter().filter(|it| it.1 == StillInItsEpoch && is_heard);
