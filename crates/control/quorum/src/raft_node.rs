@@ -144,6 +144,10 @@ impl<M: StateMachine> RaftNode<M> {
                 tracing::warn!("this epoch of the quorum cannot elect a leader any more");
                 return Ok(());
             }
+            if supervisor.has_seen_replaced(self) {
+                tracing::error!("the workers have gone on to a later epoch of the quorum");
+                return Ok(());
+            }
 
             // A trigger fails only once Raft has stopped, which the next iteration reports.
             let entered = statuses.iter().filter(|it| it.active_in(&self.epoch_info).is_some());

@@ -11,7 +11,7 @@
 //! Alongside, the supervisor polls every peer for its [`Status`]. Those statuses are all that a
 //! coordinator knows of the others outside Raft.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ use crate::peer::{CallError, Peer};
 use crate::pending::{LoadedStore, LogOrigin, PendingNode, await_start};
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
-use crate::rules::{LogReport, WorkerReport, majority};
+use crate::rules::{LogPosition, LogReport, WorkerReport, is_replaced, majority};
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
 use crate::{MemberState, StateMachine};
@@ -305,6 +305,19 @@ impl<M: StateMachine> Supervisor<M> {
         }
     }
 
+    /// Whether the workers' reports show that a later epoch has taken the place of this node's.
+    pub fn has_seen_replaced(&self, node: &RaftNode<M>) -> bool {
+        let EpochInfo { epoch, base, .. } = &*node.epoch_info;
+        let is_later = |it: WitnessedPosition| {
+            it.cluster == base.cluster && LogPosition::from(it).epoch() > *epoch
+        };
+        let later: BTreeSet<_> = (self.memory.lock().witnessed.iter())
+            .filter(|(_, report)| report.position.is_some_and(is_later))
+            .map(|(worker, _)| worker.clone())
+            .collect();
+        !later.is_empty() && is_replaced(&node.state.read(M::witnesses), &later)
+    }
+
     fn searching_workers(&self) -> usize {
         let (memory, now) = (&mut *self.memory.lock(), Instant::now());
         memory.called_at.retain(|_, at| now - *at < SEARCH_CALL_AGE_MAX);
@@ -468,14 +481,16 @@ impl<M: StateMachine> Supervisor<M> {
             *self.applied_earlier.lock() = applied;
             self.deactivate();
             raft_node.raft.shutdown().await.ok();
+            let is_replaced = self.has_seen_replaced(&raft_node);
             let mut memory = self.memory.lock();
             let mut earlier_ids = std::mem::take(&mut memory.earlier_ids);
             earlier_ids.push(node_id);
             earlier_ids.drain(..earlier_ids.len().saturating_sub(EARLIER_IDS_MAX));
-            if memory.has_caught_up || raft_node.has_caught_up() {
+            if is_replaced || memory.has_caught_up || raft_node.has_caught_up() {
                 // This node may have helped to confirm a commit since the workers last reported, so
-                // their reports are stale, and must be collected again.
-                *memory = ProcessMemory { has_caught_up: true, ..ProcessMemory::blank() };
+                // their reports are stale, and must be collected again. If a later epoch has
+                // confirmed commits without it, it knows no more than one that has restarted.
+                *memory = ProcessMemory { has_caught_up: !is_replaced, ..ProcessMemory::blank() };
             }
             memory.earlier_ids = earlier_ids;
             served.unwrap_or(Ok(()))

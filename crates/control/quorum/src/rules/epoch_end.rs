@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use lazyjoin_model::{Address, WitnessSets};
 use serde::{Deserialize, Serialize};
 
 use super::majority;
@@ -62,6 +63,16 @@ pub(crate) fn epoch_has_ended(
     !can_elect(voters, &present) || has_waited
 }
 
+/// Whether so many of an epoch's witnesses have seen a later one that it can confirm nothing. Its voters may
+/// still be a majority, if they slept while a standby with the address of one helped to found the other.
+/// Fewer prove nothing, since they may have that position from before a clock jumped back.
+pub(crate) fn is_replaced(
+    witnesses: &WitnessSets<Address>,
+    in_later_epochs: &BTreeSet<Address>,
+) -> bool {
+    witnesses.shortfall(|worker| !in_later_epochs.contains(worker)) > 0
+}
+
 /// Whether the `present` nodes are a majority of every set of voters.
 pub(crate) fn can_elect(voters: &[BTreeSet<NodeId>], present: &BTreeSet<NodeId>) -> bool {
     !voters.is_empty()
@@ -90,6 +101,15 @@ mod tests {
         assert!(!over(&[[0, 1, 2]], &[0, 9, 2], LEADERLESS_MIN));
         assert!(!over(&[[0, 1, 2]], &[0], LEADERLESS_MAX));
         assert!(over(&[[0, 1, 2]], &[0, 1], LEADERLESS_MAX));
+    }
+
+    #[test]
+    fn an_epoch_is_replaced_once_too_few_of_its_witnesses_are_left_to_confirm_a_commit() {
+        let first = |count| BTreeSet::from_iter((0..count).map(|it| Address(format!("w{it}:1"))));
+        let replaced =
+            |members, later| is_replaced(&WitnessSets::of(first(members)), &first(later));
+        assert!(replaced(2, 2) && replaced(3, 2) && replaced(5, 4));
+        assert!(!replaced(0, 2) && !replaced(2, 1) && !replaced(3, 1) && !replaced(5, 3));
     }
 
     #[test]

@@ -10,7 +10,9 @@ pub use bootstrap::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogReport,
     WorkerReport, choose_bootstrapper, may_lend,
 };
-pub(crate) use epoch_end::{LeaderContact, ReachableMember, can_elect, epoch_has_ended};
+pub(crate) use epoch_end::{
+    LeaderContact, ReachableMember, can_elect, epoch_has_ended, is_replaced,
+};
 pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
 
