@@ -73,7 +73,7 @@ An independent review found two faults with real processes, and two more by read
 
 **The note in `/dev/shm` lost a confirmed commit, with only one worker on an old disk.** Of three workers, the third was away, and a standby with its own `/dev/shm` and an empty disk took the address of the first. It confirmed a load with the second.
 Then the coordinators returned on their backups, beside the first machine and the third worker. `tables` exited with 0 and lacked the table, where 659d62f waits for the second worker. Nothing that those nodes can see differs from a harmless restart, so the note was taken out.
-`every_process_restarts_and_one_worker_stays_away` now demands the wait. A process that runs on while another machine serves at its address is still believed, as it was before, and the guarantees now say so. That case was run later, and is [bug N6](bug-n6-a-standby-and-a-sleeper.md).
+`every_process_restarts_and_one_worker_stays_away` now demands the wait. A process that runs on while another machine serves at its address was still believed, as it was before. That case was run later, and is [bug N6](bug-n6-a-standby-and-a-sleeper.md).
 
 **A cancelled job committed.** With one worker left behind an unconfirmed commit, `cancel` exited with 0 and said that nothing was published, but no worker had been asked to witness that. The coordinators returned on backups from just before, with every worker
 on its intact disk, and the job committed. 659d62f exits with 3 there, and so does this code now. The test `behind_an_unconfirmed_commit_no_later_failure_is_told` used to demand the failure.

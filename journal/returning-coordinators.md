@@ -40,7 +40,7 @@ a majority of identities, so of two rival eras only one can run.
 The founding goes ahead only if no worker's mark, and nothing that a coordinator has said it applied, is beyond that log, and one of these holds.
 
 1. A majority of the coordinators each stand behind the log. A process that had caught up, and has run ever since, does so from
-   memory. Any other must hear enough of the log's own witnesses *vouch* for it, each with a mark that the log contains.
+   memory, if it is one of that log's voters. Any other must hear enough of the log's own witnesses *vouch* for it, each with a mark that the log contains.
 2. All coordinators and all of the log's witnesses have answered, and no disk or mark shows a fork. Too few may have vouched,
    because their disks are empty, but there is nobody left to wait for. Such an era is *unverified*, and a later mark that it lacks stops it.
 
@@ -73,6 +73,8 @@ mark that it holds once it has connected.
 
 A founding needs n - w + 1 vouchers, so one of them would have to be a witness of any commit that the log lacks, and that one objects. A worker
 that has restarted has only its disk to go by, which may be old too. So with such vouchers it takes one more, if the set has one more.
+The same goes for a process that is not in the *place* that the log has confirmed for its address, and a commit that such a process records takes one more witness.
+[Bug N6](bug-n6-a-standby-and-a-sleeper.md#why-it-is-safe) has that part of the argument.
 
 The set changes as Raft's own configuration does. A first entry names the next set, and is confirmed like a commit by both sets. Only then does a second entry put the
 next set in force, and between the two everything needs both. So an old log with an old set is exposed too: the first change that it lacks was
@@ -113,8 +115,8 @@ witnesses are fixed, and keep their disks. Any of them may miss a commit. With i
 a write quorum of the witnesses is silent.
 
 The second takes the barrier for granted, and is about the workers. It finds every way to confirm a commit while workers miss marks and the set changes.
-For each log that lacks that commit, it then puts each node in each condition: silent, running, still in its era, restarted, or on an old, an empty or
-a foreign disk. It finds no loss outside the three cases that the guarantees name, and finds one in each of them. It also finds one with the rule of release 0.1 and a single
+For each log that lacks that commit, it then puts each node in each condition: silent, running, still in its era, restarted, on an old, an empty or
+a foreign disk, or awake after a standby has had its address. It finds no loss outside the three cases that the guarantees name, and finds one in each of them. It also finds one with the rule of release 0.1 and a single
 lost disk, and whenever a part of the rule is left out. It follows one founding, so the two searches together are an argument, and not one proof.
 
 In the first search, each of these flaws loses a confirmed commit, which also shows that both counts are tight.
