@@ -45,7 +45,7 @@ pub(crate) struct PendingNode {
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
     pub places: BTreeMap<Address, Place>,
-    pub voters: Vec<BTreeSet<NodeId>>,
+    pub voters: Option<BTreeSet<NodeId>>,
     pub loan: Option<Arc<Loan>>,
     /// Whether a peer may have that loan now.
     pub is_lending: bool,
@@ -135,7 +135,7 @@ impl<M: StateMachine> LoadedStore<M> {
             history: self.stored.as_ref().map(Stored::history),
             witnesses: self.machine.witnesses(),
             places: self.machine.places(),
-            voters: self.stored.as_ref().map(Stored::voters).unwrap_or_default(),
+            voters: self.stored.as_ref().and_then(Stored::voters),
             loan: self.stored.clone().map(Loan::new),
             is_lending: false,
         }

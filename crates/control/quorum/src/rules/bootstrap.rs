@@ -50,8 +50,8 @@ pub struct LogReport {
     pub has_caught_up: bool,
     /// The ids of the Raft nodes that this process has run.
     pub earlier_ids: Vec<NodeId>,
-    /// The voters as of the end of this log. There are two sets while they change.
-    pub voters: Vec<BTreeSet<NodeId>>,
+    /// The voters as of the end of this log, or the next ones if they are changing.
+    pub voters: Option<BTreeSet<NodeId>>,
     /// What each worker has last reported to this process.
     pub workers: BTreeMap<Address, WorkerReport>,
     /// For how long those reports have been collected.
@@ -296,7 +296,7 @@ impl LogReport {
         // A process that has lost its vote may have slept while another had its seat, and confirmed commits.
         let has_voted_in = |set: &BTreeSet<_>| self.earlier_ids.iter().any(|id| set.contains(id));
         self.has_caught_up
-            && holder.voters.iter().all(has_voted_in)
+            && holder.voters.as_ref().is_none_or(has_voted_in)
             && self.history.as_ref().is_some_and(|own| best.descends_from(own))
             || self.listened >= LISTEN_MIN && holder.witnesses.have_vouched(vouches)
     }
@@ -340,22 +340,22 @@ mod tests {
     /// The second of three coordinators has the best log, which names these voters. No worker answers.
     #[test]
     fn a_coordinator_backs_a_log_from_memory_only_if_that_log_has_it_as_a_voter() {
-        let is_founded = |voters: &[[u64; 3]]| {
+        let is_founded = |voters: [u64; 3]| {
             let report = |id: u64| {
                 let end = LogPosition { term: Epoch(1).bootstrap_term() + 1, index: id };
                 LogReport {
                     history: Some(LogHistory::new(ClusterId(1)).continued_to(end)),
                     has_caught_up: true,
                     earlier_ids: vec![id.into(), (10 + id).into()],
-                    voters: voters.iter().map(|set| set.map(NodeId::from).into()).collect(),
+                    voters: Some(voters.map(NodeId::from).into()),
                     ..LogReport::default()
                 }
             };
             let reports = vec![report(1), report(2)];
             decide(&Evidence { members: 3, reports, active: Vec::new() }).is_ok()
         };
-        assert!(is_founded(&[[1, 2, 3]]) && is_founded(&[[1, 2, 3], [11, 2, 3]]));
-        assert!(!is_founded(&[[4, 2, 3]]) && !is_founded(&[[1, 2, 3], [4, 2, 3]]));
+        assert!(is_founded([1, 2, 3]) && is_founded([11, 2, 3]));
+        assert!(!is_founded([4, 2, 3]));
     }
 
     #[test]

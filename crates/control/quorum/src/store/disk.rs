@@ -215,13 +215,14 @@ impl Stored {
         self.entries.last().map(|entry| entry.log_id).or(self.snapshot.meta.last_log_id)
     }
 
-    /// The voters as of the end of the log. There are two sets while they change.
-    pub fn voters(&self) -> Vec<BTreeSet<NodeId>> {
+    /// The voters as of the end of the log, or the next ones if they are changing.
+    pub fn voters(&self) -> Option<BTreeSet<NodeId>> {
         let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(membership),
             _ => None,
         });
-        logged.unwrap_or(self.snapshot.meta.last_membership.membership()).get_joint_config().clone()
+        let membership = logged.unwrap_or(self.snapshot.meta.last_membership.membership());
+        membership.get_joint_config().last().cloned()
     }
 
     pub fn history(&self) -> LogHistory {
