@@ -61,7 +61,7 @@ The place must be confirmed on the vouchers' side too. An old log may end in the
 - **A coordinator that slept while a standby had its vote.** This lost a confirmed table with no old disk at all. The standby and a second coordinator confirmed a load and died. The sleeper and the third, which had missed the load,
   both backed their log from memory, and founded an era without asking any worker. A process now backs a log from memory only if one of its Raft ids is among that log's voters, or its next voters if they are changing.
   Those that do so are then the very processes of which a commit, or the next change of the voters, needed a majority. Any other process must hear the workers vouch.
-  At first it had to be in both sets, which shut out a newcomer whose leader died in the middle of the change.
+  At first it had to be in both sets, which shut out a newcomer whose leader died in the middle of the change. `one_coordinator_votes_again_whatever_its_disk_holds_even_without_workers` then failed 4 runs of 140, and none of 160 since.
 - **A majority of the coordinators that slept while a standby helped to found an era.** They woke as a majority of the old era, elected a leader, and answered `tables` from the old state although every worker called with a later position.
   A coordinator now leaves its era once so many witnesses show a later one that the rest could confirm nothing, and it then backs no log from memory. Leaving is always safe.
 
