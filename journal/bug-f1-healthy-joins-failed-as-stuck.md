@@ -195,3 +195,5 @@ The review also read three failing seeds. Each has a test in `testing/simulator/
 The cost is that a worker which really serves nobody is tried again sooner, by a join that cannot finish without it. No format or message changes.
 With these fixes the same scripts gave the same totals, and 28,000 fresh seeds ran: 4,000 of each family, from 16,000,000 past its first seed.
 One failed, as it does without them: in 816002814 a retirement is late.
+
+An independent review read these three fixes, and ran no seed of its own. They change only when a join counts as stuck, when a worker is tried again, and a message, so none can change a result. They only added tests.

@@ -67,3 +67,5 @@ The cost is that more files stay: those of any such job in a catalog, and those 
 
 One case was only read. If the log was removed and the restored job runs again and commits, the files of its first commit are deleted, and the folder holds its second result.
 The helper that lists a table's data files in these tests now leaves out checkpoints. The test that had been expected to fail is as strict: it demands that the table reads back, and has exactly the committed files.
+
+A later review read the mended rules against a rollback, an expiry, a table that was made again, and one that was registered in a catalog. It found no further way to delete a file that a table names, and ran no case of its own.

@@ -24,3 +24,5 @@ A glob that wrote `??` for one such letter no longer matches it. No format or me
 ## The attempt to break it
 
 An independent review read the change, and compared 107 random folders, most under a glob, with a model, on a disk, under `--input` and in S3. Their names had letters of two and four bytes, though no glob did. It found no fault.
+
+Another review saw the test fail without the fix.

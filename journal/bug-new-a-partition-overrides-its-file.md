@@ -18,7 +18,9 @@ pyiceberg reads a manifest's doubles as floats, and writes them back so. Its `ad
 The manifest's value is used only if the file has no size or count for the column, or its null count agrees with that value and it is not a float (`storage/iceberg/input.rs`).
 Pruning allows for the rounding of a double, and `--replace-partitions` finds a rounded partition by its file's bounds, so that the old rows do not stay beside the new ones.
 
-Pruning otherwise still trusts the partition. `depot IS NULL` leaves out a file that `add_files` has put in the partition `OSL`, and so does pyiceberg. Such a table breaks Iceberg's rule that a file's rows share their partition.
+A filter missed the same rows: `depot IS NULL` left out a file that `add_files` had put in the partition `OSL`, as it does in pyiceberg. So a partition no longer proves that a stored column has no null or NaN,
+and the null partition proves nothing of it (`storage/iceberg/ranges.rs`). The file's own statistics decide. A bucket is still trusted, since `add_files` refuses to find one from statistics.
+By reading, it gives a file that has none the null bucket, which its manifest entry cannot tell from a true one, so a filter on that column leaves it out, as in pyiceberg. `--replace-partitions` still replaces such a file whole, with the partition that it is listed in.
 
 ## The test
 
@@ -26,7 +28,8 @@ Pruning otherwise still trusts the partition. `depot IS NULL` leaves out a file 
 
 ## What it cost
 
-The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression. This was not measured.
+The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression.
+A filter for nulls opens every manifest, and any filter opens those that have a null partition of its column. None of this was measured.
 On such a table the command now differs from Spark. The Spark plugin's lists of files are unchanged. No format or message changed.
 
 ## The attempt to break it

@@ -66,3 +66,5 @@ The scripted test was made stricter: two keepers fail, and the record must wait 
 A second review had three workers refuse every manifest during a replacement, and meanwhile killed the leader, restarted every worker, replaced the table again, or dropped another. Each time all commands succeeded once
 manifests were accepted again. Eight replacements on real disks of 16 MB that were filled at about the same moment also all ended well, though none was seen to wait for its manifest.
 It found that `jobs` got no answer during the wait, although `tables`, `job` and `export` did. It is now answered if every earlier failure has been witnessed, and the process test demands that. The changed scripted test is stricter than it was.
+
+A third review read that change to `jobs`, and ran no case against it. A failure from before the waiting decision is told only once a round has covered it, a later one stays hidden, and a new leader waits until its own first round has ended.

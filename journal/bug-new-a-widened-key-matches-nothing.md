@@ -25,3 +25,5 @@ Such a join now fails even if the key has no partner. No format or message chang
 ## The attempt to break it
 
 An independent review ran over 1,200 joins on keys whose files mix units and signs, some tables with values beyond their own types, and [found no lost match](bug-new-ordinary-files-refused.md#a-third-review).
+
+Another review saw its test fail without the fix. On a build from before them, it also saw the failure of the seven tests of the binary that came or changed with this fix and its siblings: mixed types, folders with times, filters, and fastparquet's INT96.

@@ -63,6 +63,8 @@ It did find **sound checkpoints that were refused**. pyarrow puts 1,024 values i
 A page may now be eight times as large, and the limit on what is held is unchanged. Three such tables are read at `--memory 16MiB`, with a peak of 63 MiB. The test is `a_checkpoint_whose_pages_are_larger_than_memory_is_streamed`,
 and both of its tables were refused before. A dictionary is still held: ones of 35 and of 200 MB, of which the second is refused, took a join with no cluster to 95 and 90 MiB. That was not measured on a worker alone.
 
+A third review gave workers of 16 MiB a checkpoint with 160 MB of statistics, written in 30 ways: six codecs, both versions of pages, plain, with a dictionary and in two delta encodings. Each `attach` found all 200 files, and no worker passed 63 MiB.
+
 The first three tests above fail on a build from before the first fix. Those of Iceberg and of suspects get another exit code. That of Delta stops at its first case, and only because the message differs, so it did not show a crash there.
 The changes to existing tests only add a case, or make helpers public.
 

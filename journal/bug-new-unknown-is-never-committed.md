@@ -48,6 +48,8 @@ The hint is now written on the condition that it is unchanged, which costs two m
 If that write fails and the hint is unchanged, it is made again with no condition, because HDFS and shared folders have none for an existing file. There a writer that is paused before its write, and dies right after it, can still
 put an older number back until the next commit or repeat. lazyjoin and Spark look past the hint. The first review's changes to tests only moved code into functions.
 
+A third review read the conditional write, and found no order of writers in which it puts an older number back. It saw the test of the late write fail on a build from before it, and that of the dry run fail without its check. It ran no race of its own.
+
 ## Stores with no condition
 
 The late write is now stopped in those stores too (`iceberg/write/hint.rs`). A writer puts its number in a file with a name of its own, checks that no later version exists, deletes the like files of earlier versions, and renames its own to the hint.

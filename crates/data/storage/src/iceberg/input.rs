@@ -20,6 +20,7 @@ use super::columns::Columns;
 use super::deletes::DeleteIndex;
 use super::manifest::{self, ColumnTypes};
 use super::pruning::Pruning;
+use super::ranges::is_stored;
 use super::table::Table;
 use super::{unreadable, unsupported, url, values};
 use crate::found::Found;
@@ -140,17 +141,15 @@ fn identity_values(file: &DataFile, spec: &PartitionSpec, schema: &Schema) -> Pa
 }
 
 /// Whether the file stores the column of an identity partition, and its counts do not show that every row
-/// has the `stated` value. pyiceberg's `add_files` takes that value from the footer's minimum and maximum,
-/// which leave out nulls and NaN, and states null if there are none. A double may also
-/// [have been rounded](super::ranges::Range::before_rounding).
+/// has the `stated` value, which may be [incomplete](super::ranges::Column::stored_range_by) or
+/// [rounded](super::ranges::Range::before_rounding).
 fn may_have_other_values(
     file: &DataFile,
     id: i32,
     kind: &PrimitiveType,
     stated: Option<&Literal>,
 ) -> bool {
-    let is_stored = file.column_sizes().contains_key(&id) || file.value_counts().contains_key(&id);
     let nulls = if stated.is_some() { 0 } else { file.record_count() };
     let is_float = matches!(kind, PrimitiveType::Float | PrimitiveType::Double);
-    is_stored && (is_float || file.null_value_counts().get(&id) != Some(&nulls))
+    is_stored(file, id) && (is_float || file.null_value_counts().get(&id) != Some(&nulls))
 }

@@ -69,7 +69,7 @@ impl Pruning {
             return true;
         };
         self.keeps_buckets(spec, partition.iter().cloned())
-            && self.may_hold(|column| column.range_by(spec, partition.iter().cloned()))
+            && self.may_hold(|column| column.stored_range_by(spec, partition.iter().cloned()))
     }
 
     pub fn keeps_file(&self, file: &DataFile, spec: &PartitionSpec) -> bool {

@@ -8,8 +8,8 @@ use std::cmp::Ordering;
 
 use chrono::{Months, NaiveDate, NaiveTime};
 use iceberg::spec::{
-    DataFile, Datum, FieldSummary, Literal, PartitionSpec, PrimitiveLiteral, PrimitiveType,
-    Transform,
+    DataFile, Datum, FieldSummary, Literal, PartitionField, PartitionSpec, PrimitiveLiteral,
+    PrimitiveType, Transform,
 };
 
 const DAY_SECONDS: i64 = 86_400;
@@ -44,7 +44,28 @@ impl Column {
             may_be_null: nulls != Some(&0),
             may_be_present: nulls != Some(&file.record_count()),
         };
-        stated.and(self.range_by(spec, file.partition().iter().map(Range::exactly)))
+        let partition = file.partition().iter().map(Range::exactly);
+        stated.and(match is_stored(file, *id) {
+            true => self.stored_range_by(spec, partition),
+            false => self.range_by(spec, partition),
+        })
+    }
+
+    /// As [`Column::range_by`], for files that may store the column. pyiceberg's `add_files` takes a
+    /// partition from the footer's minimum and maximum, which leave out nulls and NaN, and states null if
+    /// there are none. It cannot find a bucket so.
+    pub fn stored_range_by(
+        &self,
+        spec: &PartitionSpec,
+        partition: impl Iterator<Item = Range>,
+    ) -> Range {
+        let loosened = |(field, range): (&PartitionField, Range)| match field.transform {
+            Transform::Bucket(_) => range,
+            _ if range.may_be_null => Range::UNKNOWN,
+            _ if self.is_float() => Range { greatest: None, may_be_null: true, ..range },
+            _ => Range { may_be_null: true, ..range },
+        };
+        self.range_by(spec, spec.fields().iter().zip(partition).map(loosened))
     }
 
     /// From the range of each of a spec's partition values.
@@ -192,6 +213,11 @@ impl Range {
             may_be_present: self.may_be_present && other.may_be_present,
         }
     }
+}
+
+/// Whether the file is known to have the column with this id. One that came from Hive may lack it.
+pub(super) fn is_stored(file: &DataFile, id: i32) -> bool {
+    file.column_sizes().contains_key(&id) || file.value_counts().contains_key(&id)
 }
 
 fn may_have_wrapped(value: &PrimitiveLiteral, width: u32) -> bool {

@@ -377,8 +377,14 @@ for has_statistics in [True, False]:
 publish(table, "t")
 "#;
     write_iceberg(&lake, code);
-    lake.shell.ok("join t.metadata.json ids.parquet --on id --into out");
-    lake.shell.check_sql("out", "FROM 'files/*.parquet'");
+    let join = "join t.metadata.json ids.parquet --on id --into out --replace";
+    // In the files, DuckDB would lose the NaN by the footer's maximum.
+    let rows = "SELECT t.* FROM (VALUES (1::BIGINT, 'OSL', 1.5::FLOAT), (2, NULL, 'NaN'::FLOAT)) \
+                t(id, depot, rate), range(2)";
+    for filter in ["true", "depot IS NULL", "depot = 'OSL'", "rate > 2"] {
+        lake.shell.ok(&format!("{join} --left-where `{filter}`"));
+        lake.shell.check_sql("out", &format!("{rows} WHERE {filter}"));
+    }
 }
 
 #[test]
