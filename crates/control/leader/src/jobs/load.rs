@@ -72,7 +72,11 @@ impl Load {
                 // A client is not told to begin until the log is witnessed.
                 let obstacle = (cluster.log.obstacle(&cluster.fleet))
                     .unwrap_or_else(|| "the client that was uploading is gone".into());
-                self.timer.give_up(vec![obstacle], cluster);
+                let mut obstacles = vec![obstacle];
+                if !cluster.catalog().roster().spreads(job.redundancy, cluster.fleet.live()) {
+                    obstacles.push(format!("its copies also lack {}", job.redundancy.needs()));
+                }
+                self.timer.give_up(obstacles, cluster);
             }
             return;
         };

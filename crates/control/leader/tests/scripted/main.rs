@@ -64,6 +64,17 @@ fn a_load_does_not_count_a_copy_that_was_lost_after_its_holder_confirmed_it() {
 }
 
 #[test]
+fn a_load_whose_client_is_silent_also_names_the_workers_that_it_lacks() {
+    let mut script = Script::with_two_workers();
+    script.feed([submit("t", Work::Load { digest: Default::default() })]);
+    script.feed([Input::SessionEnded(WorkerId(1))]);
+    script.now += Duration::from_secs(100);
+    script.feed([Input::Tick]);
+    let says_why = |it: &Failure| it.to_string().contains("its copies also lack");
+    assert!(script.commands().any(|it| matches!(it, Command::Fail(_, why) if says_why(why))));
+}
+
+#[test]
 fn only_the_client_that_uploads_keeps_a_load_alive() {
     let fails_while_polled_by = |role, poll: &Request| {
         let mut script = Script::with_two_workers();
