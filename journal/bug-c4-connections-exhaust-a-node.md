@@ -38,4 +38,6 @@ An independent review sent a worker 4,238 damaged requests with a reader's keys,
 took all that a worker allows, and it then hung up on every other export. A worker now waits for a read only while the receiver does. The test is
 `any_number_of_reads_that_hang_in_one_folder_hold_up_no_other_folder`. No check of an existing test was loosened.
 
+A later review attacked the budgets themselves, and [found four ways around them](bug-new-large-requests-and-replies.md), which are fixed.
+
 A second review checked `readers_cannot_take_the_connections_of_others`, which now opens 16 connections at a time. In its run the test held all 1,024 that readers may have before it went on, and its checks are unchanged, so it is as strict.

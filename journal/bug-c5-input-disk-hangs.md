@@ -74,9 +74,21 @@ The test is `a_shared_folder_needs_none_of_the_runtimes_blocking_threads`. The c
 
 It found the minute in `reads_that_hang_in_three_folders_hold_up_no_other_folder` as strict as the 2 s were. The dead folders never answer in that test, so an export that waits for them fails with any timeout.
 
+## The attack on the pool for `--shared`
+
+An independent review read every call in a shared folder, looking for those that go around the pool. It found no fault in the pool itself, and four ways past it:
+
+- **A cancelled upload stopped its worker.** Its hidden file was removed, and its files were closed, on a thread of the runtime, which then hung on the dead mount. Whatever is open in a shared folder is now closed on that folder's threads.
+- **An upload that hung held up every other job's,** since its parts kept the memory that all uploads share. Once nothing has moved for 5 s, each other job may now have one part in flight beyond that memory.
+- **A cancelled attach of a Delta table kept the kernel's threads,** and one of the runtime's. The reads that a library makes for a request now fail when that request is dropped. That also stops the replay of a long log that nobody waits for.
+- **Logs and jobs' folders were listed on the runtime's blocking threads,** which a mount whose look-ups are cached would have used up. They are now listed in the pool.
+
+The tests are `a_worker_goes_on_after_a_job_is_cancelled_while_its_upload_hangs`, `an_upload_that_hangs_holds_up_no_other_job` and `a_cancelled_attach_of_a_delta_log_that_hangs_keeps_only_the_thread_of_its_read`, which fail on the old binary.
+`a_shared_folder_needs_none_of_the_runtimes_blocking_threads` now lists a log too, and was not run on the old code. The cost is one more trip to a thread for each file that is read, and 5 MiB for each job that uploads while another's store hangs.
+
 ## What is still open
 
 The limit of 64 top folders or 32 neighbours remains, and one file server with a mount for each of dozens of folders can reach it. It is a known issue again, and `so_do_a_hundred_folders` is expected to fail.
 No fixed number of threads can serve any number of dead mounts.
 
-Only read: a Delta or Iceberg library that is already at work when its folder dies still keeps one of the runtime's threads, and a suspect table keeps one of the 64 that connect to stores.
+Only read: a write that hangs keeps its part of up to 5 MiB after its job has ended, a Delta checkpoint that is being written when its folder dies keeps its threads, and a suspect table keeps one of the 64 that connect to stores.

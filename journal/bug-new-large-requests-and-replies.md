@@ -7,11 +7,10 @@ This was the known issue "Large requests", and its siblings. They belong to the 
 A join of 8 MiB that selects empty names took a coordinator up by 24 times that before it was refused. An independent review then attacked the budgets for unfinished requests, and found four ways around them:
 
 - **Each reply about a job had a copy of its request.** A hundred readers who waited for one job of 180 kB took the leader up by hundreds of megabytes, and 3,000 may wait.
-- **Only readers' replies had a budget.** With a client's key, 2,048 connections could each ask for a large table and never take the answer.
+- **Only readers' replies had a budget.** With a client's key, 2,048 connections could each ask for a large table and never take the answer. 300 of them added at least 1,671 MiB.
 - **A reader who hung up got its turn and its connection back,** though the leader went on with the request and kept its reply.
+  Sixteen readers who asked for a table of 3,000 long names and hung up, for 8 s, took the leader from 149 MiB to 9,135 MiB.
 - **A worker held a request of 65 KiB as 512 KiB,** on each of 256 connections.
-
-The second and third were found by reading, and were not run on the old code.
 
 ## The cause
 
@@ -29,7 +28,8 @@ The budgets counted bytes on the wire, and those only on the way in.
 
 In `hostile_requests.rs`, `a_request_is_refused_before_it_grows_past_twelve_times_its_size`, `those_who_wait_for_a_job_share_its_request` and `a_worker_hangs_up_on_a_short_request_that_would_take_much_memory`
 fail on the old binary. `a_long_list_whose_files_share_many_delete_files_is_decoded` shows that the densest real request still passes. The parts have `every_kind_of_allocation_is_charged_about_its_size` and
-`no_role_can_make_a_coordinator_hold_more_replies_than_its_budget`. No test shows the turn that outlasts a hang-up.
+`no_role_can_make_a_coordinator_hold_more_replies_than_its_budget`. No test shows the turn that outlasts a hang-up. By hand, the same readers now took the leader from 133 MiB to 180.
+Six hand-made lists of 20 and 60 MiB at once took it to 758 MiB, and the 300 clients no further. A join committed after each, under the same leader.
 
 `a_reader_cannot_ask_for_anything_of_unbounded_size` keeps its two largest requests, which are now refused while they are decoded. The limits on keys and columns that they used to reach are each tried one past the limit.
 

@@ -31,10 +31,41 @@ The kernel also decodes on threads of its own, where a panic ends the process. A
 `cli/tests/binary/hostile_tables.rs`, `the_log_of_a_table_that_is_read_or_written_does_not_kill_one_worker_after_another`, `every_codec_is_inflated_only_as_far_as_memory_allows` and
 `a_glob_that_is_too_deep_to_compile_is_refused`. No input is known that makes the kernel panic on its own threads, so that part is untested.
 
+## Schemas, dictionaries and many tables at once
+
+The first fix left a known issue: the kernel parses a table's schema into several copies of a tree, which the limit on an action does not allow for. A later review found that the class was wider.
+These are the peaks, in MiB, of a worker of 16 MiB that attaches one table, in a build for tests. An empty table takes 43 to 49, most of which is code.
+
+| Table | Delta | Iceberg |
+|---|--:|--:|
+| 40,000 objects in one column's metadata | 238 | |
+| 10,000 such objects, 35 levels down | 319 | |
+| A struct with a name of 100 kB, and 10,000 or 3,000 members | 1,047 | 1,206 |
+| 16,000 or 30,000 plain columns | 124 | 109 |
+| 250,000 or 300,000 properties | 111 | 142 |
+| A checkpoint with a dictionary of 35 MB, which was refused | 96 | |
+| 30 attaches at once, of a checkpoint with a dictionary of 8 MB | 214 | |
+
+The third grows with the product of its two sizes, so a file of a few megabytes could kill any worker. By reading, so could an Avro schema with a long namespace, and a `_last_checkpoint` of any length that is made of many small values.
+
+- **A schema is sized up before its library parses it** (`storage/schema_size.rs`), by its columns, their names, their paths and their metadata. That holds wherever a Delta schema comes from: a commit, a checkpoint, a `.crc` file or a `_last_checkpoint`.
+  The limit is a little above that on the columns of a join. Properties and Avro's namespaces are counted too.
+- **A checkpoint's large dictionary is streamed** while its values are used in order, which is how pyarrow writes statistics. Those of 35 and of 200 MB are now read, at 62 and 60 MiB. One that is used out of order may take the list limit.
+- **Tables take turns** on a worker (`storage/turns.rs`). The 30 attaches then peaked at 57 MiB. A table whose store is silent stops counting after 2 s, and waiting behind one that advances is progress.
+- **By reading, an Iceberg table could also hold a worker's thread for I/O,** since all its schemas were sorted again for each of its partition fields. Fields now have an index, a spec may have 256 of them, and the pruning of manifests lets other tasks run.
+
+The tests are `the_partition_fields_of_an_iceberg_table_are_looked_up_in_linear_time`, `a_costly_delta_schema_is_refused_before_it_is_parsed`, its twin for Iceberg, `the_notes_on_the_columns_of_a_delta_table_are_read_within_memory_or_refused`, which was the expected failure,
+`a_large_dictionary_of_a_checkpoint_is_streamed_or_refused_within_memory` and `many_wide_tables_are_attached_at_once_within_memory`. Each fails on the old binary, the first only for the limit on fields, since it has no clock.
+
+It costs the attach of a table that is too wide to be joined with that `--memory`, and of a checkpoint with 12 to 36 MiB of dictionaries in random order at 16 MiB. A third table waits for the listings of two others on its worker, and on a small worker a second does.
+Each table that hangs can delay the others by 2 s. No format or message changed.
+
 ## What is still open
 
-The kernel parses a table's schema into several copies of a tree, which the limit on an action does not allow for. `the_notes_on_the_columns_of_a_delta_table_are_read_within_memory` has
-40,000 objects in one column's metadata, and is expected to fail. No lower limit was tried, since a plain count would also refuse ordinary wide tables. It needs one that tells columns from their metadata.
+Delta tables just within the new limits were attached, joined with a filter and appended to, in seven shapes, at `--memory 16MiB`. A worker peaked at 76 MiB or less, but for one at 82, after which the limit on properties was lowered.
+An Iceberg table with 70 schemas of 500 columns is within the older limit on parsed metadata, and took a worker to 79 MiB in one run and 91 in another. Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
+
+Only read: inspecting, publishing and looking for a lost commit take no turn, and each new key of an Iceberg table's equality deletes is looked up in all its schemas, on a thread of the runtime.
 
 Only read: a log that turns fatal while a join into its table runs is not tried in a child process before the commit. And eight manifests are open at once, each with its own limit.
 
@@ -50,7 +81,7 @@ Such checkpoints had taken a worker of 16 MiB to 194 and to 627 MiB. **Arrow's r
 which are counted (`rows/src/input/plain_pages.rs`). If a batch grows too large, the file is read again in smaller ones, and one action that is too large is refused.
 
 It then broke that too. **JSON inside a checkpoint's strings had no limit.** Statistics of 900,000 objects took a worker of 16 MiB to 634 MiB, and such a schema to 4,285. Those strings now have the limits of a commit's action,
-and so has any that the kernel asks to have parsed. Both tables are refused, at a peak of 69 MiB. A smaller schema still passes the bound, as is said above. No node died in any of these runs.
+and so has any that the kernel asks to have parsed. Both tables are refused, at a peak of 69 MiB. A smaller schema still passed the bound, until [schemas were sized up](#schemas-dictionaries-and-many-tables-at-once). No node died in any of these runs.
 
 `a_page_of_a_checkpoint_that_understates_its_size_does_not_fill_a_worker` is now an ordinary test. The new ones are `an_action_of_a_checkpoint_is_read_within_memory_or_refused`, which fails without the fix,
 and the one in `plain_pages.rs`. No test reaches the check on what the kernel asks to have parsed. The cost is that each value of a checkpoint is decoded twice, and that statistics no longer skip the row groups of a small one.
@@ -61,7 +92,7 @@ The rows matched those of `deltalake`, or for Spark's tables those of the earlie
 
 It did find **sound checkpoints that were refused**. pyarrow puts 1,024 values in a page, so the statistics of 500 columns made a page that a worker of 64 MiB refused, though it could have streamed it.
 A page may now be eight times as large, and the limit on what is held is unchanged. Three such tables are read at `--memory 16MiB`, with a peak of 63 MiB. The test is `a_checkpoint_whose_pages_are_larger_than_memory_is_streamed`,
-and both of its tables were refused before. A dictionary is still held: ones of 35 and of 200 MB, of which the second is refused, took a join with no cluster to 95 and 90 MiB. That was not measured on a worker alone.
+and both of its tables were refused before. A dictionary was still held: ones of 35 and of 200 MB, of which the second is refused, took a join with no cluster to 95 and 90 MiB. That was not measured on a worker alone.
 
 A third review gave workers of 16 MiB a checkpoint with 160 MB of statistics, written in 30 ways: six codecs, both versions of pages, plain, with a dictionary and in two delta encodings. Each `attach` found all 200 files, and no worker passed 63 MiB.
 

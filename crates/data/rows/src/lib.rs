@@ -85,9 +85,9 @@ pub use layout::{
 pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
 pub use output::is_result_file;
 pub use oversized::{
-    OversizedTurn, in_turn_if_oversized, indivisible_bytes_max, list_bytes_max, metadata_bytes_max,
-    on_oversized_turn, oversized_bytes_max, oversized_reserve, oversized_reserve_for,
-    row_bytes_max, set_oversized_bytes_max, set_oversized_reserve,
+    COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,
+    list_bytes_max, metadata_bytes_max, on_oversized_turn, oversized_bytes_max, oversized_reserve,
+    oversized_reserve_for, row_bytes_max, set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays};
 pub use resolved::{AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax};

@@ -21,6 +21,7 @@ use crate::Result;
 use crate::fault::{fault, is_below_a_file};
 use crate::steps::step;
 use crate::stores::{self, Environment};
+use crate::turns::Turns;
 
 const BUCKETS_MAX: usize = 16;
 
@@ -29,6 +30,7 @@ pub struct Buckets {
     /// Each has its own lock, so that a store that does not answer holds up no other.
     known: Mutex<BTreeMap<Url, Arc<Mutex<Option<Bucket>>>>>,
     environment: Arc<Environment>,
+    pub(crate) turns: Turns,
 }
 
 /// A client for one bucket, Azure container or HDFS name service, or for the shared folders. Clones
@@ -54,7 +56,11 @@ impl Buckets {
     pub fn new(shared: &[PathBuf]) -> Buckets {
         let environment =
             Environment { shared: shared.into(), runtime: Handle::try_current().ok() };
-        Buckets { known: Mutex::default(), environment: environment.into() }
+        Buckets {
+            known: Mutex::default(),
+            turns: Turns::default(),
+            environment: environment.into(),
+        }
     }
 
     pub fn shared_folders(&self) -> &[PathBuf] {

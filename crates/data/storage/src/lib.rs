@@ -18,8 +18,10 @@ mod formats;
 mod found;
 mod iceberg;
 mod output;
+mod schema_size;
 mod steps;
 mod stores;
+mod turns;
 mod upload;
 
 pub use self::iceberg::{find_local_iceberg, list_iceberg};
@@ -50,6 +52,11 @@ async fn blocking_at<T: Send + 'static>(
     url: &lazyjoin_model::Url,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    let runtime = tokio::runtime::Handle::current();
+    let work = move || {
+        let _runtime = runtime.enter();
+        work()
+    };
     stores::shared_folders::in_folder(url.key(), work).await.map_err(stopped)?
 }
 

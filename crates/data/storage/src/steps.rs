@@ -1,23 +1,37 @@
-//! Lets a caller see that a long call is getting somewhere, whichever store and library it is in.
+//! Lets a caller see that a long call is getting somewhere, whichever store and library it is in, and
+//! lets that library see that its caller has gone.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use object_store::Result;
+use tokio_util::sync::CancellationToken;
+
+use crate::fault::transient;
 
 tokio::task_local! {
     static CURRENT: StepCounter;
 }
 
-/// Runs `work`, and raises `steps` whenever a store lists, delivers or takes something for it.
+/// Runs `work`, and raises `steps` whenever a store lists, delivers or takes something for it. If it is
+/// dropped before its end, the reads that other threads make for it fail.
 pub fn counting_steps<F: Future>(
     steps: &Arc<AtomicU64>,
     work: F,
 ) -> impl Future<Output = F::Output> + use<F> {
-    CURRENT.scope(StepCounter(Some(steps.clone())), work)
+    let counter = StepCounter { steps: Some(steps.clone()), abandoned: CancellationToken::new() };
+    let on_drop = counter.abandoned.clone().drop_guard();
+    CURRENT.scope(counter, work).inspect(|_| drop(on_drop.disarm()))
 }
 
 /// Carries the caller's count to another thread.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct StepCounter(Option<Arc<AtomicU64>>);
+pub(crate) struct StepCounter {
+    steps: Option<Arc<AtomicU64>>,
+    abandoned: CancellationToken,
+}
 
 impl StepCounter {
     pub fn current() -> StepCounter {
@@ -25,9 +39,34 @@ impl StepCounter {
     }
 
     pub fn step(&self) {
-        if let Some(steps) = &self.0 {
+        if let Some(steps) = &self.steps {
             steps.fetch_add(1, Relaxed);
         }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.steps.as_ref().map_or(0, |it| it.load(Relaxed))
+    }
+
+    /// For a read that a library waits for on a thread. Dropping its caller does not stop that thread.
+    pub async fn while_wanted<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.abandoned.run_until_cancelled(read).await;
+        outcome.unwrap_or_else(|| Err(transient("nobody waits for it any more")))
+    }
+
+    /// The same for a stream. It ends with an error, so that nobody takes a part for the whole.
+    pub fn all_while_wanted<T: Send + 'static>(
+        &self,
+        items: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let next = |(this, items): (StepCounter, Option<BoxStream<'static, _>>)| async move {
+            let mut items = items?;
+            match this.while_wanted(items.next().map(Ok)).await {
+                Ok(item) => Some((item?, (this, Some(items)))),
+                Err(abandoned) => Some((Err(abandoned), (this, None))),
+            }
+        };
+        stream::unfold((self.clone(), Some(items)), next).fuse().boxed()
     }
 
     pub fn around<T>(self, work: impl FnOnce() -> T) -> T {

@@ -1,12 +1,16 @@
 //! Writes an object, as a multipart upload if it is large, with a bounded number of parts in
 //! memory.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use lazyjoin_model::{StoreKind, Url};
+use lazyjoin_model::{StoreKind, Url, is_job_folder};
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::path;
 use crate::fault::fault;
@@ -19,13 +23,32 @@ const PARTS_MAX: u64 = 10_000;
 
 /// One connection carries about 50 MB a second, so this many fill any likely link.
 const PARTS_AT_ONCE_MAX: u64 = 12;
+const STILL_MIN: Duration = Duration::from_secs(5);
 
 /// Bounds the parts that all of a process's uploads have in memory, and so in flight.
 ///
 /// Each request leaves the link idle for a round trip and for the time that the store takes to keep
 /// its part. So there should be room for two, and one is then sent while the other waits.
+///
+/// Parts whose store hangs keep their room. While none has moved for [`STILL_MIN`], any other job may
+/// have one part in flight without room.
 pub struct UploadMemory {
     half_parts: Semaphore,
+    flights: watch::Sender<Flights>,
+}
+
+struct Flights {
+    /// The job of each part in flight.
+    jobs: Vec<String>,
+    /// When room was last taken or given back.
+    moved_at: Instant,
+}
+
+/// Lasts while a part is in flight.
+struct Flight<'a> {
+    memory: &'a UploadMemory,
+    job: &'a str,
+    room: Option<SemaphorePermit<'a>>,
 }
 
 impl UploadMemory {
@@ -35,12 +58,44 @@ impl UploadMemory {
     /// One part is allowed even if it is larger than `bytes`.
     pub fn new(bytes: u64) -> UploadMemory {
         let parts = (bytes / PART_BYTES_MIN).clamp(1, PARTS_AT_ONCE_MAX);
-        UploadMemory { half_parts: Semaphore::new(2 * parts as usize) }
+        let flights = watch::Sender::new(Flights { jobs: Vec::new(), moved_at: Instant::now() });
+        UploadMemory { half_parts: Semaphore::new(2 * parts as usize), flights }
     }
 
-    async fn reserve(&self, bytes: u64) -> SemaphorePermit<'_> {
+    async fn reserve<'a>(&'a self, url: &'a Url, bytes: u64) -> Flight<'a> {
+        let job = url.key().rsplit('/').find(|it| is_job_folder(it)).unwrap_or_default();
         let half_parts = if bytes <= PART_BYTES_MIN / 2 { 1 } else { 2 };
-        self.half_parts.acquire_many(half_parts).await.expect("the semaphore is never closed")
+        let mut room = pin!(self.half_parts.acquire_many(half_parts));
+        let mut changes = self.flights.subscribe();
+        loop {
+            let still_at = changes.borrow_and_update().moved_at + STILL_MIN;
+            let is_waiting = |flights: &Flights| !flights.jobs.iter().any(|it| it == job);
+            let may_pass = is_waiting(&changes.borrow());
+            let room = tokio::select! {
+                biased;
+                room = &mut room => Some(room.expect("the semaphore is never closed")),
+                _ = changes.changed() => continue,
+                () = sleep_until(still_at), if may_pass => None,
+            };
+            let has_begun = self.flights.send_if_modified(|flights| {
+                let begins = room.is_some() || is_waiting(flights);
+                flights.jobs.extend(begins.then(|| job.into()));
+                flights.moved_at = if room.is_some() { Instant::now() } else { flights.moved_at };
+                begins
+            });
+            if has_begun {
+                return Flight { memory: self, job, room };
+            }
+        }
+    }
+}
+
+impl Drop for Flight<'_> {
+    fn drop(&mut self) {
+        self.memory.flights.send_modify(|Flights { jobs, moved_at }| {
+            jobs.swap_remove(jobs.iter().position(|it| it == self.job).expect("it is in flight"));
+            *moved_at = if self.room.is_some() { Instant::now() } else { *moved_at };
+        });
     }
 }
 
@@ -60,7 +115,7 @@ impl Bucket {
     ) -> Result<Option<String>> {
         let (path, part_bytes) = (path(url)?, size.div_ceil(PARTS_MAX).max(PART_BYTES_MIN));
         if size <= part_bytes {
-            let _permit = memory.reserve(size).await;
+            let _permit = memory.reserve(url, size).await;
             let (whole, _guard) = read(part_bytes as usize).await?;
             let stored = self.store.put(&path, whole.into()).await.map_err(fault)?;
             step();
@@ -70,8 +125,8 @@ impl Bucket {
         let upload = open.0.as_mut().expect("it was just begun");
         let mut sending = FuturesUnordered::new();
         for _ in 0..size.div_ceil(part_bytes) {
-            let mut next = std::pin::pin!(async {
-                (memory.reserve(part_bytes).await, read(part_bytes as usize).await)
+            let mut next = pin!(async {
+                (memory.reserve(url, part_bytes).await, read(part_bytes as usize).await)
             });
             // The parts in flight must be polled meanwhile, because they hold the permits that the
             // next one waits for.

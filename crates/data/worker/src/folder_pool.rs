@@ -249,9 +249,14 @@ mod tests {
         let (_release, gate) = std::sync::mpsc::channel::<()>();
         runtime.spawn_blocking(move || gate.recv());
         serve_shared_folders();
-        let bucket = lazyjoin_storage::Buckets::new(&[real]).of(&url).unwrap();
-        let (found, mut files) = lazyjoin_storage::Found::channel();
+        let buckets = lazyjoin_storage::Buckets::new(std::slice::from_ref(&real));
+        let bucket = buckets.of(&url).unwrap();
+        let (mut found, mut files) = lazyjoin_storage::Found::channel();
         let listing = async {
+            std::fs::create_dir(real.join("_delta_log")).unwrap();
+            let log = lazyjoin_storage::list_delta(&buckets, &bucket, &url, None, None, &mut found);
+            assert!(log.await.unwrap_err().to_string().contains("it has no version"));
+            std::fs::remove_dir(real.join("_delta_log")).unwrap();
             bucket.list(&url, found).await.unwrap();
             let (file, _) = files.recv().await.unwrap();
             bucket.read(&file.object, 4, 0..4).await.unwrap().try_collect::<Vec<_>>().await

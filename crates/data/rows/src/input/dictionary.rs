@@ -53,12 +53,14 @@ enum Location {
 
 impl Dictionary {
     /// Opens a dictionary of `len` values. `share_bytes` is the column's own memory, and anything
-    /// more must come from the shared reserve.
+    /// more must come from the shared reserve. A page of `streamed_bytes_min` or more that does not
+    /// fit is streamed, whatever its values are.
     pub fn open(
         stored: StoredPage,
         len: usize,
         physical: Physical,
         share_bytes: usize,
+        streamed_bytes_min: usize,
         decompressor: &mut Decompressor,
     ) -> Result<Self> {
         if len > stored.uncompressed_bytes.saturating_mul(8).max(1) {
@@ -78,12 +80,14 @@ impl Dictionary {
             .try_reserve(held_bytes.saturating_sub(share_bytes.max(SPILLED_BYTES)));
         let location = match reservation {
             Some(reservation) => hold(&stored, len, physical, reservation, decompressor)?,
-            None if stored.uncompressed_bytes >= len * BLOB_BYTES_MIN => Location::Streamed {
-                rest: PageSource::default(),
-                next: len,
-                read_bytes: 0,
-                given_bytes: stored.uncompressed_bytes,
-            },
+            None if stored.uncompressed_bytes >= streamed_bytes_min.min(len * BLOB_BYTES_MIN) => {
+                Location::Streamed {
+                    rest: PageSource::default(),
+                    next: len,
+                    read_bytes: 0,
+                    given_bytes: stored.uncompressed_bytes,
+                }
+            }
             None => spill_page(&stored, physical),
         };
         Ok(Self { physical, stored, len, location })

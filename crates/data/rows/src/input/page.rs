@@ -49,6 +49,8 @@ pub struct Pages {
     transient_bytes: usize,
     /// A longer page is refused, for a reader that has no scratch.
     pub page_bytes_max: usize,
+    /// Such a reader also streams a dictionary of this size for as long as its indexes mostly ascend.
+    pub streamed_bytes_min: usize,
 }
 
 /// The decoders of the current data page.
@@ -87,6 +89,7 @@ impl Pages {
             page: None,
             transient_bytes: 0,
             page_bytes_max: usize::MAX,
+            streamed_bytes_min: usize::MAX,
         })
     }
 
@@ -181,6 +184,7 @@ impl Pages {
                     values,
                     self.physical,
                     share_bytes,
+                    self.streamed_bytes_min,
                     decompressor,
                 );
                 self.dictionary = Some(opened?);

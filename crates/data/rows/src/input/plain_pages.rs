@@ -184,8 +184,14 @@ impl Decoders {
         let held_bytes = Rc::new(Cell::new(0));
         let (in_cursors, slabs) = (held_bytes.clone(), Arc::new(()));
         let spiller = move |mut slab: Vec<u8>| -> Box<dyn ReadAt> {
-            if Arc::strong_count(&slabs) * slab.len() + in_cursors.get() > metadata_bytes_max() {
-                fail(too_large(PAGES, metadata_bytes_max()));
+            let spilled_bytes = Arc::strong_count(&slabs) * slab.len();
+            if spilled_bytes > list_bytes_max()
+                || spilled_bytes + in_cursors.get() > metadata_bytes_max()
+            {
+                fail(too_large(
+                    "a dictionary whose values are used out of order",
+                    list_bytes_max(),
+                ));
                 slab = Vec::new();
             }
             Box::new(Slab { bytes: slab, _count: slabs.clone() })
@@ -218,6 +224,7 @@ impl Decoders {
         let mut pages =
             Pages::new(&self.file, &self.page_spill, &chunk_of(column), &leaf, self.share_bytes)?;
         pages.page_bytes_max = STREAMED_FACTOR * metadata_bytes_max();
+        pages.streamed_bytes_min = list_bytes_max() / 2;
         let (levels, held_bytes, latest_bytes) = Default::default();
         let old =
             self.cursors.insert(index, Cursor { pages, leaf, levels, held_bytes, latest_bytes });

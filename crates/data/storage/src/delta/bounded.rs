@@ -13,8 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
-use delta_kernel::arrow::array::{Array, AsArray, BooleanArray, RecordBatch, StructArray};
-use delta_kernel::arrow::compute::filter_record_batch;
+use delta_kernel::arrow::array::{
+    Array, AsArray, BooleanArray, RecordBatch, StructArray, UInt64Array,
+};
+use delta_kernel::arrow::compute::{filter_record_batch, take};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine::arrow_utils::{fixup_parquet_read, parquet_read_plan};
 use delta_kernel::engine::reader_options;
@@ -32,7 +34,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::reader::{ChunkReader, Length};
 use url::Url;
 
-use super::guards::JsonGauge;
+use super::guards::{JsonGauge, check_schema};
 
 /// What the kernel keeps for a file besides its name, in a hash table that has just doubled.
 const NAME_OVERHEAD_BYTES: usize = 160;
@@ -121,6 +123,25 @@ fn check_texts(array: &dyn Array, bytes_min: usize) -> KernelResult<()> {
     texts.filter(|it| it.len() > bytes_min).try_for_each(check).map_err(KernelError::generic)
 }
 
+/// Sizes up the table's metadata and protocol, if these actions have them, before the kernel parses them.
+fn check_definitions(actions: &RecordBatch) -> KernelResult<()> {
+    for kind in ["metaData", "protocol"] {
+        let Some(all) = actions.column_by_name(kind).and_then(|it| it.as_struct_opt()) else {
+            continue;
+        };
+        for row in (0..all.len()).filter(|&row| all.is_valid(row)) {
+            let schema =
+                all.column_by_name("schemaString").and_then(|it| it.as_string_opt::<i32>());
+            let schema = schema.filter(|it| it.is_valid(row)).map_or("", |it| it.value(row));
+            // A mere slice would still count the lists of the other rows.
+            let alone = take(all, &UInt64Array::from_value(row as u64, 1), None)?;
+            let other_bytes = alone.to_data().get_slice_memory_size()?.saturating_sub(schema.len());
+            check_schema(schema, other_bytes).map_err(KernelError::generic)?;
+        }
+    }
+    Ok(())
+}
+
 impl BoundedEngine {
     pub fn new(engine: Arc<dyn Engine>) -> BoundedEngine {
         BoundedEngine { engine, slice: None }
@@ -149,6 +170,7 @@ impl BoundedEngine {
             });
             let batch = fixup_parquet_read(batch?, &order, None, Some(&location), Some(&schema))?;
             check_texts(&StructArray::from(batch.record_batch().clone()), UNCHECKED_BYTES_MAX)?;
+            check_definitions(batch.record_batch())?;
             Ok(Box::new(batch) as _)
         })))
     }
@@ -190,8 +212,15 @@ impl JsonHandler for BoundedEngine {
         predicate: Option<PredicateRef>,
     ) -> KernelResult<Batches> {
         let batches = self.engine.json_handler().read_json_files(files, schema, predicate)?;
-        let Some(slice) = self.slice.clone() else { return Ok(batches) };
-        Ok(Box::new(batches.map(move |batch| slice.filter(batch?))))
+        let slice = self.slice.clone();
+        Ok(Box::new(batches.map(move |batch| {
+            let batch = ArrowEngineData::try_from_engine_data(batch?)?;
+            check_definitions(batch.record_batch())?;
+            match &slice {
+                Some(slice) => slice.filter(batch),
+                None => Ok(batch as _),
+            }
+        })))
     }
 
     fn write_json_file(

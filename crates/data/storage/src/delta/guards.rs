@@ -8,9 +8,14 @@ use delta_kernel::KernelResult;
 use delta_kernel_default_engine::executor::TaskExecutor;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
+use serde_json::Value;
+
+use crate::schema_size;
 
 /// A column of 100 levels takes three times as many in JSON.
 const JSON_DEPTH_MAX: usize = 320;
+/// Short properties take so many times their size in the kernel's hash tables.
+const PROPERTY_EXPANSION: usize = 64;
 
 /// Follows a stream of JSON values. The kernel does not care where their lines end.
 #[derive(Default)]
@@ -44,6 +49,41 @@ impl JsonGauge {
             }
         }
         Ok(())
+    }
+}
+
+/// The limit on a table's definition as a tree. That is parsed here first, beside the text.
+pub(super) fn definition_bytes_max() -> usize {
+    lazyjoin_rows::metadata_bytes_max() / 2
+}
+
+/// Sizes up a `schemaString`, beside `other_bytes` of the table's properties and features. A schema
+/// that is not JSON is left for the kernel to refuse.
+pub(super) fn check_schema(text: &str, other_bytes: usize) -> Result<(), &'static str> {
+    JsonGauge::default().add(text.as_bytes(), definition_bytes_max())?;
+    let schema = serde_json::from_str::<Value>(text).ok();
+    schema_size::check(&schema, PROPERTY_EXPANSION * other_bytes)
+}
+
+/// The same for a `.crc` file or a `_last_checkpoint`. They may repeat the table's metadata, and the
+/// kernel parses them without its engine.
+pub(super) fn check_summary(text: &[u8]) -> Result<(), &'static str> {
+    fn check(json: &Value) -> Result<(), &'static str> {
+        json.as_array().into_iter().flatten().try_for_each(check)?;
+        json.as_object().into_iter().flatten().try_for_each(|(key, value)| match &key[..] {
+            "schemaString" => {
+                let properties = json["configuration"].to_string().len();
+                check_schema(value.as_str().unwrap_or_default(), properties)
+            }
+            // Serde would take a list for a struct, which no writer makes.
+            "metadata" | "metaData" if value.is_array() => Err("it is malformed"),
+            _ => check(value),
+        })
+    }
+    JsonGauge::default().add(text, definition_bytes_max())?;
+    match serde_json::from_slice(text) {
+        Ok(Value::Array(_)) => Err("it is malformed"),
+        json => json.map_or(Ok(()), |json| check(&json)),
     }
 }
 

@@ -62,6 +62,7 @@ pub async fn list_delta(
     found: &mut Found,
 ) -> Result<Option<Listed>> {
     let Some((table, version)) = bucket.find_version(name).await? else { return Ok(None) };
+    let _turn = buckets.turns.take(&table).await;
     let is_latest = table == *name;
     let open = async |version| {
         let action_bytes = bucket.check_commit_sizes(&table, version).await?;

@@ -25,7 +25,7 @@ use object_store::{
 use parquet::file::FOOTER_SIZE;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::guards::JsonGauge;
+use super::guards::{JsonGauge, check_summary, definition_bytes_max};
 use crate::fault::{refusal, transient};
 use crate::steps::StepCounter;
 
@@ -50,13 +50,13 @@ impl VerifiedStore {
     }
 
     async fn get_counting_steps(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let outcome = self.store.get_opts(location, options).await;
+        let outcome = self.steps.while_wanted(self.store.get_opts(location, options)).await;
         if let Ok(_) | Err(object_store::Error::NotFound { .. }) = outcome {
             self.steps.step();
         }
         let mut found = outcome?;
         if let GetResultPayload::Stream(pieces) = found.payload {
-            let steps = self.steps.clone();
+            let (steps, pieces) = (self.steps.clone(), self.steps.all_while_wanted(pieces));
             found.payload =
                 GetResultPayload::Stream(pieces.inspect_ok(move |_| steps.step()).boxed());
         }
@@ -81,7 +81,7 @@ impl VerifiedStore {
             steps.step();
             Poll::Ready(None)
         });
-        listing.inspect_ok(note).chain(end).boxed()
+        self.steps.all_while_wanted(listing).inspect_ok(note).chain(end).boxed()
     }
 }
 
@@ -101,6 +101,20 @@ impl ObjectStore for VerifiedStore {
                     ready(verdict.map(|()| piece).map_err(|why| unusable(&name, why)))
                 };
                 pieces = pieces.and_then(check).boxed();
+                if location.extension() == Some("crc")
+                    || location.filename() == Some("_last_checkpoint")
+                {
+                    // The gauge starts again at each value, and these files are held whole.
+                    if found.meta.size > definition_bytes_max() as u64 / 2 {
+                        return Err(unusable(
+                            location,
+                            "it needs more memory than --memory allows",
+                        ));
+                    }
+                    let whole = collect_bytes(pieces, None).await?;
+                    check_summary(&whole).map_err(|why| unusable(location, why))?;
+                    pieces = stream::iter([Ok(whole)]).boxed();
+                }
             } else if found.range == (footer_end..found.meta.size) {
                 let tail = collect_bytes(pieces, None).await?;
                 let length = tail.first_chunk().map_or(0, |&it| u32::from_le_bytes(it));
@@ -136,7 +150,7 @@ impl ObjectStore for VerifiedStore {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.store.list_with_delimiter(prefix).await
+        self.steps.while_wanted(self.store.list_with_delimiter(prefix)).await
     }
 
     async fn put_opts(&self, to: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {

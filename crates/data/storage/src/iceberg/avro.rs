@@ -168,12 +168,24 @@ fn parse_schema(text: &[u8], bytes_max: usize) -> Checked<Schema> {
             || json.as_array().is_some_and(|it| it.iter().any(has_nested_default))
             || json.as_object().is_some_and(|it| it.values().any(has_nested_default))
     }
+    fn longest_name(json: &serde_json::Value) -> usize {
+        let own = ["name", "namespace"].map(|key| json[key].as_str().map_or(0, str::len));
+        let members = json.as_object().into_iter().flat_map(|it| it.values());
+        let inner = json.as_array().into_iter().flatten().chain(members);
+        inner.map(longest_name).chain(own).max().unwrap_or(0)
+    }
     // The crate copies a named type once for each level that it lies in.
     if text.len() > SCHEMA_BYTES_MAX || lazyjoin_rows::json_memory_bytes(text) > bytes_max / 2 {
         return Err(TOO_LARGE);
     }
     let json = serde_json::from_slice(text).ok().filter(|it| !has_nested_default(it));
-    json.and_then(|json| Schema::parse(&json).ok()).ok_or(MALFORMED)
+    let json = json.ok_or(MALFORMED)?;
+    // Every name gets a copy of the namespace that it lies in, which may be a part of another name.
+    let names_max = text.iter().filter(|&&it| it == b',').count();
+    if names_max * longest_name(&json) > bytes_max / 8 {
+        return Err(TOO_LARGE);
+    }
+    Schema::parse(&json).map_err(|_| MALFORMED)
 }
 
 fn inflate<'a>(block: &'a [u8], codec: &[u8], bytes_max: usize) -> Checked<Cow<'a, [u8]>> {

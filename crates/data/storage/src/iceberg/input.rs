@@ -37,6 +37,7 @@ pub async fn list_iceberg(
     found: &mut Found,
 ) -> Result<Option<Listed>> {
     let Some((table, wanted)) = Table::find(buckets, name).await? else { return Ok(None) };
+    let _turn = buckets.turns.take(name).await;
     let missing = || Fault::Unreadable("there is no such Iceberg table; check its name".into());
     let metadata = table.load(buckets).await?.ok_or_else(missing)?;
     let (mut snapshot, iceberg_schema) = metadata.choose(wanted)?;
@@ -57,10 +58,13 @@ pub async fn list_iceberg(
     let filter = filter.and_then(|text| FileFilter::bind(&schema, text));
     let pruning = filter.map(|it| Pruning::new(it, &iceberg_schema, &metadata));
 
-    let mut manifests = manifest::read_list(buckets, snapshot.map(|it| &**it)).await?;
-    manifests.retain(|it| it.has_added_files() || it.has_existing_files());
-    manifests
-        .retain(|it| pruning.as_ref().is_none_or(|pruning| pruning.keeps_manifest(it, &metadata)));
+    let mut manifests = Vec::new();
+    for manifest in manifest::read_list(buckets, snapshot.map(|it| &**it)).await? {
+        tokio::task::consume_budget().await;
+        let is_kept = (manifest.has_added_files() || manifest.has_existing_files())
+            && pruning.as_ref().is_none_or(|it| it.keeps_manifest(&manifest, &metadata));
+        manifests.extend(is_kept.then_some(manifest));
+    }
     let (of_data, of_deletes) =
         manifests.into_iter().partition(|it| it.content == ManifestContentType::Data);
 

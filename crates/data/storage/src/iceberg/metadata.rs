@@ -16,10 +16,15 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{file_bytes_max, unreadable, unsupported};
-use crate::Result;
+use crate::{Result, schema_size};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const FORMAT_VERSION_MAX: u64 = 3;
+/// Each is looked at for every manifest and file, on a thread that the worker cannot spare for long.
+const PARTITION_FIELDS_MAX: usize = 256;
+/// Each entry of a larger object, such as the table's properties, is copied into a hash table too.
+const SMALL_OBJECT_ENTRIES: usize = 24;
+const ENTRY_BYTES: usize = 400;
 
 pub(super) struct Metadata {
     pub table: TableMetadata,
@@ -27,6 +32,8 @@ pub(super) struct Metadata {
     pub location: String,
     /// The branches and tags. The crate does not tell which is which, and drops those of version 1.
     pub refs: HashMap<String, SnapshotReference>,
+    /// Each field as the first of the [schemas](Metadata::schemas) has it.
+    fields: HashMap<i32, NestedFieldRef>,
 }
 
 fn too_large() -> Fault {
@@ -35,7 +42,12 @@ fn too_large() -> Fault {
 
 /// Parses JSON whose tree could take a hundred times the memory of its text.
 pub(super) fn parse_json(text: &[u8]) -> Result<Value> {
-    if lazyjoin_rows::json_memory_bytes(text) > 4 * lazyjoin_rows::list_bytes_max() {
+    let (mut bytes, mut entries) = (lazyjoin_rows::json_memory_bytes(text), 0);
+    for byte in text {
+        entries = if *byte == b'{' { 0 } else { entries + usize::from(*byte == b':') };
+        bytes += if *byte == b':' && entries > SMALL_OBJECT_ENTRIES { ENTRY_BYTES } else { 0 };
+    }
+    if bytes > 4 * lazyjoin_rows::list_bytes_max() {
         return Err(too_large());
     }
     serde_json::from_slice(text).map_err(unreadable)
@@ -70,7 +82,9 @@ impl Metadata {
         if !json["properties"]["encryption.key-id"].is_null() {
             return Err(unsupported("encryption"));
         }
-        for schema in json["schemas"].as_array().into_iter().flatten().chain(json.get("schema")) {
+        let schemas = json["schemas"].as_array().into_iter().flatten().chain(json.get("schema"));
+        schema_size::check(schemas.clone(), 0).map_err(unreadable)?;
+        for schema in schemas {
             check_types(schema, "")?;
         }
         let mut specs = json["partition-specs"].as_array().into_iter().flatten();
@@ -79,8 +93,19 @@ impl Metadata {
         }) {
             return Err(unsupported("a partition transform of several columns"));
         }
+        let specs = json["partition-specs"].as_array().into_iter().flatten();
+        let is_long = |it: &Value| it.as_array().is_some_and(|it| it.len() > PARTITION_FIELDS_MAX);
+        if specs.map(|it| &it["fields"]).chain([&json["partition-spec"]]).any(is_long) {
+            return Err(unsupported(format!("over {PARTITION_FIELDS_MAX} partition fields")));
+        }
         let refs = Option::deserialize(&json["refs"]).map_err(unreadable)?.unwrap_or_default();
-        Ok(Metadata { table: serde_json::from_value(json).map_err(unreadable)?, location, refs })
+        let table = serde_json::from_value(json).map_err(unreadable)?;
+        let metadata = Metadata { table, location, refs, fields: HashMap::new() };
+        let mut fields = HashMap::new();
+        for (&id, field) in metadata.schemas().into_iter().flat_map(|it| it.field_id_to_fields()) {
+            fields.entry(id).or_insert_with(|| field.clone());
+        }
+        Ok(Metadata { fields, ..metadata })
     }
 
     /// The snapshot that `wanted` names, or else the current one, with the schema to read it by. As
@@ -126,14 +151,15 @@ impl Metadata {
     /// type only widens, so the first that has a field can hold all of its values.
     pub fn schemas(&self) -> Vec<&SchemaRef> {
         let mut schemas = Vec::from_iter(self.table.schemas_iter());
-        schemas
-            .sort_by_key(|it| (it.schema_id() != self.table.current_schema_id(), -it.schema_id()));
+        schemas.sort_by_key(|it| {
+            (it.schema_id() != self.table.current_schema_id(), -i64::from(it.schema_id()))
+        });
         schemas
     }
 
     /// A field, even one that has been dropped.
     pub fn field(&self, id: i32) -> Option<&NestedFieldRef> {
-        self.schemas().into_iter().find_map(|schema| schema.field_by_id(id))
+        self.fields.get(&id)
     }
 
     pub fn primitive_type(&self, id: i32) -> Option<PrimitiveType> {

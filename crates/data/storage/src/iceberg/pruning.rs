@@ -1,6 +1,6 @@
 //! Decides from a join's predicate which manifests and data files need not be opened.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::{
     DataFile, Datum, ManifestFile, PartitionSpec, PrimitiveLiteral, Schema, Transform, Type,
@@ -13,6 +13,9 @@ use super::manifest::partition_ranges;
 use super::metadata::Metadata;
 use super::ranges::{Column, Range};
 use super::values;
+
+/// The filter's values are hashed for each way of bucketing a column. Further ways prune nothing.
+const BUCKETINGS_MAX: usize = 64;
 
 pub(super) struct Pruning {
     predicate: Predicate,
@@ -27,7 +30,7 @@ impl Pruning {
         let FileFilter { predicate, columns } = filter;
         let columns =
             Vec::from_iter(columns.into_iter().map(|it| Some((find(schema, &it.path)?, it))));
-        let mut buckets = HashMap::new();
+        let (mut buckets, mut tried) = (HashMap::new(), HashSet::new());
         for field in metadata.table.partition_specs_iter().flat_map(|spec| spec.fields()) {
             let find = || {
                 let is_source = |it: &Option<(Column, _)>| {
@@ -50,7 +53,10 @@ impl Pruning {
                 })
                 .collect::<Option<BTreeSet<_>>>()
             };
-            if matches!(field.transform, Transform::Bucket(1..)) {
+            if matches!(field.transform, Transform::Bucket(1..))
+                && tried.len() < BUCKETINGS_MAX
+                && tried.insert((field.source_id, field.transform))
+            {
                 buckets.extend(find().map(|it| ((field.source_id, field.transform), it)));
             }
         }

@@ -40,11 +40,13 @@ pub(crate) enum Found<T> {
 impl Buckets {
     /// Changes nothing that a reader can see, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
+        let turn = self.turns.take(&write.table).await;
         let found = match &write.format {
             OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await?,
             OutputFormat::Iceberg => iceberg::prepare(self, write).await?,
             OutputFormat::Files(layout) => Found::Ready(files::prepare(write, layout.as_ref())?),
         };
+        drop(turn);
         let output: Output = match found {
             Found::Ready(output) => output,
             Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),

@@ -8,15 +8,18 @@
 //! - A file's ETag is its time and size. Its inode is left out, since that can differ between
 //!   machines.
 
+use std::cell::Cell;
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
+use std::ops::Deref;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::{fmt, mem};
 
 use async_trait::async_trait;
+use futures::executor::block_on;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -40,6 +43,7 @@ use crate::steps::{StepCounter, step};
 
 /// Each piece of a read is one trip to a blocking thread, and one request to a file server.
 const PIECE_BYTES: u64 = 512 << 10;
+const LISTED_AT_ONCE: usize = 1024;
 
 pub(crate) const OUTSIDE: &str = "is outside the worker's --shared folders";
 
@@ -63,23 +67,59 @@ pub fn set_threads_for_shared_folders(threads: impl FnOnce() -> FolderThreads) {
     THREADS.get_or_init(threads);
 }
 
-/// Runs `work`, which blocks on `path` in a shared folder.
+thread_local! {
+    /// Whether this thread is in a call that may block.
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work`, which blocks on `path` in a shared folder. It may find itself outside the runtime.
 pub(crate) fn in_folder<T: Send + 'static, Work: FnOnce() -> T + Send + 'static>(
     path: &str,
     work: Work,
 ) -> impl Future<Output = Result<T, JoinError>> + use<T, Work> {
     let (path, steps) = (path.to_owned(), StepCounter::current());
+    let work = || {
+        MAY_BLOCK.set(true);
+        steps.around(work)
+    };
     async move {
-        let Some(threads) = THREADS.get() else {
-            return tokio::task::spawn_blocking(|| steps.around(work)).await;
-        };
-        let (runtime, (sender, outcome)) = (Handle::current(), oneshot::channel());
-        let call = move || {
-            let _runtime = runtime.enter();
-            sender.send(steps.around(work)).ok();
-        };
-        threads(&path, Box::new(call)).await;
+        let Some(threads) = THREADS.get() else { return tokio::task::spawn_blocking(work).await };
+        let (sender, outcome) = oneshot::channel();
+        threads(&path, Box::new(move || drop(sender.send(work())))).await;
         Ok(outcome.await.expect("the call has ended"))
+    }
+}
+
+/// Something that is open in a shared folder. Closing it can hang as any other call can, and so is
+/// never done on a thread of the runtime.
+#[derive(Debug)]
+struct Open<T: Send + 'static>(Option<T>, Path);
+
+impl<T: Send> Open<T> {
+    fn new(open: T, location: &Path) -> Open<T> {
+        Open(Some(open), location.clone())
+    }
+
+    fn into_inner(mut self) -> T {
+        self.0.take().expect("it is open until it is dropped")
+    }
+}
+
+impl<T: Send> Deref for Open<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("it is open until it is dropped")
+    }
+}
+
+impl<T: Send> Drop for Open<T> {
+    fn drop(&mut self) {
+        if let (false, Ok(runtime)) = (MAY_BLOCK.get(), Handle::try_current())
+            && let Some(open) = self.0.take()
+        {
+            runtime.spawn(in_folder(self.1.as_ref(), || drop(open)));
+        }
     }
 }
 
@@ -147,18 +187,21 @@ impl ObjectStore for SharedFolders {
         to: &Path,
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        let open = |path| {
+        let location = to.clone();
+        let open = move |path| {
             let file = NewFile::create(path)?;
-            Ok((file.file.try_clone()?.into(), Some(file)))
+            let writer = Open::new(file.file.try_clone()?, &location);
+            Ok((writer.into(), Some(Open::new(file, &location))))
         };
         let (writer, file) = self.at(to, open).await?;
         Ok(Box::new(Upload { location: to.clone(), file, writer, bytes: 0 }))
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let open = |real: PathBuf| {
+        let name = location.clone();
+        let open = move |real: PathBuf| {
             let file = open_real_file(&real)?;
-            Ok((file.metadata()?, file))
+            Ok((file.metadata()?, Open::new(file, &name)))
         };
         let (about, file) = self.at(location, open).await.map_err(absent_if_under_a_file)?;
         let meta = object_meta(location.clone(), &about);
@@ -211,7 +254,22 @@ impl ObjectStore for SharedFolders {
             if !this.at(&folder, is_folder).await? {
                 return Ok::<_, Error>(stream::empty().boxed());
             }
-            Ok(this.files.list(Some(&folder)).map_ok(tagged).boxed())
+            // Outside the runtime, this library lists on the thread that asks it to.
+            let next = move |rest: Option<Open<BoxStream<'static, _>>>| {
+                let (files, name) = (this.files.clone(), folder.clone());
+                in_folder(folder.as_ref(), move || {
+                    let mut rest = rest.map_or_else(|| files.list(Some(&name)), Open::into_inner);
+                    let some: Vec<_> = block_on(rest.by_ref().take(LISTED_AT_ONCE).collect());
+                    let rest =
+                        if some.len() < LISTED_AT_ONCE { stream::empty().boxed() } else { rest };
+                    (!some.is_empty()).then(|| (stream::iter(some), Some(Open::new(rest, &name))))
+                })
+            };
+            Ok(stream::try_unfold(None, next)
+                .map_err(Error::from)
+                .try_flatten()
+                .map_ok(tagged)
+                .boxed())
         };
         stream::once(listing).try_flatten().boxed()
     }
@@ -222,7 +280,9 @@ impl ObjectStore for SharedFolders {
             let (common_prefixes, objects, extensions) = Default::default();
             return Ok(ListResult { common_prefixes, objects, extensions });
         }
-        let mut found = self.files.list_with_delimiter(prefix).await?;
+        let (files, name) = (self.files.clone(), folder.clone());
+        let list = move || block_on(files.list_with_delimiter(Some(&name)));
+        let mut found = in_folder(folder.as_ref(), list).await??;
         found.objects = mem::take(&mut found.objects).into_iter().map(tagged).collect();
         Ok(found)
     }
@@ -300,8 +360,8 @@ impl Drop for NewFile {
 struct Upload {
     location: Path,
     /// `None` once the upload has ended.
-    file: Option<NewFile>,
-    writer: Arc<File>,
+    file: Option<Open<NewFile>>,
+    writer: Arc<Open<File>>,
     bytes: u64,
 }
 
@@ -315,12 +375,12 @@ impl MultipartUpload for Upload {
 
     async fn complete(&mut self) -> Result<PutResult> {
         let file = self.file.take().ok_or_else(|| refusal("the upload has ended"))?;
-        blocking(&self.location, move || file.publish(true)).await
+        blocking(&self.location, move || file.into_inner().publish(true)).await
     }
 
     async fn abort(&mut self) -> Result<()> {
-        self.file = None;
-        Ok(())
+        let file = self.file.take();
+        Ok(in_folder(self.location.as_ref(), || drop(file)).await?)
     }
 }
 

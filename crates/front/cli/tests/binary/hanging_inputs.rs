@@ -3,12 +3,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
+use arrow_array::BinaryArray;
 use lazyjoin_testbed::s3::{Gate, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::attach_inputs::place_scans;
-use crate::harness::{Shell, copy_folder, spec, wait_until};
+use crate::harness::{Running, Shell, copy_folder, spec, wait_until};
 use crate::s3::Lake;
 use crate::samples;
 
@@ -145,6 +148,67 @@ fn a_shared_folder_that_hangs_holds_up_no_other() {
     shell.join_and_check();
     shell.ok(&format!("join scans parcels --on id --into file://{sound}/out --format delta"));
     assert!(!shell.path("struck").exists());
+}
+
+/// A worker that shares the shell's folder, and that folder's URL.
+fn sharing_worker() -> (Cluster, Shell, String) {
+    let shell = Shell::new();
+    let folder = shell.path("").canonicalize().unwrap().display().to_string();
+    let (worker_args, memory_bytes) = (vec!["--shared".into(), folder.clone()], 16 << 20);
+    let spec = ClusterSpec { worker_args, memory_bytes, ..spec(1) };
+    let (cluster, shell) = hanging_cluster(shell, spec);
+    (cluster, shell, format!("file://{folder}"))
+}
+
+/// Its one row cannot be compressed, and so is uploaded in parts.
+fn begin_hung_upload(shell: &Shell, url: &str) -> Running {
+    let noise = (0..3 << 18).flat_map(|it: u64| xxh3_64(&it.to_le_bytes()).to_le_bytes());
+    let noise = Arc::new(BinaryArray::from_iter_values([Vec::from_iter(noise)]));
+    samples::write(
+        &shell.path("long/0.parquet"),
+        [("id", samples::numbers(0..1)), ("noise", noise)],
+    );
+    samples::write(&shell.path("short/0.parquet"), [("id", samples::numbers(0..1))]);
+    fs::create_dir(shell.path("mount")).unwrap();
+    fs::write(shell.path("frozen"), "").unwrap();
+    hang(shell, &shell.path("mount"));
+    let join = format!("join {url}/long {url}/short --on id --into {url}/mount/out");
+    let join = shell.spawn_job(&format!("{join} --stall-timeout 1h"), "late");
+    wait_until(|| shell.path("struck").exists());
+    join
+}
+
+#[test]
+fn a_worker_goes_on_after_a_job_is_cancelled_while_its_upload_hangs() {
+    let (_cluster, shell, url) = sharing_worker();
+    let _join = begin_hung_upload(&shell, &url);
+    shell.ok("cancel late");
+    shell.ok(&format!("join {url}/scans {url}/parcels --on id --into {url}/sound"));
+}
+
+#[test]
+fn an_upload_that_hangs_holds_up_no_other_job() {
+    let (_cluster, shell, url) = sharing_worker();
+    let join = begin_hung_upload(&shell, &url);
+    shell.ok(&format!("join {url}/scans {url}/parcels --on id --into {url}/sound"));
+    fs::remove_file(shell.path("hung")).unwrap();
+    join.exits(0);
+}
+
+#[test]
+fn a_cancelled_attach_of_a_delta_log_that_hangs_keeps_only_the_thread_of_its_read() {
+    const ATTACHES: u64 = 20;
+    let (cluster, shell, url) = sharing_worker();
+    let threads = || cluster.usage(Node::Worker(0)).threads;
+    let before = threads();
+    shell.ok(&format!("join {url}/scans {url}/parcels --on id --into {url}/t --format delta"));
+    hang(&shell, &shell.path("t/_delta_log"));
+    for job in (0..ATTACHES).map(|it| format!("a{it}")) {
+        let _attach = shell.spawn_job(&format!("attach t {url}/t --stall-timeout 1h"), &job);
+        wait_until(|| fs::remove_file(shell.path("struck")).is_ok());
+        shell.ok(&format!("cancel {job}"));
+    }
+    wait_until(|| threads() < before + 2 * ATTACHES);
 }
 
 #[test]

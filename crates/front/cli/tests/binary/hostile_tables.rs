@@ -108,6 +108,11 @@ fn icebergs_metadata_can_neither_kill_nor_fill_a_worker() {
         record(&format!("r{level}"), &[("a", inner), ("b", json!(format!("r{}", level - 1)))])
     });
     let array = |items| of(json!({ "type": "array", "items": items }));
+    let names = Vec::from_iter((0..1000).map(|it| format!("f{it}")));
+    let fixed = |name| json!({ "type": "fixed", "name": name, "size": 0 });
+    let mut long_namespace =
+        record("r", &Vec::from_iter(names.iter().map(|it| (&it[..], fixed(it)))));
+    long_namespace["namespace"] = "n".repeat(200_000).into();
     let many = [long(5_000_000), vec![0; 5_000_001]].concat();
     let unsound = "not a sound Avro file";
     let files = [
@@ -116,12 +121,103 @@ fn icebergs_metadata_can_neither_kill_nor_fill_a_worker() {
         (avro(&doubling, "null", (1, &[0]), 1), unsound),
         (avro(&array("null"), "null", (1, &long(9_000_000)), 1), unsound),
         (avro(&array("long"), "null", (1, &many), 1), TOO_LARGE),
+        (avro(&long_namespace, "null", (1, &[0]), 1), TOO_LARGE),
         (avro(&of(json!("long")), "zstandard", (1, &zstd_bomb(&[], 1 << 30, 20)), 1), TOO_LARGE),
     ];
     let in_both = |(file, why): (Vec<u8>, _)| [LIST, MANIFEST].map(|it| (it, file.clone(), why));
     let mut cases = Vec::from_iter(files.into_iter().flat_map(in_both));
     cases.push((METADATA, bushy_json().into(), TOO_LARGE));
     assert_each_is_refused(iceberg, cases);
+}
+
+/// Short schemas, in a JSON that suits both formats, of which their libraries would keep much.
+fn costly_schemas() -> Vec<Value> {
+    let id = std::cell::Cell::new(0);
+    let column = |name: &str, kind: Value, metadata: Value| {
+        id.update(|it| it + 1);
+        let id = id.get();
+        json!({ "id": id, "name": name, "type": kind, "required": false, "nullable": true, "metadata": metadata })
+    };
+    let of = |fields: Vec<Value>| json!({ "type": "struct", "fields": fields });
+    let leaf = |name: &str, metadata| column(name, json!("long"), metadata);
+    let wide = |count| of(Vec::from_iter((0..count).map(|it| leaf(&format!("c{it}"), json!({})))));
+    let noted = |count| of(vec![leaf("x", json!({ "x": vec![json!({ "a": 0 }); count] }))]);
+    vec![
+        wide(15_000),
+        of(vec![column(&"n".repeat(100_000), wide(3000), json!({}))]),
+        of(vec![leaf(&"n".repeat(4_000_000), json!({}))]),
+        noted(40_000),
+        (0..30).fold(noted(4000), |inner, _| of(vec![column("s", inner, json!({}))])),
+    ]
+}
+
+fn many_properties() -> Value {
+    Value::from_iter((0..250_000).map(|it| (format!("k{it}"), "")))
+}
+
+#[test]
+fn a_costly_iceberg_schema_is_refused_before_it_is_parsed() {
+    let table = |schema, properties| {
+        let metadata = json!({
+            "format-version": 1, "location": "/t", "last-updated-ms": 1, "last-column-id": 1 << 20,
+            "schema": schema, "partition-spec": [], "properties": properties,
+        });
+        (METADATA, metadata.to_string().into(), TOO_LARGE)
+    };
+    let mut cases =
+        Vec::from_iter(costly_schemas().into_iter().take(3).map(|it| table(it, json!({}))));
+    cases.push(table(json!({ "type": "struct", "fields": [] }), many_properties()));
+    assert_each_is_refused(iceberg, cases);
+}
+
+/// It has no clock, so a relapse would show as a test that takes long.
+#[test]
+fn the_partition_fields_of_an_iceberg_table_are_looked_up_in_linear_time() {
+    let shell = Shell::empty();
+    let worker_args = vec![format!("--shared={}", shell.path("").display())];
+    let spec = ClusterSpec { worker_args, memory_bytes: 1 << 30, threads: 1, ..spec(2) };
+    let cluster = Cluster::start(spec).unwrap();
+    let shell = shell.on(&cluster);
+    let attach = |specs: usize, fields: usize| {
+        let column = json!({ "id": 1, "name": "id", "required": false, "type": "long" });
+        let schema = |id| json!({ "schema-id": id, "type": "struct", "fields": [column] });
+        let field = |id| json!({ "source-id": 1, "field-id": 1000 + id, "name": format!("p{id}"), "transform": "identity" });
+        let spec = |id| json!({ "spec-id": id, "fields": Vec::from_iter((0..fields * usize::from(id > 0)).map(field)) });
+        let metadata = json!({
+            "format-version": 1, "location": "/t", "last-updated-ms": 1, "last-column-id": 1,
+            "schemas": Vec::from_iter((0..40_000).map(schema)), "current-schema-id": 0,
+            "partition-specs": Vec::from_iter((0..specs).map(spec)), "default-spec-id": 0,
+        });
+        fs::write(shell.path("1.metadata.json"), metadata.to_string()).unwrap();
+        format!("attach t file://{}", shell.path("1.metadata.json").display())
+    };
+    shell.ok(&attach(400, 256));
+    shell.fails(&format!("{} --replace", attach(2, 257)), 2, &["over 256 partition fields"]);
+}
+
+#[test]
+fn a_costly_delta_schema_is_refused_before_it_is_parsed() {
+    let protocol = json!({ "minReaderVersion": 1, "minWriterVersion": 2 });
+    let metadata = |schema: &Value, configuration| {
+        json!({
+            "id": "t", "format": { "provider": "parquet", "options": {} }, "partitionColumns": [],
+            "schemaString": schema.to_string(), "configuration": configuration,
+        })
+    };
+    let commit = |metadata| {
+        format!("{}\n{}\n", json!({ "protocol": protocol }), json!({ "metaData": metadata }))
+    };
+    let (schemas, mut cases) = (costly_schemas(), Vec::new());
+    cases.extend(schemas.iter().map(|it| (COMMIT, commit(metadata(it, json!({}))))));
+    cases.push((
+        COMMIT,
+        commit(metadata(&json!({ "type": "struct", "fields": [] }), many_properties())),
+    ));
+    let hint = json!({ "version": 0, "size": 2, "checkpointSchema": schemas[3] });
+    cases.push(("_delta_log/_last_checkpoint", hint.to_string()));
+    cases.push(("_delta_log/_last_checkpoint", "{}".repeat(50 << 20)));
+    let cases = cases.into_iter().map(|(name, text)| (name, text.into(), TOO_LARGE));
+    assert_each_is_refused(delta, cases.collect());
 }
 
 pub fn delta(folder: &Path) {

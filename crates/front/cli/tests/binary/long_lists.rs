@@ -254,23 +254,81 @@ for codec in ["snappy", "zstd"]:
     }
 }
 
+/// The dictionary has all the statistics, as pyarrow writes them for a table of some hundred columns.
 #[test]
-fn the_notes_on_the_columns_of_a_delta_table_are_read_within_memory() {
+fn a_large_dictionary_of_a_checkpoint_is_streamed_or_refused_within_memory() {
     let code = r#"
-import pyarrow as pa, json
-from deltalake import write_deltalake
-write_deltalake("t", pa.table({"id": [1]}))
-commit = f"t/_delta_log/{0:020}.json"
-actions = list(map(json.loads, open(commit)))
-column = dict(name="id", type="long", nullable=True, metadata={"x": [{"a": 0}] * 40_000})
-for action in actions:
-    action.get("metaData", {})["schemaString"] = json.dumps(dict(type="struct", fields=[column]))
-open(commit, "w").writelines(json.dumps(it) + "\n" for it in actions)
+import json, pyarrow as pa, pyarrow.parquet as pq
+from deltalake import DeltaTable, write_deltalake
+for table, repeats in [("ascending", []), ("shuffled", range(1799, 0, -3))]:
+    write_deltalake(table, pa.table({"id": [1]}))
+    DeltaTable(table).create_checkpoint()
+    checkpoint = f"{table}/_delta_log/{0:020}.checkpoint.parquet"
+    actions = pq.read_table(checkpoint)
+    rows = actions.to_pylist()
+    first = next(it for it in rows if it["add"])
+    for name, n in enumerate([*range(1800), *repeats]):
+        stats = json.dumps({"numRecords": n, "padding": f"{n:08}" * 2500})
+        rows.append(first | {"add": first["add"] | dict(path=f"{name}.parquet", stats=stats)})
+    actions = pa.Table.from_pylist(rows, actions.schema)
+    pq.write_table(actions, checkpoint, compression="zstd", dictionary_pagesize_limit=1 << 30, write_statistics=False)
 "#;
     let (cluster, shell, url) = after_python(code);
-    shell.command(&format!("attach t {url}/t")).output().unwrap();
-    cluster.ensure_none_ended().unwrap();
-    lazyjoin_testbed::known_issue("C7", "peak_memory_bytes", || assert_within_memory(&cluster));
+    let attached = shell.json(&format!("attach t {url}/ascending"));
+    assert_eq!((&attached["files"], &attached["rows"]), (&1801.into(), &(1 + 1799 * 900).into()));
+    shell.fails(&format!("attach u {url}/shuffled"), 2, &["shuffled", "than --memory allows"]);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn the_notes_on_the_columns_of_a_delta_table_are_read_within_memory_or_refused() {
+    let code = r#"
+import pyarrow as pa, json
+from deltalake import DeltaTable, write_deltalake
+def column(name, metadata):
+    return dict(name=name, type="long", nullable=True, metadata=metadata)
+def mapped(n):
+    return {"delta.columnMapping.id": n, "delta.columnMapping.physicalName": f"col-{n:036}", "comment": "x" * 40}
+noted = [column("id", {"x": [{"a": 0}] * 40_000})]
+wide = [column(f"column_{n}", mapped(n)) for n in range(1500)]
+for table, fields in [("commit", noted), ("checkpoint", noted), ("crc", noted), ("wide", wide)]:
+    write_deltalake(table, pa.table({"id": [1]}))
+    commit = f"{table}/_delta_log/{0:020}.json"
+    actions = list(map(json.loads, open(commit)))
+    [protocol], [metadata] = ([it[kind] for it in actions if kind in it] for kind in ["protocol", "metaData"])
+    metadata["schemaString"] = json.dumps(dict(type="struct", fields=fields))
+    if table == "crc":
+        totals = dict(tableSizeBytes=1, numFiles=1, numMetadata=1, numProtocol=1)
+        json.dump(totals | dict(protocol=protocol, metadata=metadata), open(commit.replace(".json", ".crc"), "w"))
+    else:
+        open(commit, "w").writelines(json.dumps(it) + "\n" for it in actions)
+    if table == "checkpoint":
+        DeltaTable(table).create_checkpoint()
+"#;
+    let (cluster, shell, url) = after_python(code);
+    for table in ["commit", "checkpoint"] {
+        shell.fails(&format!("attach t {url}/{table}"), 2, &[table, "than --memory allows"]);
+    }
+    // A `.crc` file only repeats the log, and is done without.
+    shell.ok(&format!("attach crc {url}/crc"));
+    assert_within_memory(&cluster);
+    shell.ok(&format!("attach t {url}/wide"));
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn many_wide_tables_are_attached_at_once_within_memory() {
+    let code = r#"
+import pyarrow as pa, shutil
+from deltalake import write_deltalake
+write_deltalake("t0", pa.table({f"c{n}": [1] for n in range(1500)}))
+for n in range(1, 32):
+    shutil.copytree("t0", f"t{n}")
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let attaches = Vec::from_iter((0..32).map(|n| shell.spawn(&format!("attach t{n} {url}/t{n}"))));
+    attaches.into_iter().for_each(|it| drop(it.exits(0)));
+    assert_within_memory(&cluster);
 }
 
 #[test]

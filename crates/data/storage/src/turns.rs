@@ -1,0 +1,139 @@
+//! Has the requests that read a Delta or Iceberg table's metadata take turns.
+//!
+//! The limits on metadata hold for one table, and a worker may be asked for dozens at once. A request
+//! whose store has fallen silent stops counting, so that it holds up no other table for long.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use lazyjoin_model::Url;
+use tokio::time::{Instant, sleep};
+
+use crate::steps::StepCounter;
+
+/// A worker that sets this much aside for long rows and lists has room for a second table.
+const RESERVE_FOR_TWO: usize = 16 << 20;
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// Another request for the same table would most likely hang too, and take a turn to find that out.
+const OWN_TABLES_SILENCE_MAX: Duration = Duration::from_secs(10);
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The requests that have a turn or wait for one, in the order of asking.
+#[derive(Default)]
+pub(crate) struct Turns(Mutex<Vec<Asker>>);
+
+struct Asker {
+    number: u64,
+    table: Url,
+    steps: StepCounter,
+    /// Once it has its turn, its count of steps, and since when that has been the same.
+    seen: Option<(u64, Instant)>,
+}
+
+pub(crate) struct Turn<'a>(&'a Turns, u64);
+
+impl Turns {
+    /// To wait behind a request that gets further counts as a step.
+    pub async fn take(&self, table: &Url) -> Turn<'_> {
+        let turns = 1 + usize::from(lazyjoin_rows::oversized_reserve() >= RESERVE_FOR_TWO);
+        self.take_one_of(turns, table).await
+    }
+
+    async fn take_one_of(&self, turns: usize, table: &Url) -> Turn<'_> {
+        let turn = {
+            let mut askers = self.askers();
+            let number = askers.last().map_or(0, |it| it.number + 1);
+            let (table, steps) = (table.clone(), StepCounter::current());
+            askers.push(Asker { number, table, steps, seen: None });
+            Turn(self, number)
+        };
+        while !admit(&mut self.askers(), turns, turn.1) {
+            sleep(LOOK_INTERVAL).await;
+        }
+        turn
+    }
+
+    fn askers(&self) -> MutexGuard<'_, Vec<Asker>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Gives out the turns that are free, and returns whether the asker of this number has one.
+fn admit(askers: &mut [Asker], turns: usize, number: u64) -> bool {
+    let (now, mut has_moved) = (Instant::now(), false);
+    for Asker { steps, seen, .. } in &mut *askers {
+        if let Some(seen) = seen.as_mut().filter(|it| it.0 != steps.count()) {
+            (*seen, has_moved) = ((steps.count(), now), true);
+        }
+    }
+    let is_heard = |it: &Asker, within| it.seen.is_some_and(|(_, since)| now - since < within);
+    for at in 0..askers.len() {
+        if askers[at].seen.is_some() {
+            continue;
+        }
+        let is_in_the_way =
+            |it: &Asker| it.table == askers[at].table && is_heard(it, OWN_TABLES_SILENCE_MAX);
+        let is_free = askers.iter().filter(|it| is_heard(it, SILENCE_MAX)).count() < turns;
+        if is_free && !askers.iter().any(is_in_the_way) {
+            askers[at].seen = Some((askers[at].steps.count(), now));
+            let has_moved_up = |it: &&Asker| it.seen.is_none() && it.table != askers[at].table;
+            askers.iter().filter(has_moved_up).for_each(|it| it.steps.step());
+        }
+    }
+    askers.iter().filter(|it| has_moved && it.seen.is_none()).for_each(|it| it.steps.step());
+    askers.iter().any(|it| it.number == number && it.seen.is_some())
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.askers().retain(|it| it.number != self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use futures::future::{join, join_all, pending, select};
+
+    use super::*;
+    use crate::counting_steps;
+
+    fn table(name: &str) -> Url {
+        Url::parse(&format!("s3://lake/{name}")).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_table_waits_with_steps_for_as_long_as_another_is_being_read() {
+        let (turns, [first, second]) = (Turns::default(), <[Arc<AtomicU64>; 2]>::default());
+        let reading = counting_steps(&first, async {
+            let _turn = turns.take_one_of(1, &table("a")).await;
+            for _ in 0..60 {
+                sleep(Duration::from_secs(1)).await;
+                crate::steps::step();
+            }
+            Instant::now()
+        });
+        let waiting = counting_steps(&second, async {
+            let _turn = turns.take_one_of(1, &table("b")).await;
+            Instant::now()
+        });
+        let (ended_at, began_at) = join(reading, waiting).await;
+        assert!(began_at >= ended_at && second.load(Relaxed) > 50);
+        assert!(turns.askers().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_requests_for_a_table_that_hangs_hold_up_another_only_once() {
+        let (turns, began_at) = (Turns::default(), Instant::now());
+        let hang = async |_| {
+            let _turn = turns.take_one_of(1, &table("dead")).await;
+            pending::<()>().await
+        };
+        let sound = Box::pin(async { drop(turns.take_one_of(1, &table("sound")).await) });
+        let hung = Box::pin(tokio::task::unconstrained(join_all((0..20).map(hang))));
+        select(hung, sound).await;
+        assert!((SILENCE_MAX..2 * SILENCE_MAX).contains(&began_at.elapsed()));
+    }
+}
