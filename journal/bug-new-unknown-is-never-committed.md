@@ -57,7 +57,11 @@ A late writer's file was there before any later version was. So whoever puts a l
 A commit whose hint cannot be written in five tries is now tried again, where it used to be reported.
 
 `a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_condition` was an expected failure, and its first half now passes. `a_late_writer_puts_no_older_number_back_in_a_shared_folder` uses a real folder.
-It was not run on HDFS, and has had no independent review yet. Each commit to such a store costs a listing of `metadata/`, a rename and a few more reads. A writer that dies may leave a hidden file of a few bytes there until the next commit.
+Each commit to such a store costs a listing of `metadata/`, a rename and a few more reads. A writer that dies may leave a hidden file of a few bytes there until the next commit.
+
+An independent review ran it on a real HDFS name node. After two commits, twelve appends raced, four at a time. All succeeded, and the hint was 14. A late writer was not staged there.
+Of eight files planted in `metadata/`, the writers deleted those whose paths merely began like an earlier staged file's, such as `.staged-hint.1.dead`. Only the exact form of the name is deleted now (`no_other_file_is_taken_for_a_staged_hint`).
+By reading, a store with no condition must now also allow deletions in `metadata/`. The late-hint test and `a_repeated_attach_notices_a_rewrite_of_the_same_size` both demand more than they did, and both fail without their fixes.
 
 ## What is still open
 

@@ -270,6 +270,7 @@ fn a_repeated_attach_notices_a_rewrite_of_the_same_size() {
         shell.fails(&format!("{attach} --stall-timeout 5s"), 3, &["committed earlier", &hung]);
     assert!(!unproven.to_string().contains("may or may not commit"), "{unproven}");
     assert_eq!(unproven["error_kind"], "outcome_unknown");
+    assert!(unproven["job"] == "A" && unproven["state"] == "unknown", "{unproven}");
     fs::remove_file(shell.path("hung")).unwrap();
     assert!(patient.exits(2).stderr.contains("was rewritten"));
     write(10..20);

@@ -73,8 +73,11 @@ async fn stage(buckets: &Buckets, folder: &Url, version: u64) -> Result<Option<U
     Ok(Some(staged))
 }
 
+/// It takes only the very names that [`stage`] gives, since those files are deleted.
 fn staged_version(relative: &str) -> Option<u64> {
-    relative.strip_prefix(STAGED_HINT)?.split_once('.')?.0.parse().ok()
+    let (version, id) = relative.strip_prefix(STAGED_HINT)?.split_once('.')?;
+    let is_ours = id.len() == 32 && id.bytes().all(|it| it.is_ascii_hexdigit());
+    version.parse().ok().filter(|_| is_ours)
 }
 
 #[cfg(test)]
@@ -82,6 +85,16 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn no_other_file_is_taken_for_a_staged_hint() {
+        let id = "0123456789abcdef".repeat(2);
+        let version = |rest: String| staged_version(&format!("{STAGED_HINT}{rest}"));
+        assert_eq!(version(format!("7.{id}")), Some(7));
+        for rest in ["7.txt".into(), format!("7.{id}.bak"), format!("7.{id}/notes")] {
+            assert_eq!(version(rest), None);
+        }
+    }
 
     #[tokio::test]
     async fn a_late_writer_puts_no_older_number_back_in_a_shared_folder() {
