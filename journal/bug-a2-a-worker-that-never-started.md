@@ -23,7 +23,7 @@ At first the note also went when the connection closed, and the test failed in 1
 of its own that has not been started. No command line names the workers, so every running process has the same arguments, disks and messages in both, and
 does the same. In the first the attach must commit, because the cluster is whole. So it commits in the second. Waiting changes nothing, since the third may
 start after any wait. Nor can the table be condemned when that worker arrives, since it looks like a new machine whose files came after the attach. Only the
-operator knows the difference, and `--min-workers` or `--min-copies` states it. That part stays in the README's known issues.
+operator knows the difference, and `--min-workers` states it. That part stays in the README's known issues.
 
 ## The tests
 
@@ -42,3 +42,8 @@ The review agrees with the argument that no fix is possible for a worker that ha
 
 A later review of the wait for a closed connection found that it had stopped waiting for a new worker at the address of a retired one, as when a machine is replaced. The attach then left that worker's files out.
 The coordinator now uses the leader's own rule for who is retired, and notes every hello, since its roster may be behind. The test is `an_attach_waits_for_a_new_worker_at_the_address_of_a_retired_one`.
+
+The simulator's seed 7103115 showed this bug in another form, also on earlier builds. One worker had never reached the leader and another was down, and those two had both copies of a file. An attach with `--min-copies 2` left it out, and warned of the one that was down.
+The leader sees just what it would if the first worker did not exist, and the second had all the missing copies, so the argument above holds. With `--min-workers` both count, and the attach waits. The guide now asks for both flags.
+The oracle already excused a file that lay only on unknown workers. It now also excuses one that has fewer than the stated copies on known workers and a further copy on an unknown one, if a warning names each known holder.
+The script is `attach-with-a-copy-on-an-unknown-worker.txt`.

@@ -31,7 +31,8 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
 
 /// An attach must not leave out any file of a worker on the roster. The one exception is when a
 /// machine's input was wiped, or left with a retired worker, or was lost before its worker had ever
-/// enrolled, which made `--min-copies` untrue. Then a warning must name the worker.
+/// enrolled, or lies on a worker that has yet to enrol, which made `--min-copies` untrue of the workers
+/// that the cluster can know of. The last is known issue A2. Then a warning must name the worker.
 fn check_attached(
     world: &World,
     table: &Table,
@@ -44,6 +45,12 @@ fn check_attached(
         let left = world.hosts.iter().filter(|host| host.hardware.disk.inputs.contains_key(path));
         min_copies.is_some_and(|stated| left.count() < stated as usize)
     };
+    let relies_on_unknown_worker = |path: &String| {
+        let holders = world.hosts.iter().filter(|it| it.hardware.disk.inputs.contains_key(path));
+        let (unknown, known): (Vec<_>, Vec<_>) =
+            holders.partition(|host| super::endings::has_never_enrolled(world, host));
+        !unknown.is_empty() && min_copies.is_some_and(|stated| known.len() < stated as usize)
+    };
     let was_lost_unseen = |path: &String| {
         world.env.history.lost_inputs_of.iter().any(|(&host, paths)| {
             paths.contains(path) && super::endings::has_never_enrolled(world, &world.hosts[host])
@@ -55,6 +62,7 @@ fn check_attached(
             let is_listed = listed.contains(&file.content.stats.checksum.0);
             if path.starts_with(folder)
                 && !is_listed
+                && !(is_warned_of && relies_on_unknown_worker(path))
                 && !(is_warned_of
                     && is_flag_untrue(path)
                     && (world.env.history.has_lost_input

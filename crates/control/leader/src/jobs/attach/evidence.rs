@@ -192,6 +192,13 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_that_never_started_and_one_that_is_down_may_have_both_copies() {
+        let gaps = vec![Gap::Down(Address("w0:1".into())), Gap::NeverStarted];
+        let options = AttachOptions { min_copies: Some(2), ..AttachOptions::default() };
+        assert!(Evidence { gaps, ..Evidence::default() }.judge(&options).is_err());
+    }
+
+    #[test]
     fn an_empty_folder_is_a_gap_only_while_copies_are_missing() {
         let pairs = [0b0011, 0b0101, 0b1100];
         assert_eq!(attach(&pairs, 0, 0b0011, None), None);
