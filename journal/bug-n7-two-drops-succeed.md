@@ -35,4 +35,8 @@ An earlier release cannot read a log with the new command.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review did not break it. Two earlier builds each wrote a catalog on three coordinators, with drops, a replacement, and 14 attaches of 3,000 files with long names, which were there to force snapshots.
+The new binary showed the same tables and versions. Six clients then dropped each of three tables while the leader was killed and restarted, and each time one exited with 0 and five with 2. One coordinator then lost its disk, and all were restarted, with no change.
+By reading, a drop after a recovery or beyond the bound is answered as unknown, and never as a success.
+
+The changed case is stricter, since it now also fails if no drop succeeds. It fails without the fix. The oracle's check of drops is stricter too.

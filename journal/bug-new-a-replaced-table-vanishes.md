@@ -24,22 +24,24 @@ After three seconds, clients and `status` are told what is awaited, and reads ar
 A drop frees full disks, and it would wait behind such a round. So at first a commit that replaced nothing was still confirmed once every worker had refused its manifest for lack of room.
 If every coordinator's disk was then lost, `recover` did not find the table, and listed its files as leftovers.
 
-Now every load and join waits for its manifest, and what makes room overtakes it (`cluster/log/room.rs`). Once a manifest has been refused and has waited for three seconds, workers witness the log in a round of another kind,
+Now every load, join and attach waits for its manifest, and what makes room overtakes it (`cluster/log/room.rs`). Once a manifest has been refused and has waited for three seconds, workers witness the log in a round of another kind,
 which records only the drops that clients have asked for. The leader then logs `DropsConfirmed`. From there no read shows those tables, their clients are answered, and their files are deleted, as are those of jobs that have failed or were cancelled.
 That is one valid order, since the commit that waits has not been shown to anybody. A version that was only replaced is neither recorded nor deleted. The manifest is tried again four times a second.
 
 Room that is set aside beforehand was not chosen, because a manifest has no small bound, and other writers can take the room in the moment when it is given up.
 
 `a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that_room` is a scripted test, with and without a replacement and a new leader. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` used to be an expected failure.
-The simulator's oracle takes a table as gone once `DropsConfirmed` covers its drop. This fix has had no independent review yet.
+The simulator's oracle takes a table as gone once `DropsConfirmed` covers its drop.
 
 It costs availability. While no disk has room for a manifest, that job and later ones exit with 3 after their stall timeouts, and so does a `cancel`, although it frees its room. If a majority of the coordinators restarts in that time,
-the new leader cannot tell which tables were confirmed, so `drop` cannot look one up, and a little room must be made on one worker by hand. The log has one new command.
+the new leader cannot tell what the waiting commit replaced, so `tables` and that one name wait too. An attach, which used to succeed on full disks, now waits like the others. The log has one new command.
 
 ## What is still open
 
-An attach is still confirmed once every worker has refused its manifest. It needs no room otherwise, so it can begin on disks that have long been full, and to wait would then stop every other job.
-The table has no data of its own, and can be attached again. Its manifest is stored within 30 s of there being room. `a_table_that_is_attached_while_every_disk_is_full_is_recovered` is expected to fail.
+A disk may refuse even the empty file that records a drop, as when it has no inode left. The drop is confirmed all the same, since it is what frees the disk. The worker keeps the record in memory, and tries again after each
+deletion of a job and every second. If every witness restarts before that succeeds, and the coordinators are lost too, a manifest that was not yet deleted brings the table back. No data is lost.
+`a_record_that_the_disk_has_refused_outlasts_a_restart` is expected to fail. To hold the client's answer back until a record is stored would close this, and has not been tried.
+
 A cluster that lives for one job does not wait either, since it is never recovered.
 
 ## The tests
@@ -68,3 +70,20 @@ manifests were accepted again. Eight replacements on real disks of 16 MB that we
 It found that `jobs` got no answer during the wait, although `tables`, `job` and `export` did. It is now answered if every earlier failure has been witnessed, and the process test demands that. The changed scripted test is stricter than it was.
 
 A third review read that change to `jobs`, and ran no case against it. A failure from before the waiting decision is told only once a round has covered it, a later one stays hidden, and a new leader waits until its own first round has ended.
+
+A fourth review, of the fix for full disks, broke it in three ways. Each has a test that fails on the binary from before the review.
+
+- **An attach was confirmed with no manifest.** On three full ext4 disks, `attach --replace` exited with 0, and after the loss of the coordinator `recover` found no version. An attach now waits like any other commit, which removes a special case.
+  The reason for that case was that the wait would stop other jobs, but none can commit on such disks anyway. `a_table_that_is_attached_while_every_disk_is_full_is_recovered` is now an ordinary test, with and without a replacement.
+- **After a restart of the quorum, nothing could be read or dropped,** so only an operator's hand could make room. A version that has its name and a manifest is confirmed whatever becomes of the waiting commit. It is now shown once a round for room has
+  covered the new leader's log. The tests are `a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted` and `other_tables_are_read_and_dropped_when_the_coordinators_restart_while_every_disk_is_full`.
+- **A dropped table came back.** A full ext4 disk takes an empty file but no new folder, so a worker's first record of a drop failed, and was not tried again until the next change. With one keeper away, a drop exited with 0,
+  every node was killed three seconds later, and `recover` exited with 0 and showed the table. Workers now make those folders when they first witness, and retry a refused record by themselves. The same experiment now leaves the table out, even with no pause before the kill.
+  The test is `a_table_that_was_dropped_on_full_disks_is_not_recovered`. It costs four empty folders in `--data`. What remains is under "What is still open".
+
+6,000 ordinary seeds of the simulator passed, but none of them made room for a manifest. So 6,000 scripts were drawn that fill every disk during attaches and loads, with drops, reads, failovers, power losses and workers' old disks.
+Room was made in 4,790 of them, and none broke a promise. `a-drop-overtakes-an-attach-on-full-disks.txt` is a script of that kind. The simulator has no recovery, so it says nothing of that.
+
+The oracle's new rule is right: it takes a table as gone only if the version that was last confirmed is the one whose drop was. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` demands more than it did, and fails without the fix.
+Two checks demanded that an attach be confirmed while every disk is full, which was the bug: `a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks` and the chaos fault `FullThenOldDisks`.
+In both, one worker now has room for the manifest, and stays down while the old coordinators start. So it is still only full disks that can expose them.

@@ -21,6 +21,7 @@ A worker's record is the name of an empty file, which a full disk can still chan
 ## What it cost
 
 A commit takes one more log entry. With too few sound disks it is not confirmed, and its command exits with 3.
+It has since come to need [room for its manifest](bug-new-a-replaced-table-vanishes.md#full-disks) on one disk too.
 
 ## The attempt to break it
 

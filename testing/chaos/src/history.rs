@@ -270,7 +270,7 @@ pub enum Goal {
     Collected,
     /// With every coordinator's state lost, `recover` brings back exactly the tables that there were.
     Recovered,
-    /// An attach is confirmed although every worker's disk is full.
+    /// An attach is confirmed although the disks of all workers but one are full.
     Witnessed,
     /// Files that rotted under a running worker have two sound copies again.
     Scrubbed,

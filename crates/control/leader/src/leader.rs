@@ -413,15 +413,13 @@ impl Leader {
                 return cluster.reply_to_read(ticket, Ok(Response::Tables(tables)));
             }
             Request::Table(name) => {
-                let reply = match cluster.visible().named(&name) {
-                    Some(version) => {
-                        let table = version.table.clone();
-                        self.authorization.allow_reads(table.job, cluster);
-                        Ok(Response::Table(table, status::worker_statuses(cluster)))
-                    }
-                    None => Err(Failure::NoSuchTable(name).into()),
+                let Some(table) = cluster.visible().named(&name).map(|it| it.table.clone()) else {
+                    return cluster.reply_to_read(ticket, Err(Failure::NoSuchTable(name).into()));
                 };
-                return cluster.reply_to_read(ticket, reply);
+                let version = table.job;
+                self.authorization.allow_reads(version, cluster);
+                let reply = Ok(Response::Table(table, status::worker_statuses(cluster)));
+                return cluster.when_version_readable(version, Action::Reply(ticket, reply.into()));
             }
             Request::Drop { table, version, token } => {
                 return dropping::answer(ticket, table, version, token, cluster);

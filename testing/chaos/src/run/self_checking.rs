@@ -21,12 +21,13 @@ use crate::history::{Entry, Goal, Request, Wait};
 /// object.
 pub const FOUNDING_TIME: Duration = Duration::from_secs(6);
 
-/// Attaches a table while every worker's disk is full. Then every node is killed, and the two
-/// followers return from disks that are older than the commit, with the leader still down.
-/// They must not answer without the table.
+/// Attaches a table while only one worker's disk has room for its manifest. Then every node is killed,
+/// and the two followers return from disks that are older than the commit, with the leader and that
+/// worker still down. They must not answer without the table.
 pub fn commit_on_full_disks(harness: &Harness) -> Result<String> {
-    let (workers, coordinators): (Vec<_>, Vec<_>) =
+    let (mut workers, coordinators): (Vec<_>, Vec<_>) =
         harness.nodes().into_iter().partition(is_worker);
+    let keeper = workers.pop().expect("there are workers");
     let leader = Node::Coordinator(harness.roster().leader);
     let followers = Vec::from_iter(coordinators.into_iter().filter(|&node| node != leader));
     let set_disks =
@@ -51,7 +52,7 @@ pub fn commit_on_full_disks(harness: &Harness) -> Result<String> {
     }
     workers.iter().chain(&followers).try_for_each(|&node| harness.cluster.start_node(node))?;
     harness.call_with(Request::Tables, CallOption::KillAfter(FOUNDING_TIME))?;
-    harness.cluster.start_node(leader)?;
+    [leader, keeper].into_iter().try_for_each(|node| harness.cluster.start_node(node))?;
     harness.call(Request::Tables)?;
     harness.call(Request::Drop { table })?;
     let hits = workers.iter().map(|&node| harness.disk(node).take_hits());

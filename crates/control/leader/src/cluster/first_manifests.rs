@@ -66,11 +66,8 @@ impl FirstManifests {
         let able = Vec::from_iter(fleet.live().filter(is_able));
         let have_all_refused =
             !able.is_empty() && able.iter().all(|it| self.refusals.contains_key(it));
-        // An attached table has no data of its own to lose, and can be attached again.
-        self.unkept.retain(|&job| {
-            let Some(version) = catalog.tables().version(job) else { return false };
-            !have_all_refused || version.is_stored() && is_lasting
-        });
+        let must_wait = is_lasting || !have_all_refused;
+        self.unkept.retain(|&job| must_wait && catalog.tables().version(job).is_some());
         let have_all_had_turns = able.iter().all(|it| self.had_turns.contains(it));
         if have_all_had_turns && fleet.now() < self.retry_at {
             return;

@@ -122,6 +122,14 @@ impl Cluster {
         }
     }
 
+    /// As [`Cluster::when_readable`], for an action that shows no table but this version.
+    pub fn when_version_readable(&mut self, version: JobId, action: Action) {
+        match self.log.is_clear_of_waiting_commits(version) {
+            true => self.log.when_logged(action),
+            false => self.when_readable(action),
+        }
+    }
+
     /// What the scheduler may see of a join. It is `None` once the join has ended.
     pub fn view(&self, job: JobId) -> Option<View<'_>> {
         let catalog = self.catalog();

@@ -29,6 +29,7 @@ impl Authorization {
     /// Answers a worker that asks whether it may serve a file or take an upload.
     pub fn answer(&mut self, worker: WorkerId, number: u64, access: Access, cluster: &mut Cluster) {
         let catalog = cluster.catalog();
+        let order = |is_allowed| Action::Order(worker, Order::Authorization { number, is_allowed });
         let is_allowed = match access {
             Access::Read(location, stats) => {
                 // Another worker may have an unrelated file at the same path under its `--input`.
@@ -39,8 +40,11 @@ impl Authorization {
                     named.any(|(_, version)| version.file_at(&location).is_some_and(is_it))
                 } else {
                     let named = catalog.tables().files_at(&location).find(|it| is_it(it.1));
-                    let version = named.map(|(version, _)| version);
-                    version.inspect(|&version| self.allow_reads(version, cluster)).is_some()
+                    if let Some((version, _)) = named {
+                        self.allow_reads(version, cluster);
+                        return cluster.when_version_readable(version, order(true));
+                    }
+                    false
                 }
             }
             Access::Upload(job) => {
@@ -48,10 +52,9 @@ impl Authorization {
                 job.is_some_and(|job| matches!(job.request.work, Work::Load { .. }))
             }
         };
-        let order = Order::Authorization { number, is_allowed };
         match is_allowed {
-            true => cluster.when_readable(Action::Order(worker, order)),
-            false => cluster.outbox.order(worker, order),
+            true => cluster.when_readable(order(true)),
+            false => cluster.outbox.order(worker, Order::Authorization { number, is_allowed }),
         }
     }
 

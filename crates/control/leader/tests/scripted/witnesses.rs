@@ -433,3 +433,40 @@ fn a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that
         assert_eq!(tables(&mut script), [(table.into(), waiting)]);
     }
 }
+
+/// After a restart of the quorum, the leader cannot tell what the waiting commit has replaced.
+#[test]
+fn a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted() {
+    let mut script = with_workers(2);
+    pass(&mut script, 3, 2);
+    let [first, other] = ["t", "u"].map(|name| {
+        let version = upload(&mut script, name, name);
+        commit_and_confirm(&mut script);
+        version
+    });
+    upload(&mut script, "waiting", "t");
+    commit(&mut script);
+    pass_on_full_disks(&mut script, 5);
+    let mut script = script.with_next_leader();
+    script.leader.begin_in_epoch(1);
+    script.answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![first, other]));
+    let look_up = |script: &mut Script, name: &str| match script
+        .reply_without_witnesses(Request::Table(name.into()))
+    {
+        Some(Ok(Response::Table(table, _))) => Some(table.job),
+        Some(Err(Refusal::Unconfirmed(_))) | None => None,
+        other => panic!("{other:?}"),
+    };
+    for _ in 0..5 {
+        script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
+        pass(&mut script, 1, 2);
+    }
+    assert_eq!(look_up(&mut script, "u"), None, "no worker has witnessed this leader's log");
+
+    pass_on_full_disks(&mut script, 2);
+    assert_eq!(["t", "u"].map(|name| look_up(&mut script, name)), [None, Some(other)]);
+    script.feed([ask(drop_of("u", other, 1))]);
+    pass_on_full_disks(&mut script, 2);
+    assert_eq!(script.reply_to(drop_of("u", other, 1)), Ok(Response::Dropped));
+    assert_eq!(script.deleted, [other].into());
+}

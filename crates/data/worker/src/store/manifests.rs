@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,13 +16,14 @@ use lazyjoin_protocol::packed::PackedText;
 use tokio::sync::mpsc;
 
 use super::direct::DirectReader;
-use super::{DeletedJobs, names};
+use super::{DeletedJobs, Store, names};
 use crate::disk::{Disk, is_transient_process_error, unless_absent};
 use crate::node::Notice;
 use crate::pool::lock;
 
 /// As many as the catalog remembers. Each kind of fact has this limit.
 const DROPPED_MAX: usize = 20_000;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Manifests {
     disk: Arc<Disk>,
@@ -124,23 +126,45 @@ pub struct DropRecords {
     disk: Arc<Disk>,
     /// The facts whose records the disk has refused so far.
     unrecorded: Mutex<HashSet<Fact>>,
+    has_folders: AtomicBool,
 }
 
 impl DropRecords {
     pub(super) fn new(disk: Arc<Disk>) -> DropRecords {
-        DropRecords { disk, unrecorded: Mutex::default() }
+        DropRecords { disk, unrecorded: Mutex::default(), has_folders: AtomicBool::new(false) }
     }
 
     /// Dropping a table is how a full disk is freed, so a failure here must not prevent the drop
-    /// from being witnessed. Failed records are tried again at the next call.
+    /// from being witnessed. Failed records are tried again at the next call, which may bring no new one.
     pub fn record(&self, mut facts: Vec<Fact>) {
-        facts.extend(lock(&self.unrecorded).drain());
-        if !facts.is_empty()
-            && let Err(error) = names::FACT_FOLDERS.iter().try_for_each(|it| self.write(it, &facts))
-        {
-            tracing::warn!(%error, "cannot record that a table was dropped, or a key revoked");
-            lock(&self.unrecorded)
-                .extend(facts.into_iter().take(names::FACT_FOLDERS.len() * DROPPED_MAX));
+        self.make_folders();
+        let is_new = !facts.is_empty();
+        // They stay listed while they are being written.
+        facts.extend(&*lock(&self.unrecorded));
+        if facts.is_empty() {
+            return;
+        }
+        let written = names::FACT_FOLDERS.iter().try_for_each(|it| self.write(it, &facts));
+        let mut unrecorded = lock(&self.unrecorded);
+        match written {
+            Ok(()) => facts.iter().for_each(|fact| _ = unrecorded.remove(fact)),
+            Err(error) if is_new => {
+                tracing::warn!(%error, "cannot record that a table was dropped, or a key revoked");
+                let room =
+                    (names::FACT_FOLDERS.len() * DROPPED_MAX).saturating_sub(unrecorded.len());
+                unrecorded.extend(facts.into_iter().take(room));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// A full disk usually still takes an empty file, but no new folder.
+    fn make_folders(&self) {
+        if !self.has_folders.load(Ordering::Relaxed) {
+            let paths = names::FACT_FOLDERS.map(|kind| self.disk.data.join(kind));
+            let is_made = |path: &PathBuf| fs::create_dir(path).is_ok() || path.is_dir();
+            self.has_folders
+                .store(self.disk.watch(|| paths.iter().all(is_made)), Ordering::Relaxed);
         }
     }
 
@@ -189,11 +213,38 @@ impl DropRecords {
     }
 }
 
+/// Writes the records that the disk has refused, as soon as it has room. A restart would lose them.
+pub async fn retry_records(store: &Arc<Store>) -> ! {
+    loop {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        if !lock(&store.drop_records.unrecorded).is_empty() {
+            let again = store.clone();
+            store.disk.file_ops.run(move || again.drop_records.record(Vec::new())).await;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn a_record_that_the_disk_has_refused_outlasts_a_restart() {
+        let data = tempfile::tempdir().unwrap();
+        let start = || DropRecords::new(Arc::new(Disk::new(data.path().into())));
+        let (obstacle, facts) = (data.path().join("dropped"), vec![Fact::Dropped(JobId(1))]);
+        fs::write(&obstacle, "").unwrap();
+        let records = start();
+        records.record(facts.clone());
+        fs::remove_file(obstacle).unwrap();
+        lazyjoin_testbed::known_issue("Full disks", "the drop is forgotten", || {
+            assert_eq!(start().list().unwrap(), facts, "the drop is forgotten");
+        });
+        records.record(Vec::new());
+        assert_eq!(start().list().unwrap(), facts);
+    }
 
     #[test]
     fn a_new_record_outlasts_those_from_before_the_clock_went_back() {

@@ -33,6 +33,7 @@ use tokio::sync::{Notify, mpsc};
 pub use confirmation::{confirm, has, verify};
 pub use draft::Draft;
 pub use lazyjoin_protocol::session::StoredCopy;
+pub use manifests::retry_records;
 pub use names::{make_private, segment_path};
 pub use scrub::{ScrubConfig, scrub};
 
@@ -173,7 +174,11 @@ impl Store {
             deleted_jobs.truncate(DELETED_JOBS_MAX);
         }
         let store = self.clone();
-        self.disk.file_ops.detach(move || drop(store.sweep_if_deleted(job)));
+        self.disk.file_ops.detach(move || {
+            store.sweep_if_deleted(job).ok();
+            // The record of this very drop may have been waiting for the room.
+            store.drop_records.record(Vec::new());
+        });
     }
 
     /// Does not block, but takes effect before anything that is asked of the store later.

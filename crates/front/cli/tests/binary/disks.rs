@@ -41,19 +41,25 @@ fn a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks() {
         wait_until(|| !shell.json("status")["coordinators"].to_string().contains("false"));
     }
     set_health(&cluster, cluster.workers(), Health::Full);
-    shell.ok("attach scans scans");
+    let attaching = shell.spawn("attach scans scans --stall-timeout 10m");
+    // That is said only once the full disks have witnessed the commit.
+    wait_until(|| crate::recovering::waits_for_manifest(&shell, "scans"));
+    let keeper = Node::Worker(2);
+    set_health(&cluster, [keeper], Health::Sound);
+    attaching.exits(0);
 
     cluster.nodes().for_each(|node| cluster.kill(node));
     for &node in &followers {
         cluster.wipe(node).unwrap();
         disk(&cluster, node).restore().unwrap();
     }
-    cluster.workers().chain(followers.clone()).for_each(|node| cluster.start_node(node).unwrap());
+    let full = cluster.workers().filter(|&node| node != keeper);
+    full.chain(followers.clone()).for_each(|node| cluster.start_node(node).unwrap());
     wait_until(|| {
         assert_eq!(cluster.status().unwrap(), None, "the old disks have formed a quorum");
         cluster.log(followers[0]).contains("has seen a newer state")
     });
-    cluster.start_node(leader).unwrap();
+    [leader, keeper].into_iter().for_each(|node| cluster.start_node(node).unwrap());
     wait_until(|| cluster.status().unwrap().is_some());
     assert_eq!(shell.tables(), ["scans"]);
 }

@@ -309,6 +309,11 @@ fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_h
     }
 }
 
+pub fn waits_for_manifest(shell: &Shell, name: &str) -> bool {
+    let warnings = shell.json("status")["warnings"].to_string();
+    warnings.contains(&format!("the manifest of table `{name}`"))
+}
+
 /// It has the table `t`, and its workers can store no further manifest.
 #[cfg(target_os = "linux")]
 fn refusing_manifests(coordinators: usize) -> (Cluster, Shell) {
@@ -332,7 +337,7 @@ fn a_replacement_waits_until_some_worker_can_store_its_manifest() {
         let replacing = shell.spawn("load t scans --replace --stall-timeout 10m");
         wait_until(|| {
             assert_eq!(version(&shell, "t"), old, "it was confirmed with no manifest");
-            shell.json("status")["warnings"].to_string().contains("the manifest of table `t`")
+            waits_for_manifest(&shell, "t")
         });
         shell.ok("jobs");
         if loses_coordinators {
@@ -358,7 +363,7 @@ fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
     let loading = shell.spawn("load new scans --stall-timeout 10m");
     wait_until(|| {
         assert_eq!(shell.tables(), ["t"], "it was confirmed with no manifest");
-        shell.json("status")["warnings"].to_string().contains("the manifest of table `new`")
+        waits_for_manifest(&shell, "new")
     });
     // The drop that would make room is not held up.
     shell.ok("drop t");
@@ -376,15 +381,72 @@ fn a_new_table_that_commits_while_every_disk_is_full_is_recovered() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
-    let (cluster, shell) = refusing_manifests(3);
-    samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach new scans");
-    lose_coordinators(&cluster);
-    shell.ok("recover");
-    let tables = shell.tables();
-    lazyjoin_testbed::known_issue("Full disks", "it has no manifest", || {
-        assert_eq!(tables, ["new", "t"], "it has no manifest");
-    });
+    for name in ["new", "t"] {
+        let (cluster, shell) = refusing_manifests(1);
+        let old = version(&shell, "t");
+        samples::write_tables(&cluster.input_dir(0));
+        let attaching = shell.spawn(&format!("attach {name} scans --replace --stall-timeout 10m"));
+        wait_until(|| {
+            let shown = (shell.tables(), version(&shell, "t"));
+            assert!(shown.0 == ["t"] && shown.1 == old, "it was confirmed with no manifest");
+            waits_for_manifest(&shell, name)
+        });
+        fs::remove_file(shell.path("refuse")).unwrap();
+        attaching.exits(0);
+        let confirmed = version(&shell, name);
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+        assert_eq!(version(&shell, name), confirmed);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn other_tables_are_read_and_dropped_when_the_coordinators_restart_while_every_disk_is_full() {
+    let (cluster, shell) = refusing_manifests(1);
+    let old = version(&shell, "t");
+    let loading = shell.spawn("load new scans --stall-timeout 10m");
+    wait_until(|| waits_for_manifest(&shell, "new"));
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    start(&cluster, cluster.coordinators());
+
+    shell.ok("export t out --stall-timeout 10m");
+    assert!(contents(&shell.path("out")) == contents(&shell.path("parcels")));
+    shell.ok("drop t");
+    wait_until(|| !cluster.workers().any(|it| job_folder(&cluster, it, &old).exists()));
+    fs::remove_file(shell.path("refuse")).unwrap();
+    loading.exits(0);
+    assert_eq!(shell.tables(), ["new"]);
+}
+
+/// One keeper is away, and so keeps its manifest.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_table_that_was_dropped_on_full_disks_is_not_recovered() {
+    for lack in ["no-folders", "no-records"] {
+        let shell = Shell::new();
+        let env = shell.preload(include_str!("no_manifests.c"), "NO_MANIFESTS");
+        let cluster = Cluster::start(lazyjoin_testbed::ClusterSpec { env, ..spec(3) }).unwrap();
+        let shell = shell.on(&cluster);
+        shell.ok("load t parcels");
+        let dropped = version(&shell, "t");
+        wait_until(|| manifest_holders(&cluster, &dropped).len() == 3);
+        cluster.wait_until_up().unwrap();
+        cluster.kill(Node::Worker(2));
+        fs::write(shell.path(lack), "").unwrap();
+        shell.ok("drop t");
+        if lack == "no-records" {
+            fs::remove_file(shell.path(lack)).unwrap();
+            let record = |it| cluster.data_dir(it).join("dropped").join(&dropped);
+            wait_until(|| cluster.workers().any(|it| record(it).exists()));
+        }
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        fs::remove_file(shell.path(lack)).ok();
+        lose_coordinators(&cluster);
+        start(&cluster, cluster.workers());
+        shell.ok("recover");
+        assert_eq!(shell.tables(), [""; 0]);
+    }
 }
 
 #[test]

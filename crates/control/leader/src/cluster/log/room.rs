@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, Command, is_recoverable};
 use lazyjoin_model::{JobId, Outcome, WorkerId};
 use lazyjoin_protocol::session::{Answer, Order};
 use lazyjoin_scheduler::Fleet;
@@ -35,6 +35,15 @@ impl Log {
         if let Some(round) = self.room.round.as_mut().filter(|it| it.sequence <= sequence) {
             round.hear(worker, answer);
         }
+    }
+
+    /// Whether this version is confirmed and still has its name, whatever becomes of the commits that wait
+    /// for room. A leader that does not know what those replaced can still show it, and so let it be dropped.
+    pub fn is_clear_of_waiting_commits(&self, version: JobId) -> bool {
+        let tables = self.catalog.tables();
+        self.room.witnessed >= self.to_witness
+            && tables.name_of(version).is_some_and(is_recoverable)
+            && !tables.without_manifest().contains(&version)
     }
 
     pub(super) fn make_room(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
