@@ -20,7 +20,9 @@ Pruning allows for the rounding of a double, and `--replace-partitions` finds a 
 
 A filter missed the same rows: `depot IS NULL` left out a file that `add_files` had put in the partition `OSL`, as it does in pyiceberg. So a partition no longer proves that a stored column has no null or NaN,
 and the null partition proves nothing of it (`storage/iceberg/ranges.rs`). The file's own statistics decide. A bucket is still trusted, since `add_files` refuses to find one from statistics.
-By reading, it gives a file that has none the null bucket, which its manifest entry cannot tell from a true one, so a filter on that column leaves it out, as in pyiceberg. `--replace-partitions` still replaces such a file whole, with the partition that it is listed in.
+It gives a file that has none the null bucket, so a filter on that column leaves the file out. That is a known issue, and `a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_wrong_bucket` is expected to fail.
+The entry looks like that of a true null bucket in a table that keeps no metrics. A first fix distrusted both, and so opened files that the Iceberg trial demands to be pruned.
+`--replace-partitions` still replaces such a file whole, with the partition that it is listed in.
 
 ## The test
 

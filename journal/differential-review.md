@@ -45,3 +45,26 @@ The first four rows were then run again, as 459 comparisons with new random hist
 - Iceberg's pruning loses rows with NaN or a zero of the other sign in files that Spark wrote, and did not in lazyjoin's.
 - An Iceberg table that has one data file twice is refused. Spark reads it twice, and the plugin gives such a join back.
 - The plugin's plain Parquet files lack the metadata of columns, such as comments.
+
+## A third review, of histories, shapes and imports
+
+It read the readers and writers of both formats and the mapping of columns, and wrote new generators. It ran Spark only through the existing Iceberg trial, and injected no faults.
+It found [two members of one name](bug-new-members-of-one-name.md), [a column that filled two](bug-new-one-column-fills-two.md) and [a partition that overrode its file](bug-new-a-partition-overrides-its-file.md).
+After those fixes it made this pass, with no cluster and on four workers of 16 MiB:
+
+| What | Against | Comparisons |
+|---|---|--:|
+| Histories in which lazyjoin and `deltalake` or pyiceberg write a table in turn, with filters, versions, and changes of columns and partitions | a model, through both programs | 1,928 |
+| Files of three writers, imported into Delta or Iceberg and then filtered | DuckDB | 721 |
+| Selections, suffixes, computed keys, self joins, and filters on keys and partitions | DuckDB | 670 |
+| Deep columns with required parts, odd names and every encoding, also appended to wider tables | a model | 706 |
+| Keys and values of mixed types and writers | a model, through three readers | 1,991 |
+| Large tables with hot keys | DuckDB | 133 |
+| Python's `load`, `join` and `read` | a model | 294 |
+
+None of lazyjoin's values was wrong. One comparison differed, because DuckDB reads a key of 55 digits as a double. Eight cases stopped early, since pyarrow could not read a file of its own that `export` had copied unchanged.
+The pass had no import into a bucketed table, which is a known issue. These differences were left:
+
+- pyiceberg reads some null lists as empty ones, where its data files have nulls.
+- A Delta table that was converted from files with `uint8` columns is refused.
+- The types of hive-style folders are inferred, so a result that is partitioned by text such as `1`, `2` and `NULL` reads back as numbers and a null, as it does in DuckDB.

@@ -388,6 +388,28 @@ publish(table, "t")
 }
 
 #[test]
+fn a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_wrong_bucket() {
+    let lake = Lake::alone();
+    let code = r#"
+from pyiceberg.transforms import BucketTransform
+rows = pa.table({"id": [1, 2], "depot": ["OSL", "BGO"]})
+pq.write_table(rows, "t.parquet", write_statistics=["id"])
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_field("depot", BucketTransform(8)).commit()
+table.add_files([f"{here}/t.parquet"])
+publish(table, "t")
+"#;
+    write_iceberg(&lake, code);
+    let join = "join t.metadata.json ids.parquet --on id --into out --replace";
+    lake.shell.ok(join);
+    lake.shell.check_sql("out", "FROM 't.parquet'");
+    let rows = lake.shell.json(&format!("{join} --left-where depot='OSL'"))["rows"].clone();
+    lazyjoin_testbed::known_issue("Imported buckets", "the filter kept 0", || {
+        assert!(rows == 1, "the filter kept {rows}");
+    });
+}
+
+#[test]
 fn a_column_fills_only_one_of_two_whose_names_differ_in_case() {
     let lake = Lake::alone();
     let code = r#"
