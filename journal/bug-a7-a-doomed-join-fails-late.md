@@ -56,12 +56,21 @@ Each part of a long answer is a step too, as is the trial of a suspect file. The
 and a failure for one that does not. `an_attach_waits_for_a_thread_behind_a_scan_that_advances` guards the wait on real workers.
 The cost is that work which shows no steps, such as a library's decoding of one large file of a table's log, must end within one stall timeout.
 
+## A holder that no peer can reach
+
+When no peer could connect to the only holder of a file, that worker still scanned and joined its own rows, which could never leave it. With a stall timeout of 20 s, the join failed 182 s after the cut.
+
+The probes now cover this. The only holder of a file is dialled by one peer, and by all once that has failed. The second timer runs while every peer fails, no peer has had a byte from it for 4 s,
+and the join is sure to need one of its splits. That join now fails 28 s after the cut, and the error names the holder. The test is `a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout`,
+and `a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer` guards the other side. Both are in the simulator, and this was not run on real processes or reviewed.
+
+It costs one connection to each such holder in each round of probes, and about 16 a second once one has failed. The holder must be back within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
+
 ## What is still open
 
 A join still does what it can first, with each piece of that work counted at most four times, in these cases:
 
-- No peer can reach the only holder of a file, while two other workers can reach each other. `a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout` is expected to fail: that join fails after 188 s.
-- The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784).
+- The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784). `a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout` is expected to fail: that join fails after 315 s.
 - A disk takes 4 KiB, but no segment.
 - The result goes to object storage, where a disk may be full only until an upload has ended.
 - Every cell of a lost split is with a task that has yet to fetch it.

@@ -143,7 +143,7 @@ Those, seed 511001339 and three from later runs were then read. The oracle was n
 The cost is that a segment may be joined again, a split scanned again or a merge done twice, for a worker that would have recovered. No format or message changes.
 An independent review [tried to break these fixes](#the-attempt-to-break-the-last-fixes).
 
-These stay open. No fix was tried for them, except for the error of the last. The first seed of each row, except that of 511001339, is a test that is expected to fail.
+These stay open. No fix was tried for them, except for the error of the last. [Some were fixed later](#retirements). Seeds 812009913, 812013517 and 614000571 are tests that are expected to fail.
 
 | Seeds | What happens | Known issue |
 |---|---|---|
@@ -166,16 +166,66 @@ All ten also fail without these fixes. Two are in the table above, two more were
 
 ## Disks on which each look takes a second
 
-An earlier join did not finish in 240 s when every `stat` of a stored file took about 1 s. That still happens after the last fixes. Two workers of one thread each ran these semi joins, once each, with a preloaded library that delays those calls.
+Where every `stat` under a worker's store took a second, joins went in circles, and neither committed nor failed. These semi joins ran once each, on workers of one thread, with a preloaded library that delays those calls.
 
-| Input and `--memory` | With no delay | With 1 s, and a stall timeout of 10 min | With 1 s, and one of 10 s |
+| Workers, input and `--memory` | Stall timeout | Before | After |
 |---|---|---|---|
-| 4 files of 6.4 MB in all, 128 MiB | 0.4 s, and 418 calls | At 80% after 100 s and still after 250 s, with 702 calls | Failed as stuck after 15 s |
-| 40 files of 64 MB in all, 16 MiB | 2.1 s, and 1,202 calls | At 44% after 100 s, and at 14% after 250 s, with 1,159 calls | Failed as stuck after 67 s |
+| 2, 6.4 MB, 128 MiB | 10 min | Committed after 361 s, with 21 moves | 89 s, with none |
+| The same | 10 s | Failed as stuck after 10 s | Committed after 93 s |
+| 4, 13 MB, 128 MiB | 10 min | Between 63% and 93% when it was stopped after 600 s | 234 s |
+| 2, 64 MB, 16 MiB | 10 min | At 5% when it was stopped after 600 s | 775 s, with no moves |
 
-Much of the time is the work itself. Each worker made about one such call a second in the smaller join, so even its 418 calls would take over 200 s.
-But that is not all. The smaller join wrote no more segments than with no delay, yet looked at them more often. In the larger, one worker was twice set aside because its tasks did not advance, and the join's progress fell.
-Neither was run to its end, so **it is not known whether they finish**, and what repeats the looks was not traced. The crawl is listed under known issue A8, and the failures under F1. These runs have no test of their own, since each takes minutes.
+In the second and fourth rows, the run from before delayed only the calls inside a job's folder. Of the 775 s, all but 114 go to the commit, which looks at each of 130 copies several times on each worker.
+There were five causes. The last was found by reading the code, and shown in the simulator.
+
+| The cause | The fix | The test |
+|---|---|---|
+| One lock covered every stored file, and was held during each look. A thread that checked all files took it again before any other woke, so nothing was stored meanwhile. The check of the store's owner had such a lock too. | The first is now one lock for each of 256 classes of segment, and the second is not held during those looks. | `a_slow_call_on_one_file_holds_up_no_other_file` |
+| A task that waited for its turn to be synced took no steps. After 15 s it counted as hung, and was done again, which made the queue longer. | Work takes a step whenever its queue at the disk moves. | `queued_work_takes_a_step_when_its_queue_moves_and_none_while_it_hangs` |
+| So did a copy, before its first byte and after its last. It was given up, and begun again. | Its steps are added to its count. | `a_copy_that_has_arrived_is_left_alone_while_it_moves_up_in_the_queue_of_its_disk` |
+| A disk's speed is measured against the other disks. Each seemed slow in its turn, and lost its tasks, written ones included, to the other. | A join throws away no more than its own size for slowness. After that, work is only raced. | `work_is_not_passed_round_for_ever_by_disks_that_seem_slow_in_turn` |
+| When the disks of both holders had stalled for 5 s, their accepted segments were given up, although no disk was left to store them again. | They are kept while too few disks answer. | `accepted_segments_are_kept_while_every_disk_stalls` |
+
+The case `a_join_ends_where_each_look_at_a_stored_file_takes_a_second` was broken, and now holds. It takes minutes, so `./test` does not run it.
+The cost is that a join which has spent that allowance waits for a link that turns slow later. No format changes, and no message but for the meaning of a copy's count.
+
+## Workers that were shunned for another's cut
+
+The oracle excuses a failure if a cut never heals. So random scripts with lasting cuts were held to a rule of their own: a join must commit if one worker can reach all of its input, and another can reach that one.
+They found a fault that does not depend on the stall timeout. One worker that was cut from its peers kept asking them for rows. If they had nothing else to send just then, each seemed to serve nobody.
+Such a worker gets no work and is asked for no copy, so nothing cleared it, and the asking kept the verdict from lapsing. One cut among three workers was enough.
+
+A verdict now records who has waited. If some live peer is not among those, the verdict lapses after 15 s, provided that the join has too few other workers or has spent half of its stall timeout.
+A worker that serves nobody is also given a copy, once every other has been tried. `a_worker_is_not_shunned_for_good_because_one_that_is_cut_from_it_keeps_asking` plays three scripts, each of which failed before.
+The cost is that a worker which really serves nobody is tried again, and may hold a second copy that no peer can fetch until it is mended.
+
+Two earlier versions also stopped counting the waits of a peer that seemed to be the one cut off. Both failed joins that used to commit, since that verdict is also what frees a segment whose only target cannot fetch it.
+`a_join_finds_the_one_worker_of_three_from_which_a_segment_can_be_fetched` guards against the first.
+
+On the last code, 3,000 fresh scripts had up to seven lasting faults among three to eight workers. Two joins that could have finished failed, as they did before. Each had a stall timeout of 30 s, several cuts and a full disk, and commits with 120 s.
+One that could not finish failed after nearly four stall timeouts. In three, with most workers lost and one that heard nothing, the join failed in time but its client was not told so within a minute. That is not new, and was not traced.
+`a_failure_is_told_though_one_of_the_last_witnesses_hears_nothing` is expected to fail.
+
+In one script the join committed, and its client was never told. A worker that was to keep the result's manifest sent heartbeats but heard nothing, and the commit waited for it although two others had stored the manifest.
+It now waits for 5 s. The test is `a_commit_is_confirmed_though_one_keeper_of_its_manifest_hears_nothing`, and seed 722004227 passes too. In seed 622003743, two such commits in a row still outlast a load's stall timeout of 10 s.
+The cost is that a commit can be confirmed while a slow keeper has yet to store its copy of the manifest.
+
+## Retirements
+
+| How it showed | The cause | The fix | The test |
+|---|---|---|---|
+| Seed 812008696: a retirement waited for a join almost to its end. | Whenever a worker had sent a segment, its next new one took that turn at once. Accepted segments that needed another copy were placed only at a review, when no turn was free. | They go first. | `the_segments_of_a_retiring_worker_are_copied_before_new_ones` |
+| By reading: `retire` gave up after its stall timeout while one large file was still being copied. | Only reading for the last check counted as a step. | So does a repair that advances, up to four times over. | `a_retirement_shows_its_client_that_a_copy_advances_unless_that_keeps_breaking` |
+| Seed 511001339: the log grew by an entry every 5 s. | A request to retire was logged again each time that it was sent. | It is logged once. The commit in that seed still waits for a second witness, which is N4, and the client is told so. | `a_request_to_retire_that_is_sent_again_is_logged_once` |
+
+The oracle had excused the wait in seed 812008696 for as long as the leader named the join as an obstacle. That ended 0.1 s before the limit, so any small shift in timing decided the seed. The change that shifted it was not identified.
+The first fix delays a join's new segments by the copies of its old ones.
+
+**One correction of the oracle.** The table above is wrong about seed 812004982, whose request was answered at once, with the witnesses as its obstacle. Seeds 709000981 and 710004688 are the same.
+No job was ever logged in them, so the limit on the whole run was 30 s, while the modelled operator waits for 50 s before calling a retirement off. A run with no job and a retirement now has those 50 s too. No other run's limit changes.
+
+Retirements that share a scarce uplink or one slow target with a join are still late, such as that of seed 816002814, which is now the expected failure. To put their copies first would stop a nightly join for as long as they take, and was not tried.
+None of the fixes in these three sections has had an independent review.
 
 ## The attempt to break the last fixes
 

@@ -122,11 +122,67 @@ fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_a_worker_that_serves_
 
 #[test]
 fn a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout() {
+    // The cut comes during the scan of its file, or just after it, when tasks are waiting for its rows.
+    for at in ["+5s", "+100s"] {
+        let script = timed("only-holder-is-unreachable").replace("+5s", at);
+        let [(cut_at, _), (failed_at, failure)] = lines_with(&script, ["FAULT", "LOG Fail"]);
+        assert!((20.0..40.0).contains(&(failed_at - cut_at)), "cut at {cut_at} s: {failure}");
+        assert!(failure.contains("(to h0:7000)"), "{failure}");
+    }
+}
+
+#[test]
+fn a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer() {
+    // Workers 0 and 1 each have the only copy of a table, so with those two cut, each seems to serve nobody.
+    for fault in ["lasts=18s kind=DataPortCut", "kind=PairCut other=1", "kind=PairCut other=2"] {
+        let script = timed("only-holder-is-unreachable").replace("kind=DataPortCut", fault);
+        lines_with(&script, ["LOG Commit"]);
+    }
+}
+
+#[test]
+fn a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout() {
     known_issue("A7", "fails late", || {
-        let [(cut_at, _), (failed_at, _)] =
-            lines_with(&timed("only-holder-is-unreachable"), ["FAULT", "LOG Fail"]);
-        assert!(failed_at - cut_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
+        let [(full_at, _), (failed_at, _)] =
+            lines_with(&timed("only-holder-has-a-full-disk"), ["FAULT", "LOG Fail"]);
+        assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
     });
+}
+
+#[test]
+fn a_worker_is_not_shunned_for_good_because_one_that_is_cut_from_it_keeps_asking() {
+    let names = [
+        "one-worker-asks-in-vain",
+        "only-one-worker-reaches-all-input",
+        "only-partner-serves-nobody",
+    ];
+    for name in names {
+        lines_with(&timed(name), ["LOG Commit"]);
+    }
+}
+
+#[test]
+fn a_join_finds_the_one_worker_of_three_from_which_a_segment_can_be_fetched() {
+    lines_with(&timed("only-one-worker-can-send"), ["LOG Commit"]);
+}
+
+#[test]
+fn a_commit_is_confirmed_though_one_keeper_of_its_manifest_hears_nothing() {
+    lines_with(&timed("keeper-hears-nothing"), ["LOG Commit", "is told that `first` has ended"]);
+}
+
+#[test]
+fn accepted_segments_are_kept_while_every_disk_stalls() {
+    let report = run_script(&timed("both-disks-stall"), true).unwrap();
+    assert_eq!(report.violation, None);
+    assert_eq!(report.trace.iter().find(|line| line.contains("Retire(Segment")), None);
+}
+
+#[test]
+fn the_segments_of_a_retiring_worker_are_copied_before_new_ones() {
+    let script = timed("retirement-early-in-a-long-join");
+    let [(retired_at, _), (committed_at, _)] = lines_with(&script, ["LOG Retire(", "LOG Commit"]);
+    assert!(retired_at < committed_at);
 }
 
 #[test]
@@ -137,5 +193,12 @@ fn even_placement_is_not_held_up_by_a_slow_link() {
         let [slow, calm] = ["PairCut", "fault"]
             .map(|word| lines_with(&without(word).join("\n"), ["LOG Commit"])[0].0);
         assert!(slow < 1.5 * calm, "it is held up, for {slow} s in place of {calm} s");
+    });
+}
+
+#[test]
+fn a_failure_is_told_though_one_of_the_last_witnesses_hears_nothing() {
+    known_issue("N4", "hangs", || {
+        lines_with(&timed("last-witness-hears-nothing"), ["is told that `first` has ended"]);
     });
 }

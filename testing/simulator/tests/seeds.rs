@@ -111,7 +111,7 @@ fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
 
 #[test]
 fn a_retirement_is_not_held_up_by_joins_and_repairs_on_slow_disks_or_uplinks() {
-    is_known_to_fail("Late retirements", "never retires", 812_008_696);
+    is_known_to_fail("Late retirements", "never retires", 816_002_814);
 }
 
 #[test]
@@ -124,9 +124,14 @@ fn joins_on_a_slow_disk_end_in_time() {
     is_known_to_fail("A8", "have not ended", 812_009_913);
 }
 
+/// No job ever starts, both witnesses are lost, and the operator is told so until the retirement is called off.
 #[test]
 fn a_request_to_retire_is_answered_though_most_workers_are_lost() {
-    is_known_to_fail("N4", "too slow", 812_004_982);
+    for seed in [709_000_981, 710_004_688, 812_004_982] {
+        let report = run(seed, false);
+        assert_eq!(report.violation, None, "seed {seed}");
+        assert!(report.counts.contains_key("path: a retirement was called off"), "seed {seed}");
+    }
 }
 
 /// The only worker on another machine has a full disk, so the last copy fails every few seconds.

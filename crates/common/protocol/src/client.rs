@@ -243,7 +243,7 @@ pub enum Retirement {
         /// The files that cannot yet do without the worker's copy.
         files: u64,
         bytes: u64,
-        /// It rises while the copies that stay are being read, since one file can take long.
+        /// It rises while the copies that stay are being made or read, since one file can take long.
         steps: u64,
         /// How often the verification of the copies that stay has begun again. `files` rises then.
         restarts: u32,

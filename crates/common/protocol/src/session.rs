@@ -371,7 +371,8 @@ pub struct Arrival {
     pub id: SegmentId,
     /// An estimate, which can fall when more of the input becomes known.
     pub fraction: f32,
-    /// Falls only when a transfer breaks off and its bytes are thrown away.
+    /// Falls only when a transfer breaks off and its bytes are thrown away. A copy adds one for each
+    /// step that it takes at a slow disk.
     pub bytes: u64,
 }
 

@@ -68,7 +68,10 @@ impl AcceptedSegments {
 
         let since = self.could_redo_since.or(Some(now));
         self.could_redo_since = since.filter(|_| join.senders.are_available());
-        let can_redo = self.could_redo_since.is_some_and(|since| now - since > RETIRE_AFTER);
+        // Disks that stall together come back together, and until then nothing could be stored again.
+        let able = fleet.live().filter(|&worker| !fleet.is_disk_stalled(worker));
+        let can_redo = self.could_redo_since.is_some_and(|since| now - since > RETIRE_AFTER)
+            && view.roster.spreads(view.ledger.redundancy(), able);
         let is_any_hopeless = join.copies.wanted().any(|id| join.copies.is_hopeless(id));
         if self.settled_without.as_ref() == Some(&absent) && !is_any_hopeless {
             return;

@@ -54,6 +54,8 @@ pub(crate) struct Attempt {
     pub from: WorkerId,
     pub to: WorkerId,
     pub bytes_left: f64,
+    /// As last reported. It rises also while the copy moves up in the queue of a slow disk.
+    count: u64,
     pub started_at: Duration,
 }
 
@@ -196,19 +198,23 @@ impl Copies {
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {
-        for &Arrival { id, fraction, .. } in &heartbeat.progress {
-            self.progress(worker, id, fraction, now);
+        for &arrival in &heartbeat.progress {
+            self.progress(worker, arrival, now);
         }
     }
 
-    fn progress(&mut self, worker: WorkerId, id: SegmentId, fraction: f32, now: Duration) {
+    fn progress(&mut self, worker: WorkerId, arrival: Arrival, now: Duration) {
+        let Arrival { id, fraction, bytes: count } = arrival;
         if let Some(want) = self.wants.get_mut(&id)
             && let Some(attempt) = want.attempt.as_mut().filter(|attempt| attempt.to == worker)
         {
             let bytes_left = want.stats.bytes as f64 * f64::from(1.0 - fraction.clamp(0.0, 1.0));
             let target = &mut self.targets[worker];
-            target.advanced_at =
-                if bytes_left < attempt.bytes_left { now } else { target.advanced_at };
+            if std::mem::replace(&mut attempt.count, count) < count
+                || bytes_left < attempt.bytes_left
+            {
+                target.advanced_at = now;
+            }
             target.copy_bytes += bytes_left - attempt.bytes_left;
             attempt.bytes_left = bytes_left;
         }
@@ -330,7 +336,7 @@ impl Copies {
         let want = self.wants.get_mut(&id).expect("the copy is wanted");
         let (stats, bytes) = (want.stats, want.stats.bytes as f64);
         out.push(Step::Order(to, Order::Copy { segment: id, stats, from }));
-        want.attempt = Some(Attempt { from, to, bytes_left: bytes, started_at: now });
+        want.attempt = Some(Attempt { from, to, bytes_left: bytes, count: 0, started_at: now });
         self.turn += 1;
         self.sending[from] += 1;
         let target = &mut self.targets[to];
@@ -367,6 +373,10 @@ impl Copies {
     pub(crate) fn fraction_arrived(&self, id: SegmentId) -> f64 {
         let left = |want: &WantedCopy| Some(want.attempt?.bytes_left / want.stats.bytes as f64);
         1.0 - self.wants.get(&id).and_then(left).unwrap_or(1.0)
+    }
+
+    pub(crate) fn arrived_bytes(&self, id: SegmentId) -> f64 {
+        self.wants.get(&id).map_or(0.0, |want| want.stats.bytes as f64 * self.fraction_arrived(id))
     }
 
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = SegmentId> {
@@ -417,11 +427,24 @@ impl WantedCopy {
         WantedCopy { stats, redundancy, holders, avoided, attempt, failed, unable, has_turned }
     }
 
+    /// A worker that seems to serve nobody is taken only when every other has been tried.
+    fn targets(&self, fleet: &Fleet, roster: &Roster) -> Vec<WorkerId> {
+        let targets = self.targets_among(fleet.willing(), roster);
+        match targets.iter().all(|&it| self.has_tried(it)) {
+            true => self.targets_among(fleet.live().filter(|&it| fleet.takes_copies(it)), roster),
+            false => targets,
+        }
+    }
+
     /// The workers with whose copy the rule would be met. If there is none, as when the only holder
     /// names no rack, it takes two more copies, and these are the workers that could have the first.
-    fn targets(&self, fleet: &Fleet, roster: &Roster) -> Vec<WorkerId> {
+    fn targets_among(
+        &self,
+        workers: impl Iterator<Item = WorkerId>,
+        roster: &Roster,
+    ) -> Vec<WorkerId> {
         let is_free = |to: &WorkerId| !self.holders.contains(to) && !self.avoided.contains(to);
-        let free = Vec::from_iter(fleet.willing().filter(is_free));
+        let free = Vec::from_iter(workers.filter(is_free));
         let apart_from_any = |others: &[WorkerId]| {
             let is_apart = |to: WorkerId, other: WorkerId| {
                 to != other && self.redundancy.are_apart(&roster[to].site, &roster[other].site)

@@ -449,6 +449,14 @@ impl Schedule {
         } else {
             join.copies.want(id, written.stats, redundancy, holders);
         }
+        // Accepted segments go first. New ones would take each turn before any review saw it free, and a
+        // worker that is leaving would wait for its segments until the join ended.
+        if join.forecast.repair_bytes[writer] > 0.0 {
+            let is_owed = |&id: &_| view.ledger.segment(id).is_some_and(|it| it.is_held_by(writer));
+            for id in Vec::from_iter(join.copies.wanted().filter(is_owed)) {
+                join.copies.place(id, view.fleet, view.roster, &join.shares, out);
+            }
+        }
         for open in join.tasks.of(writer).filter(|open| open.is_written() && self.is_started) {
             join.copies.place(open.task.id, view.fleet, view.roster, &join.shares, out);
         }
@@ -556,20 +564,43 @@ impl Schedule {
         self.needs_missing_input
     }
 
-    /// An open task may already have the rows of a missing split, so its cells prove nothing unless
-    /// that split was never scanned. What was proved holds until every split has a holder again.
+    /// The workers that have the only copy of some input file that is not lost.
+    pub fn only_holders(&self, view: View) -> BTreeSet<WorkerId> {
+        self.join.senders.only_holders(view).collect()
+    }
+
+    /// A split that the join is sure to need, and that only these workers have, or ones that seem lost.
+    /// The one that was found `before` is still needed, since they have sent nothing meanwhile.
+    pub fn needed_from(
+        &self,
+        workers: &[WorkerId],
+        before: Option<SplitId>,
+        view: View,
+    ) -> Option<SplitId> {
+        let mut theirs = self.join.senders.only_with(workers, view);
+        theirs.find(|&split| Some(split) == before || self.is_needed(split, workers, view))
+    }
+
+    /// What was proved holds until every split has a holder again.
     fn review_missing_input(&mut self, view: View) {
-        let (tasks, whole) = (&self.join.tasks, view.ledger.extent().whole());
-        let live_tasks = || tasks.all().filter(|open| view.fleet.is_live(open.worker));
-        let is_untaken = |free: Cover| !live_tasks().any(|open| open.task.cover.overlaps(free));
-        let is_needed = |split: SplitId| {
-            let mut cells = whole;
-            cells.splits[split.side] = Span::single(split.index);
-            view.ledger.totals(split).is_none() || tasks.unassigned().within(cells).any(is_untaken)
-        };
+        let is_needed = |split| self.needs_missing_input || self.is_needed(split, &[], view);
         // While it gives way, it does not look for holders.
-        self.needs_missing_input = !self.is_giving_way()
-            && self.join.senders.missing(view).any(|it| self.needs_missing_input || is_needed(it));
+        self.needs_missing_input =
+            !self.is_giving_way() && self.join.senders.missing(view).any(is_needed);
+    }
+
+    /// An open task may already have the rows of a split, so its cells prove nothing unless that split
+    /// was never scanned. The tasks of the `useless` workers do not count.
+    fn is_needed(&self, split: SplitId, useless: &[WorkerId], view: View) -> bool {
+        let (tasks, mut cells) = (&self.join.tasks, view.ledger.extent().whole());
+        cells.splits[split.side] = Span::single(split.index);
+        let counts =
+            |it: &&OpenTask| view.fleet.is_live(it.worker) && !useless.contains(&it.worker);
+        let is_untaken = |free| !tasks.all().filter(counts).any(|it| it.task.cover.overlaps(free));
+        let theirs = useless.iter().flat_map(|&worker| tasks.of(worker)).map(|it| it.task.cover);
+        let mut free =
+            tasks.unassigned().within(cells).chain(theirs.filter(|it| it.overlaps(cells)));
+        view.ledger.totals(split).is_none() || free.any(is_untaken)
     }
 
     /// Whether any segment is waiting for a copy.

@@ -13,7 +13,7 @@ use lazyjoin_protocol::session::Computation;
 
 use crate::copies::Attempt;
 use crate::fleet::STUCK_AFTER;
-use crate::forecast::{Backlog, GAIN_MIN_SECONDS};
+use crate::forecast::{Backlog, Forecast, GAIN_MIN_SECONDS};
 use crate::resources::{CRAWLING, Resource, SLOW};
 use crate::state::JoinState;
 use crate::tasks::{OpenTask, Stage};
@@ -36,6 +36,8 @@ pub(crate) struct Stragglers {
     timeouts: i32,
     /// The tasks and copies that were taken from one worker for another.
     pub moves: u64,
+    /// What had been done of those that were taken because their worker seemed slow.
+    wasted_bytes: f64,
 }
 
 impl Stragglers {
@@ -63,6 +65,7 @@ impl Stragglers {
         let is_fast = |join: &JoinState, worker| join.shares.task_speed(view.fleet, worker) >= SLOW;
         // While an input file has no live holder, no task can end anywhere, so no move gains anything.
         let may_move = !join.shares.are_fixed()
+            && self.may_waste(join)
             && join.senders.are_available()
             && view.fleet.willing().any(|it| !join.receivers[it].is_cut_off && is_fast(join, it));
         let is_pass_assigned = join.is_pass_assigned();
@@ -91,6 +94,14 @@ impl Stragglers {
             self.redirect_late_copies(join, view, out);
             self.race_the_last(are_sources_ready, join, view, out);
         }
+    }
+
+    /// A speed is measured against the other workers'. Where all wait for one thing, or all are slow
+    /// in bursts, each seems slow in its turn, and work could be passed round for ever. So a join
+    /// throws away no more than its own size for that reason. Stuck work is still freed and raced.
+    fn may_waste(&self, join: &JoinState) -> bool {
+        let Forecast { input_bytes, assigned_bytes, unassigned_bytes, .. } = join.forecast;
+        self.wasted_bytes <= input_bytes.max(assigned_bytes + unassigned_bytes)
     }
 
     /// A worker that is draining or retiring finishes the tasks that can end soon. But no task can
@@ -213,6 +224,7 @@ impl Stragglers {
         for open in others {
             if join.forecast.is_late(worker, backlog + join.backlog_of(&open), open.cost) {
                 join.revoke(open.task.id, "it would end late", out);
+                self.wasted_bytes += open.cost - open.unfetched_bytes();
                 self.moves += 1;
             } else {
                 backlog = backlog + join.backlog_of(&open);
@@ -233,9 +245,11 @@ impl Stragglers {
                 || speed(to) < CRAWLING
                 || resources.speed_of(to, Resource::Disk) < SLOW;
             if is_late
+                && self.may_waste(join)
                 && fleet.now() > started_at + fleet.round()
                 && join.copies.other_targets(id, fleet, view.roster).any(|it| speed(it) >= SLOW)
             {
+                self.wasted_bytes += join.copies.arrived_bytes(id);
                 join.copies.redirect(id, out);
                 self.moves += 1;
             }

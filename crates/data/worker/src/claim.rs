@@ -35,16 +35,14 @@ impl Claim {
     }
 
     /// Fails if another process has lately claimed the store. A disk error is left for the next call. Blocks.
-    pub fn renew(&mut self) -> Result<(), WorkerError> {
+    pub fn renew(&mut self, is_needed: bool) -> Result<(), WorkerError> {
         let (path, mut found) = (self.store.join(STORE_CLAIM), Token::default());
         let read = File::open(&path).and_then(|mut file| file.read_exact(&mut found));
         let other = (read.is_ok() && found != self.token).then_some(found);
         if std::mem::replace(&mut self.has_looked, true) && other.is_some() && other != self.stuck {
             self.contested_at = Some(Instant::now());
         }
-        if other.is_some()
-            || read.is_err() && (may_hide_locks(&self.store) || is_elsewhere(&self.store))
-        {
+        if other.is_some() || read.is_err() && is_needed {
             // It is overwritten in place, which needs no room.
             let file = File::options().write(true).create(true).truncate(false).open(&path);
             let written = file.and_then(|mut file| file.write_all(&self.token));
@@ -55,6 +53,11 @@ impl Claim {
             false => Ok(()),
         }
     }
+}
+
+/// Whether a store that has no claim should be given one. Blocks.
+pub fn is_needed(store: &Path) -> bool {
+    may_hide_locks(store) || is_elsewhere(store)
 }
 
 /// A store that is a link or a mount may lie in a folder of input, and only its claim tells it apart there.
@@ -91,8 +94,9 @@ mod tests {
         // Nobody has locked it, so its locks seem not to work.
         let store = tempfile::tempdir().unwrap();
         let [mut first, mut second] = [(); 2].map(|()| Claim::new(store.path().into()));
-        assert!(first.renew().is_ok() && first.renew().is_ok());
-        assert!(second.renew().is_ok() && second.renew().is_ok());
-        assert!(first.renew().is_err() && second.renew().is_err());
+        let is_needed = is_needed(store.path());
+        assert!(first.renew(is_needed).is_ok() && first.renew(is_needed).is_ok());
+        assert!(second.renew(is_needed).is_ok() && second.renew(is_needed).is_ok());
+        assert!(first.renew(is_needed).is_err() && second.renew(is_needed).is_err());
     }
 }

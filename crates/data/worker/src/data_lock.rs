@@ -15,7 +15,7 @@ use std::time::Duration;
 use lazyjoin_model::WORKER_STAMP;
 
 use crate::WorkerError;
-use crate::claim::Claim;
+use crate::claim::{self, Claim};
 use crate::disk::{Disk, unless_absent};
 use crate::pool::lock;
 
@@ -47,11 +47,13 @@ impl DataLock {
     /// call. Blocks.
     pub fn hold(&self) -> Result<(), WorkerError> {
         let paths = Vec::from_iter(lock(&self.0).iter().map(|(path, _)| path.clone()));
-        let is_held = !paths.is_empty();
+        let Some(store) = paths.get(1).cloned() else { return Ok(()) };
         // All are looked at even after a conflict, so that no lock of a former folder is kept.
         let outcomes = paths.into_iter().enumerate().map(|(at, path)| self.hold_one(at, path));
         outcomes.fold(Ok(()), Result::and)?;
-        if is_held { lock(&self.1).renew() } else { Ok(()) }
+        // Every segment that is stored comes through here, and must not wait for the looks of the others.
+        let is_needed = claim::is_needed(&store);
+        lock(&self.1).renew(is_needed)
     }
 
     fn hold_one(&self, at: usize, path: PathBuf) -> Result<(), WorkerError> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -17,6 +17,8 @@ use tokio::sync::oneshot;
 use crate::usage::Processors;
 
 const IDLE_MAX: Duration = Duration::from_secs(3);
+/// How often work that waits looks whether its queue has moved.
+const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// A panic ends the worker, so what a poisoned lock guards is only ever dropped.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -178,6 +180,30 @@ impl State {
     }
 }
 
+impl<T> Pending<T> {
+    /// Waits for work that is in order, and takes a step whenever that has come nearer to its turn,
+    /// has begun or has ended. So a long queue at a slow disk is told from a disk that hangs. Work
+    /// that ends quickly takes none.
+    pub async fn stepping(mut self, steps: &AtomicU64) -> T {
+        let (mut first, mut is_slow) = (self.first_in_line(), false);
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(LOOK_GAP, &mut self).await {
+                steps.fetch_add(is_slow.into(), Ordering::Relaxed);
+                return outcome;
+            }
+            let first_before = std::mem::replace(&mut first, self.first_in_line());
+            steps.fetch_add((first != first_before).into(), Ordering::Relaxed);
+            is_slow = true;
+        }
+    }
+
+    /// The work whose turn comes next, for as long as this has yet to begin.
+    fn first_in_line(&self) -> Option<Ticket> {
+        let state = lock(&self.pool.0.state);
+        state.queue.keys().next().copied().filter(|_| state.queue.contains_key(&self.ticket))
+    }
+}
+
 impl<T> Future for Pending<T> {
     type Output = T;
 
@@ -201,6 +227,33 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn queued_work_takes_a_step_when_its_queue_moves_and_none_while_it_hangs() {
+        let (pool, steps) = (Pool::new("test", 1, 0), AtomicU64::new(0));
+        let gated = || {
+            let (open, gate) = mpsc::channel();
+            (open, pool.run(move || gate.recv().unwrap()))
+        };
+        let [(open_first, _first), (open_second, _second), (open_own, own)] =
+            [(); 3].map(|()| gated());
+        while lock(&pool.0.state).queue.len() > 2 {
+            tokio::task::yield_now().await;
+        }
+        let mut own = std::pin::pin!(own.stepping(&steps));
+        for (open, taken) in [open_first, open_second, open_own].into_iter().zip(0..) {
+            // It waits for the step, and then for some more looks, which must add none.
+            let mut looks = 0;
+            while looks < 2 {
+                assert!(tokio::time::timeout(LOOK_GAP, &mut own).await.is_err());
+                looks += u32::from(steps.load(Ordering::Relaxed) >= taken);
+            }
+            assert_eq!(steps.load(Ordering::Relaxed), taken);
+            open.send(()).unwrap();
+        }
+        own.await;
+        assert_eq!(steps.load(Ordering::Relaxed), 3);
+    }
 
     #[tokio::test]
     async fn one_thread_alternates_between_the_lanes_and_skips_withdrawn_work() {

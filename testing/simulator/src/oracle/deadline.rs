@@ -6,7 +6,8 @@ use std::time::Duration;
 use lazyjoin_catalog::Job;
 use lazyjoin_model::{Location, Sides, TableFile};
 
-use super::{Promise, Violation, endings, liveness};
+use super::{Promise, Violation, endings, liveness, retirements};
+use crate::client::Operation;
 use crate::data::{Content, RUN_BYTES_PER_BYTE};
 use crate::host::Hardware;
 use crate::worker::result_bytes;
@@ -71,6 +72,13 @@ pub(super) fn lateness(world: &World) -> Option<Violation> {
     let history = &world.env.history;
     let thread = slowest(world, |it| it.spec.compute_bytes_per_second * it.compute_speed(1));
     let Workload { waiting, moved_bytes, computed_bytes, rescanned_bytes } = history.workload;
+    // With no job at all, the run would be too slow before an operator who is told of an obstacle gave up.
+    let mut operations = world.clients.iter().filter_map(|client| client.operations.front());
+    let waiting =
+        match waiting.is_zero() && operations.any(|it| matches!(it, Operation::Retire(..))) {
+            true => retirements::STALL_TIMEOUT,
+            false => waiting,
+        };
     let once = moved_bytes / slowest_link_bytes_per_second(world) + computed_bytes / thread;
     let seconds = REPEATS_MAX * once + rescanned_bytes / thread;
     let allowed = waiting + OVERHEAD_PER_JOB + Duration::from_secs_f64(seconds);

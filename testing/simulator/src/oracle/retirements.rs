@@ -14,7 +14,7 @@ use crate::host::host_at;
 use crate::world::World;
 
 /// How long the operator waits, after the last disturbance, before cancelling a retirement.
-const STALL_TIMEOUT: Duration = Duration::from_secs(50);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(50);
 
 /// Called just before a worker is taken off the roster. Its files must be safe elsewhere,
 /// unless the operator accepted their loss.

@@ -14,6 +14,10 @@ use super::outbox::{Outbox, Topic};
 use super::witnesses::{RETRY_PAUSE, WITNESS_TIMEOUT};
 use crate::tables::keepers::ask_keepers;
 
+/// How long the other keepers are waited for, if one has the manifest. A worker can send heartbeats
+/// and hear nothing.
+const OTHER_KEEPERS_WAIT_MAX: Duration = Duration::from_secs(5);
+
 pub(super) struct FirstManifests {
     cluster: ClusterId,
     pub tables: Vec<JobId>,
@@ -85,7 +89,8 @@ impl FirstManifests {
     }
 
     pub fn are_stored(&self, fleet: &Fleet, outbox: &Outbox) -> bool {
-        self.unkept.is_empty() && !self.is_storing(fleet, outbox)
+        let has_waited = fleet.now() > self.retry_at + OTHER_KEEPERS_WAIT_MAX;
+        self.unkept.is_empty() && (has_waited || !self.is_storing(fleet, outbox))
     }
 
     /// Whether a manifest has been refused, and has waited for longer than a healthy cluster needs.

@@ -53,6 +53,10 @@ impl StallTimer {
         cluster.fleet.now() - self.advanced_at > self.stall_timeout
     }
 
+    pub fn is_half_spent(&self, cluster: &Cluster) -> bool {
+        cluster.fleet.now() - self.advanced_at > self.stall_timeout / 2
+    }
+
     /// Whether a job that cannot fail has waited so long that it is to end with its outcome unknown.
     pub fn is_hopeless(&self, cluster: &Cluster) -> bool {
         cluster.fleet.now() - self.advanced_at > self.stall_timeout.max(TRYING_MAX)

@@ -14,7 +14,7 @@ mod history;
 mod metrics;
 mod probes;
 mod stall_detector;
-mod watermark;
+pub(crate) mod watermark;
 
 use std::sync::Arc;
 

@@ -1,16 +1,17 @@
-//! Finds out whether the live workers could store a segment and its second copy, while a join has
-//! none accepted.
+//! Finds out whether the live workers could reach a join's input, and store a segment and its second
+//! copy, while the join has none accepted.
 //!
 //! A full disk or a cut between two workers shows only when work fails there, and its end only when
 //! work succeeds. Either can come hours late, so the workers are asked to try both in a small way.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, Redundancy, WorkerId};
+use lazyjoin_model::{JobId, Redundancy, SplitId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question};
-use lazyjoin_scheduler::{View, some_of};
+use lazyjoin_scheduler::{Schedule, View, some_of};
 
 use crate::Cluster;
 use crate::cluster::outbox::Topic;
@@ -25,6 +26,8 @@ pub(crate) struct Probes {
     /// When the join began, or last had a segment accepted or copied.
     gained_at: Duration,
     workers: BTreeMap<WorkerId, Finding>,
+    /// A split that the join needs, and whose holders no peer can connect to.
+    out_of_reach: Option<SplitId>,
 }
 
 #[derive(Default)]
@@ -38,7 +41,7 @@ struct Finding {
 
 impl Probes {
     pub fn new(job: JobId, now: Duration) -> Probes {
-        Probes { job, gained_at: now, workers: BTreeMap::new() }
+        Probes { job, gained_at: now, workers: BTreeMap::new(), out_of_reach: None }
     }
 
     pub fn note_gain(&mut self, now: Duration) {
@@ -52,26 +55,66 @@ impl Probes {
     }
 
     /// Asks each live worker once in every `period` without a gain.
-    pub fn ask(&mut self, period: Duration, cluster: &mut Cluster) {
+    pub fn ask(&mut self, period: Duration, schedule: &Schedule, cluster: &mut Cluster) {
         let (now, topic) = (cluster.fleet.now(), Topic::Probe(self.job));
         let Some(view) = cluster.view(self.job).filter(|&view| is_storing(view)) else { return };
         if now < self.gained_at + period {
             return;
         }
-        let mut due = Vec::new();
-        for worker in view.fleet.live() {
+        let (live, mut due) = (Vec::from_iter(view.fleet.live()), Vec::new());
+        let only_holders = LazyCell::new(|| schedule.only_holders(view));
+        let unreached = self.workers.values().flat_map(|finding| &finding.unreached);
+        let unreached = BTreeSet::from_iter(unreached.copied());
+        // Hundreds of workers must not all dial one whose link is merely full, in every second.
+        let dialling_gap = RETRY_GAP * live.len().div_ceil(PEERS_MAX) as u32;
+        for (&worker, next) in live.iter().zip(live.iter().cycle().skip(1)) {
             let finding = self.workers.entry(worker).or_default();
-            let is_wrong = finding.disk_fault.is_some() || !finding.unreached.is_empty();
-            let gap = if is_wrong { RETRY_GAP.min(period) } else { period };
-            if now >= finding.at + gap && !cluster.outbox.is_asking(worker, |it| *it == topic) {
+            let gap = match finding {
+                Finding { disk_fault: Some(_), .. } => RETRY_GAP,
+                Finding { unreached, .. } if !unreached.is_empty() => dialling_gap,
+                _ => period,
+            };
+            if now >= finding.at + gap.min(period)
+                && !cluster.outbox.is_asking(worker, |it| *it == topic)
+            {
                 (finding.at, finding.is_owed) = (now, true);
-                let peers = suspected_peers(worker, view).into_iter();
-                due.push((worker, peers.map(|it| (it, cluster.address(it))).collect()));
+                // The only holder of a file is dialled by one peer, and by all once that has failed.
+                let holders = [next].into_iter().chain(&unreached).copied().filter(|&it| {
+                    it != worker && !view.fleet.has_sent_lately(it) && only_holders.contains(&it)
+                });
+                let peers = BTreeSet::from_iter(
+                    holders.take(PEERS_MAX).chain(suspected_peers(worker, view)),
+                );
+                due.push((worker, peers.into_iter().map(|it| (it, cluster.address(it))).collect()));
             }
         }
+        drop(only_holders);
         for (worker, peers) in due {
             cluster.outbox.ask(worker, Question::Probe(peers), topic.clone());
         }
+    }
+
+    /// Whether the join needs input from workers that no other can connect to. Neither their rows
+    /// nor their segments can then leave them.
+    pub fn rule_out_input(
+        &mut self,
+        present: &[WorkerId],
+        schedule: &Schedule,
+        view: View,
+    ) -> bool {
+        let is_isolated = |&holder: &WorkerId| {
+            let misses = |it| self.workers.get(it).is_some_and(|it| it.unreached.contains(&holder));
+            present.len() > 1
+                && present.iter().filter(|&&peer| peer != holder).all(misses)
+                && !view.fleet.has_sent_lately(holder)
+                && !view.roster.spreads(view.ledger.redundancy(), [holder])
+        };
+        let isolated = Vec::from_iter(present.iter().copied().filter(is_isolated));
+        self.out_of_reach = match is_storing(view) && !isolated.is_empty() {
+            true => schedule.needed_from(&isolated, self.out_of_reach, view),
+            false => None,
+        };
+        self.out_of_reach.is_some()
     }
 
     pub fn answered(&mut self, worker: WorkerId, answer: Answer, now: Duration) {
@@ -120,6 +163,13 @@ impl Probes {
         let disks = some_of(disks).map(|it| format!("workers that cannot write a file: {it}"));
         let cut =
             some_of(cut).map(|it| format!("workers that cannot connect to their peers: {it}"));
+        let unreached = findings().flat_map(|(_, it)| &it.unreached);
+        let unreached = BTreeSet::from_iter(
+            unreached.filter_map(|&it| view.roster.get(it)).map(|it| it.address.to_string()),
+        );
+        let cut = cut
+            .zip(some_of(unreached.into_iter()))
+            .map(|(cut, peers)| format!("{cut} (to {peers})"));
         disks.into_iter().chain(cut)
     }
 }

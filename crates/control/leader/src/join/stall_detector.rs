@@ -7,7 +7,7 @@
 //!
 //! A join that is known to lack the workers to finish gains nothing from work that they would have to
 //! complete. Only accepted segments and their copies put off its failure. The same holds if its workers
-//! are up, and [`Probes`] show that they could not store a segment twice.
+//! are up, and [`Probes`] show that they could not store a segment twice, or cannot reach its input.
 //!
 //! Each job has its own timer. Another job's progress restarts it only while a worker reports that
 //! this job is queued there, or while this job leaves the scratch space to the other.
@@ -22,16 +22,13 @@ use lazyjoin_protocol::session::{Arrival, Computation, Heartbeat, JobEvent};
 use lazyjoin_scheduler::Schedule;
 
 use super::probes::Probes;
-use super::watermark::{Rise, Stage, Watermarks};
+use super::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
 use crate::Cluster;
 use crate::jobs::stall_timer::StallTimer;
 
 /// How long a timeout is put off after work got further: two heartbeats at the longest interval.
 /// With any longer, failing attempts that each get a little further could put it off for ever.
 const PROMISING_FOR: Duration = Duration::from_secs(2);
-/// How many times over the same work may be done, and still count. It is measured in work, so
-/// attempts that were given up early use little of it.
-const ATTEMPTS_MAX: u64 = 4;
 /// A join that has entered more copies than this for each segment in its ledger is going in
 /// circles.
 const ENTRIES_PER_SEGMENT_MAX: usize = 10;
@@ -169,7 +166,7 @@ impl StallDetector {
         if schedule.is_giving_way() {
             self.timer.advance(cluster);
         }
-        self.probes.ask(period, cluster);
+        self.probes.ask(period, schedule, cluster);
         let Some(view) = cluster.view(self.job) else { return };
         let can_deliver = schedule.has_all_inputs()
             && view.roster.spreads(view.ledger.redundancy(), view.fleet.willing());
@@ -178,9 +175,11 @@ impl StallDetector {
         // A worker may be silent only because its heartbeats wait in the queue of a slow link.
         let workers = view.roster.iter().map(|(worker, _)| worker);
         let present = Vec::from_iter(workers.filter(|&worker| !view.fleet.seems_lost(worker)));
+        let is_input_out_of_reach = self.probes.rule_out_input(&present, schedule, view);
         if view.roster.spreads(view.ledger.redundancy(), present.iter().copied())
             && !schedule.needs_missing_input()
             && !self.probes.rule_out_segments(&present, view)
+            && !is_input_out_of_reach
         {
             self.doomed = None;
         } else if self.doomed.is_none() {
@@ -191,6 +190,10 @@ impl StallDetector {
         if !can_deliver {
             let wait = self.timer.wait_max(None, cluster) / 2;
             cluster.fleet.forget_verdicts_older_than(wait);
+        }
+        // The other workers may be the ones that are cut off, if to go round this one has not helped.
+        if !can_deliver || self.timer.is_half_spent(cluster) {
+            cluster.fleet.doubt_verdicts();
         }
         if std::mem::replace(&mut self.milestones, schedule.milestones()) < self.milestones {
             self.note_gain(cluster);

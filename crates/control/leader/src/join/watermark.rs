@@ -9,6 +9,10 @@ use std::time::Duration;
 
 use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
 
+/// How many times over the same work may be done, and still count. It is measured in work, so
+/// attempts that were given up early use little of it.
+pub(crate) const ATTEMPTS_MAX: u64 = 4;
+
 #[derive(Default)]
 pub(super) struct Watermarks {
     /// Each holder of a split has its own watermark, since steps are comparable only on one worker.
@@ -33,7 +37,7 @@ pub(super) enum Stage {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Watermark {
+pub(crate) struct Watermark {
     count_max: u64,
     /// How much of the work has been done again, over all attempts.
     repeated: u64,
@@ -46,7 +50,7 @@ pub(super) struct Watermark {
 
 /// What is known of a rise in a count.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Rise {
+pub(crate) struct Rise {
     /// The work of all attempts, as a multiple of the furthest one's, and rounded up.
     pub times_done: u64,
     /// For how long the present attempt has been rising.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Command, Version};
 use lazyjoin_model::{
-    Address, DataLoss, Failure, JobId, RecoveryState, TableFile, WorkerId, WorkerState,
+    Address, DataLoss, Failure, JobId, RecoveryState, SegmentId, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::client::{Reply, Response, Retirement};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order};
@@ -21,6 +21,7 @@ use super::remaining_copies::RemainingCopies;
 use crate::Cluster;
 use crate::cluster::outbox::Topic;
 use crate::jobs::{Jobs, Runner};
+use crate::join::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::tables::keepers::{KEEPERS, Keepers};
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
@@ -39,8 +40,10 @@ struct Retiring {
     restarts: u32,
     /// The worker's manifests that too few others have.
     manifests_left: u64,
-    /// How many heartbeats have shown that `copies` are being read.
+    /// How often a heartbeat has shown that `copies` are being read, or that a repair advances.
     steps: u64,
+    /// How far the repair of each stored file has got. Those of its own files may wait behind any other.
+    repairs: BTreeMap<SegmentId, Watermark>,
     /// Why the worker may have something needed that the catalog does not name.
     doubt: Option<String>,
 }
@@ -84,8 +87,10 @@ impl Departures {
             {
                 return Err(Failure::CannotRetire { worker: address.clone(), reason }.into());
             }
-            tracing::info!(%worker, %address, is_retiring = losses.is_some(), "a retirement");
-            cluster.log.must_apply(Command::SetRetiring(worker, losses));
+            if !is_repeated {
+                tracing::info!(%worker, %address, is_retiring = losses.is_some(), "a retirement");
+                cluster.log.must_apply(Command::SetRetiring(worker, losses));
+            }
             cluster.fleet.set_retiring(worker, losses.is_some());
             self.forget_ended(cluster);
         }
@@ -159,6 +164,7 @@ impl Departures {
             restarts: 0,
             manifests_left: 0,
             steps: 0,
+            repairs: BTreeMap::new(),
             doubt: None,
         });
         retiring.doubt = match losses {
@@ -193,6 +199,15 @@ impl Departures {
                 && let Some(retiring) = self.retiring.get_mut(leaver)
             {
                 retiring.steps += u64::from(!retiring.copies.keeps_failing(holder));
+            }
+        }
+        for retiring in self.retiring.values_mut() {
+            let tables = cluster.catalog().tables();
+            for repair in heartbeat.progress.iter().filter(|it| tables.version(it.id.job).is_some())
+            {
+                let watermark = retiring.repairs.entry(repair.id).or_default();
+                let rise = watermark.note(repair.bytes, cluster.fleet.now());
+                retiring.steps += u64::from(rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX));
             }
         }
     }

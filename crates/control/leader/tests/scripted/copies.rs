@@ -5,7 +5,9 @@ use lazyjoin_leader::Input;
 use lazyjoin_model::{Address, DataLoss, FileStats, SegmentId, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Request, Response, Retirement};
-use lazyjoin_protocol::session::{Answer, Event, Question, RetainedWork, StoredCopy};
+use lazyjoin_protocol::session::{
+    Answer, Arrival, Event, Heartbeat, Question, RetainedWork, StoredCopy,
+};
 
 use crate::script::{Script, ask, submit};
 use crate::trimming::{SOUND, verifies, wait};
@@ -214,4 +216,33 @@ fn a_retirement_shows_its_client_that_the_copies_are_being_read() {
         }
     };
     assert!(steps() < steps());
+}
+
+#[test]
+fn a_retirement_shows_its_client_that_a_copy_advances_unless_that_keeps_breaking() {
+    let (mut script, id) = loaded();
+    script.feed([ask(Request::Retire(Address("m0:1".into()), Some(DataLoss::Refused)))]);
+    settle(&mut script);
+    let mut steps_at = |bytes| {
+        let progress = vec![Arrival { id, fraction: 0.5, bytes }];
+        let beat = Heartbeat { progress, ..Heartbeat::default() };
+        script.feed([Input::Event(WorkerId(2), Event::Heartbeat(beat))]);
+        match script.reply_to(Request::Retirement(Address("m0:1".into()))) {
+            Ok(Response::Retirement(Retirement::UnderWay { steps, .. })) => steps,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(steps_at(1) < steps_at(1000));
+    let tries = [(); 6].map(|()| steps_at(1) < steps_at(1000));
+    assert_eq!(tries, [true, true, true, false, false, false]);
+}
+
+#[test]
+fn a_request_to_retire_that_is_sent_again_is_logged_once() {
+    let (mut script, _) = loaded();
+    for _ in 0..3 {
+        let request = Request::Retire(Address("m0:1".into()), Some(DataLoss::Refused));
+        assert!(script.reply_to(request).is_ok());
+    }
+    assert_eq!(script.commands().filter(|it| matches!(it, Command::SetRetiring(..))).count(), 1);
 }

@@ -3,13 +3,13 @@
 //! A transfer over a silent cut takes many seconds to fail, and a copy can nearly always go elsewhere.
 //! So a pair is suspected until bytes pass between them again, which the pulls of any join will show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::session::Flow;
 
-use super::SUSPECTED_AFTER;
+use super::{STUCK_AFTER, SUSPECTED_AFTER};
 use crate::ByWorker;
 
 #[derive(Clone, Debug, Default)]
@@ -20,8 +20,9 @@ pub(crate) struct Cuts {
 }
 
 /// How a worker's peers have waited for it since any of them last got a byte.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct EmptyWait {
+    peers: BTreeSet<WorkerId>,
     first_at: Duration,
     last_at: Duration,
     total: Duration,
@@ -49,14 +50,30 @@ impl Cuts {
         }
     }
 
-    /// `flows` are those that some worker has just reported.
-    pub fn note_senders(&mut self, flows: &[Flow], now: Duration) {
+    /// `flows` are those that `peer` has just reported.
+    pub fn note_senders(&mut self, peer: WorkerId, flows: &[Flow], now: Duration) {
         for &Flow { from, bytes, waited_micros } in flows {
-            let (first_at, total) =
-                self.senders[from].map_or((now, Duration::ZERO), |it| (it.first_at, it.total));
-            let total = total + Duration::from_micros(waited_micros.into());
-            self.senders[from] =
-                (bytes == 0).then_some(EmptyWait { first_at, last_at: now, total });
+            if bytes > 0 {
+                self.senders[from] = None;
+            } else {
+                let (peers, total) = Default::default();
+                let first = EmptyWait { peers, first_at: now, last_at: now, total };
+                let wait = self.senders[from].get_or_insert(first);
+                wait.peers.insert(peer);
+                wait.last_at = now;
+                wait.total += Duration::from_micros(waited_micros.into());
+            }
+        }
+    }
+
+    /// Drops each old verdict that some of the `live` workers have had no part in. It may be only those
+    /// who wait that are cut off, and they would keep it up for ever by asking, while no other did.
+    pub fn doubt_senders(&mut self, live: &[WorkerId], now: Duration) {
+        for &sender in live {
+            let has_tried = |wait: &EmptyWait, peer| peer == sender || wait.peers.contains(&peer);
+            self.senders[sender].take_if(|wait| {
+                now - wait.first_at > STUCK_AFTER && !live.iter().all(|&peer| has_tried(wait, peer))
+            });
         }
     }
 
@@ -74,7 +91,7 @@ impl Cuts {
 
     /// Whether its peers have waited in vain, for as long as makes two of them suspect a cut.
     pub fn serves_nobody(&self, worker: WorkerId) -> bool {
-        self.senders[worker].is_some_and(|wait| {
+        self.senders[worker].as_ref().is_some_and(|wait| {
             wait.total > 2 * SUSPECTED_AFTER && wait.last_at - wait.first_at > SUSPECTED_AFTER
         })
     }

@@ -140,7 +140,7 @@ impl Fleet {
         let (interval, meter) = (self.heartbeat_interval(), &mut self.workers[id].queue_delay);
         let delay = heartbeat.times.map(|times| meter.read(times, interval, self.now));
         self.resources.observe(id, heartbeat, &flows, delay);
-        self.cuts.note_senders(&flows, self.now);
+        self.cuts.note_senders(id, &flows, self.now);
         for flow in flows.iter().filter(|flow| flow.bytes > 0) {
             self.workers[flow.from].sent_at = self.now;
         }
@@ -210,7 +210,16 @@ impl Fleet {
 
     /// Whether it could work. One that is leaving still scans what nobody else can.
     pub(crate) fn is_fit(&self, id: WorkerId) -> bool {
-        self.delivers(id)
+        self.is_sound(id) && !self.serves_nobody(id)
+    }
+
+    /// Whether it could fetch a copy and keep it, which it can do without serving anyone.
+    pub(crate) fn takes_copies(&self, id: WorkerId) -> bool {
+        self.is_sound(id) && !self.is_leaving(id)
+    }
+
+    fn is_sound(&self, id: WorkerId) -> bool {
+        self.is_live(id)
             && !self.is_disk_stalled(id)
             && !self.are_all_threads_hung(id)
             && self.now >= self.workers[id].backed_off_until
@@ -254,9 +263,19 @@ impl Fleet {
         self.cuts.serves_nobody(worker)
     }
 
+    /// Lets a worker that seems to serve nobody be tried again, if some peer has yet to try.
+    pub fn doubt_verdicts(&mut self) {
+        self.cuts.doubt_senders(&Vec::from_iter(self.live()), self.now);
+    }
+
     /// Lets the workers that serve nobody be tried again, once nobody has waited for them for so long.
     pub fn forget_verdicts_older_than(&mut self, age: Duration) {
         self.cuts.forget_senders(self.now, age, |_| false);
+    }
+
+    /// Whether any peer has had a byte from it in the last few seconds.
+    pub fn has_sent_lately(&self, worker: WorkerId) -> bool {
+        self.now - self.workers[worker].sent_at < SUSPECTED_AFTER
     }
 
     /// Whether data can be had from it.

@@ -415,6 +415,27 @@ impl Senders {
         self.splits.iter().filter(is_missing).map(|state| state.id)
     }
 
+    /// For each split that has just one holder that is not lost, that holder.
+    pub fn only_holders(&self, view: View) -> impl Iterator<Item = WorkerId> {
+        self.on_workers(view).filter_map(move |state| {
+            let mut holders = state.holders(view).filter(|&it| !view.fleet.seems_lost(it));
+            holders.next().filter(|_| holders.next().is_none())
+        })
+    }
+
+    /// The splits of which each holder is among `workers`, or seems lost.
+    pub fn only_with(&self, workers: &[WorkerId], view: View) -> impl Iterator<Item = SplitId> {
+        let is_theirs = move |state: &&SplitState| {
+            state.holders(view).all(|it| workers.contains(&it) || view.fleet.seems_lost(it))
+        };
+        self.on_workers(view).filter(is_theirs).map(|state| state.id)
+    }
+
+    /// Leaves out the splits in object storage, which any worker can read.
+    fn on_workers(&self, view: View) -> impl Iterator<Item = &SplitState> {
+        self.splits.iter().filter(move |it| !matches!(it.file(view).location, Location::Object(_)))
+    }
+
     pub fn is_served(&self, split: SplitId, view: View) -> bool {
         self.splits[self.position(split)].scanned_by.iter().any(|&it| view.fleet.is_live(it))
     }

@@ -5,7 +5,7 @@ mod script;
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{JobEvent, RetainedJob, Task};
+use lazyjoin_protocol::session::{Arrival, Heartbeat, JobEvent, RetainedJob, Task};
 
 use crate::script::{JOB, Script, WORKERS, written};
 
@@ -170,4 +170,40 @@ fn scratch_that_fills_on_two_workers_at_once_narrows_the_pass_once() {
     });
     assert!(passes[0].len() < whole.len());
     assert_eq!(passes[1], passes[0]);
+}
+
+#[test]
+fn work_is_not_passed_round_for_ever_by_disks_that_seem_slow_in_turn() {
+    let mut script = scanned(8, 0);
+    let is_taken_back = |round: usize| {
+        let worker = WORKERS[round % 2];
+        script.slow_disk = Some(WORKERS[1 - round % 2]);
+        (0..20).for_each(|_| script.tick());
+        let task = script.fetch(worker);
+        script.slow_disk = Some(worker);
+        (0..100).for_each(|_| script.tick());
+        let mut is_open = false;
+        script.drive(|schedule, _, _| is_open = schedule.is_with(worker, task.id));
+        !is_open
+    };
+    let rounds = (0..100).map(is_taken_back).take_while(|&it| it).count();
+    assert!((4..40).contains(&rounds), "it was taken back {rounds} times");
+}
+
+#[test]
+fn a_copy_that_has_arrived_is_left_alone_while_it_moves_up_in_the_queue_of_its_disk() {
+    for step in [1, 0] {
+        let mut script = Script::new(Partitioning::plain(0, 8));
+        script.ledger = Ledger::new(script.ledger.extent(), Redundancy::TwoMachines);
+        script.scan_all();
+        let task = script.fetch(QUICK);
+        script.write(QUICK, task);
+        for tick in 0..300 {
+            let progress = vec![Arrival { id: task.id, fraction: 1.0, bytes: KIB + tick * step }];
+            let heartbeat = Heartbeat { progress, ..Heartbeat::default() };
+            script.drive(|schedule, view, _| schedule.hear(SLOW, &heartbeat, view));
+            script.tick();
+        }
+        assert_eq!(script.backed_off.contains(&SLOW), step == 0);
+    }
 }

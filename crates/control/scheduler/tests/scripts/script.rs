@@ -6,7 +6,8 @@ use std::time::Duration;
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;
 use lazyjoin_protocol::session::{
-    Capacity, Computation, Flow, Heartbeat, JobEvent, JobOrder, Order, Scanned, Task, Written,
+    Capacity, Computation, Flow, Heartbeat, JobEvent, JobOrder, Order, Scanned, Task, Usage,
+    Written,
 };
 use lazyjoin_scheduler::{Fleet, Schedule, Step, View};
 
@@ -30,6 +31,8 @@ pub struct Script {
     pub starved: Option<WorkerId>,
     /// The worker whose input answers none of its `scans`.
     pub hung: Option<WorkerId>,
+    /// Both disks are busy all the time, and this one gets next to nothing done.
+    pub slow_disk: Option<WorkerId>,
 }
 
 impl Script {
@@ -71,7 +74,7 @@ impl Script {
         };
         let schedule = Schedule::new(JOB, &plan, JoinType::Inner, Policy::Lazy, 100, view);
         let pass = plan.extent().whole().partitions;
-        let (scans, tasks, backed_off, starved, hung) = Default::default();
+        let (scans, tasks, backed_off, starved, hung, slow_disk) = Default::default();
         Script {
             schedule,
             fleet,
@@ -84,6 +87,7 @@ impl Script {
             backed_off,
             starved,
             hung,
+            slow_disk,
         }
     }
 
@@ -154,6 +158,10 @@ impl Script {
                 heartbeat.silent_scans = scans.map(|it| Computation::Scan(JOB, it.1)).collect();
                 heartbeat.computing = heartbeat.silent_scans.iter().map(|&it| (it, 1)).collect();
                 heartbeat.interval = interval;
+            }
+            if let Some(slow) = self.slow_disk {
+                let work = if slow == worker { 1 } else { 1000 };
+                (heartbeat.interval, heartbeat.disk) = (interval, Usage { work, busy: interval });
             }
             self.fleet.hear(worker, &heartbeat);
         }

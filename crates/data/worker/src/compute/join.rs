@@ -67,7 +67,8 @@ impl JoinWork {
         match destination {
             Some(it) => upload_pieces(&node, &it, segment, draft, pieces, &steps).await?,
             None => {
-                node.disk.file_ops.run(move || draft.commit(segment, &stats)).await?;
+                let commit = node.disk.file_ops.run(move || draft.commit(segment, &stats));
+                commit.stepping(&steps).await?;
                 node.sums.insert(sums);
             }
         }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::FutureExt;
@@ -16,6 +17,7 @@ use tokio::task::Id;
 
 use super::context::Context;
 use super::spawner::{Done, Spawned};
+use crate::compute::Steps;
 use crate::pulling::Outcome;
 use crate::traffic::{Counters, ReceivedBytes};
 use crate::transfer::{self, IncomingFile, Peer, TransferError};
@@ -37,6 +39,7 @@ struct RunningCopy {
     from: Option<WorkerId>,
     file_bytes: u64,
     meter: Meter,
+    disk_steps: Steps,
     spawned: Spawned,
 }
 
@@ -65,9 +68,11 @@ impl Copies {
         let turn = self.turns.clone().acquire_owned();
         let turn = turn.map(|turn| turn.expect("the semaphore is never closed"));
         let file = IncomingFile::new(context.node.clone(), segment, stats);
+        let disk_steps = file.watch.steps().clone();
         let work = transfer::copy(file, context.peer(from), twin, turn, meter.clone(), received);
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy = RunningCopy { from: Some(from), file_bytes: stats.bytes, meter, spawned };
+        let copy =
+            RunningCopy { from: Some(from), file_bytes: stats.bytes, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -83,9 +88,10 @@ impl Copies {
         let peer = |&holder| Peer { failures: REPLICA_SOURCE_FAILURES, ..context.peer(holder) };
         let (holders, meter) = (holders.iter().map(peer).collect(), Meter::default());
         let file = IncomingFile::new(context.node.clone(), segment, stats);
+        let disk_steps = file.watch.steps().clone();
         let work = transfer::replicate(file, location, holders, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy = RunningCopy { from: None, file_bytes: stats.bytes, meter, spawned };
+        let copy = RunningCopy { from: None, file_bytes: stats.bytes, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -139,12 +145,13 @@ impl Copies {
         copies.map(|(segment, copy)| (segment.job, copy.meter.bytes_read() > 0))
     }
 
-    /// The fraction that has arrived of each copy. One that has had no bytes yet is left out, so that
+    /// The fraction that has arrived of each copy. One that has not advanced yet is left out, so that
     /// a long queue does not make heartbeats large.
     pub fn progress(&self) -> impl Iterator<Item = Arrival> {
         self.running.iter().filter_map(|(&segment, copy)| {
             let bytes = copy.meter.bytes_read();
             let fraction = (bytes as f32 / copy.file_bytes as f32).min(1.0);
+            let bytes = bytes + copy.disk_steps.load(Ordering::Relaxed);
             (bytes > 0).then_some(Arrival { id: segment, fraction, bytes })
         })
     }

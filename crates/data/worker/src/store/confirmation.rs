@@ -47,10 +47,15 @@ pub async fn verify(
 }
 
 /// Whether a segment is known to be here, whole and synced, so that it need not be fetched.
-pub async fn has(node: &Arc<Node>, segment: SegmentId, stats: FileStats) -> bool {
+pub async fn has(
+    node: &Arc<Node>,
+    segment: SegmentId,
+    stats: FileStats,
+    watch: &InputWatch,
+) -> bool {
     let path = node.store.path(segment, &stats);
-    node.disk.streams.run(move || path.exists()).await
-        && confirm(node, vec![(segment, stats)], &InputWatch::default())
+    node.disk.streams.run(move || path.exists()).stepping(watch.steps()).await
+        && confirm(node, vec![(segment, stats)], watch)
             .await
             .is_ok_and(|missing| missing.is_empty())
 }
@@ -73,7 +78,7 @@ async fn find_missing(
         });
         Ok::<_, Fault>(Vec::from_iter(checked.filter(|&copy| !is_trusted(copy, &store))))
     });
-    let checks = stream::iter(to_read.await?).map(|copy| {
+    let checks = stream::iter(to_read.stepping(watch.steps()).await?).map(|copy| {
         let (store, watch) = (node.store.clone(), watch.clone());
         node.disk.checks.run_in(Lane::InOrder, move |cancelled| {
             Ok((!is_sound(copy, &store, &watch, cancelled)?).then_some(copy.segment))

@@ -18,7 +18,7 @@ use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{FileStats, JobId, SegmentId};
@@ -32,14 +32,17 @@ use crate::pool::lock;
 
 /// A disk error may be temporary, so a copy is reported lost only if reads fail this far apart.
 pub(super) const UNREADABLE_MAX: Duration = Duration::from_secs(10);
+/// Segments take these locks in turn. With a single one, a thread that looks at every file of a slow
+/// disk takes it again before any other wakes, and nothing is stored until it has seen them all.
+const NAMING_LOCKS: usize = 256;
 
 pub struct Inventory {
     disk: Arc<Disk>,
     notices: mpsc::UnboundedSender<Notice>,
     deleted_jobs: Arc<DeletedJobs>,
     state: Mutex<State>,
-    /// Held from when a file is examined, renamed or removed until `state` agrees with the disk.
-    naming: Mutex<()>,
+    /// See [`Inventory::naming`].
+    naming: [Mutex<()>; NAMING_LOCKS],
     /// Wakes the scrub when a copy has become suspect.
     pub(super) suspect_found: Notify,
 }
@@ -82,8 +85,15 @@ impl Inventory {
         notices: mpsc::UnboundedSender<Notice>,
         deleted_jobs: Arc<DeletedJobs>,
     ) -> Inventory {
-        let (state, naming, suspect_found) = Default::default();
+        let (state, suspect_found) = Default::default();
+        let naming = std::array::from_fn(|_| Mutex::default());
         Inventory { disk, notices, deleted_jobs, state, naming, suspect_found }
+    }
+
+    /// Held from when a file of this segment is examined, renamed or removed until `state` agrees
+    /// with the disk.
+    fn naming(&self, copy: StoredCopy) -> MutexGuard<'_, ()> {
+        lock(&self.naming[copy.segment.serial as usize % NAMING_LOCKS])
     }
 
     pub(super) fn path_of(&self, StoredCopy { segment, bytes, checksum }: StoredCopy) -> PathBuf {
@@ -93,7 +103,7 @@ impl Inventory {
 
     /// Renames a synced draft to the name of `copy`.
     pub(super) fn add(&self, draft: &Path, copy: StoredCopy) -> io::Result<()> {
-        let (_naming, stamp) = (lock(&self.naming), FileStamp::of(&draft.metadata()?));
+        let (_naming, stamp) = (self.naming(copy), FileStamp::of(&draft.metadata()?));
         fs::rename(draft, self.path_of(copy))?;
         let mut state = lock(&self.state);
         state.unverify(copy.segment);
@@ -103,7 +113,7 @@ impl Inventory {
 
     /// Forgets a copy and calls `delete`, so that no check can report the file as lost in between.
     pub(super) fn remove<T>(&self, copy: StoredCopy, delete: impl FnOnce() -> T) -> T {
-        let _naming = lock(&self.naming);
+        let _naming = self.naming(copy);
         lock(&self.state).copies.remove(&copy);
         delete()
     }
@@ -139,7 +149,7 @@ impl Inventory {
 
     /// Remembers a file that was listed, and returns whether it counts as a copy.
     pub(super) fn record_listed(&self, copy: StoredCopy) -> bool {
-        let _naming = lock(&self.naming);
+        let _naming = self.naming(copy);
         let seen = match unless_absent(self.path_of(copy).metadata()) {
             Ok(Some(metadata)) if metadata.len() == copy.bytes => {
                 Condition::Healthy(FileStamp::of(&metadata))
@@ -152,7 +162,7 @@ impl Inventory {
 
     /// Checks that a remembered copy is there, has its length and has not been touched.
     pub fn check(&self, copy: StoredCopy) {
-        let _naming = lock(&self.naming);
+        let _naming = self.naming(copy);
         let Some(condition) = self.condition(copy) else { return };
         match unless_absent(self.disk.watch(|| self.path_of(copy).metadata())) {
             Ok(None) => self.report_lost(copy, None),
@@ -164,7 +174,7 @@ impl Inventory {
 
     /// Takes a damaged file out of service, unless a new copy has already taken its place.
     pub fn set_aside(&self, copy: StoredCopy, inode: u64) {
-        let _naming = lock(&self.naming);
+        let _naming = self.naming(copy);
         match unless_absent(self.path_of(copy).metadata()) {
             Ok(Some(metadata)) if metadata.ino() == inode => self.rename_as_damaged(copy),
             _ => self.mark_suspect(copy),
@@ -193,7 +203,7 @@ impl Inventory {
 
     /// The file could not be read, for a reason that concerns the file or its disk.
     pub(super) fn note_unreadable(&self, copy: StoredCopy, error: &io::Error) {
-        let _naming = lock(&self.naming);
+        let _naming = self.naming(copy);
         match self.condition(copy) {
             Some(Condition::Healthy(_) | Condition::Suspect) => {
                 let mut state = lock(&self.state);
@@ -249,5 +259,25 @@ impl State {
         if let Some(serials) = self.verified.get_mut(&segment.job) {
             serials.remove(&segment.serial);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_call_on_one_file_holds_up_no_other_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Disk::new(folder.path().into()));
+        let inventory = Inventory::new(disk, mpsc::unbounded_channel().0, Arc::default());
+        let [slow, other] = [0, 1].map(|serial| {
+            StoredCopy::new(SegmentId { job: JobId(1), serial }, &FileStats::default())
+        });
+        let (done, outcome) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            done.send(inventory.remove(slow, || inventory.record_listed(other)))
+        });
+        assert_eq!(outcome.recv_timeout(Duration::from_secs(300)), Ok(false));
     }
 }

@@ -18,6 +18,7 @@ use crate::node::Node;
 use crate::quota::Reservation;
 use crate::store::{self, Draft};
 use crate::traffic::ReceivedBytes;
+use crate::waits::InputWatch;
 
 const WRITE_BYTES: u64 = 128 * KIB;
 
@@ -36,14 +37,15 @@ pub async fn copy(
     let mut turn = std::pin::pin!(futures::future::maybe_done(turn));
     // Takes its place in the queue first, so that the check of the store cannot change the order.
     let _ = futures::poll!(&mut turn);
-    if store::has(&node, segment, stats).await {
+    if store::has(&node, segment, stats, &file.watch).await {
         return Ok(());
     }
     if let Some(twin) = twin
-        && store::has(&node, twin, stats).await
+        && store::has(&node, twin, stats, &file.watch).await
     {
         let store = node.store.clone();
-        match node.disk.file_ops.run(move || store.link(twin, segment, &stats)).await {
+        let link = node.disk.file_ops.run(move || store.link(twin, segment, &stats));
+        match link.stepping(file.watch.steps()).await {
             Ok(()) => {
                 received.recomputed(stats.bytes);
                 return Ok(());
@@ -86,6 +88,8 @@ pub struct IncomingFile {
     pub node: Arc<Node>,
     pub segment: SegmentId,
     pub stats: FileStats,
+    /// Its steps are those that it takes while it waits for a slow disk.
+    pub watch: InputWatch,
     lacking_bytes: u64,
     buffer: Vec<u8>,
     /// For the buffer. It is reserved with the first bytes, since a copy may wait long for its turn.
@@ -101,6 +105,7 @@ impl IncomingFile {
             node,
             segment,
             stats,
+            watch: InputWatch::default(),
             lacking_bytes,
             buffer: Vec::new(),
             memory,
@@ -123,13 +128,13 @@ impl IncomingFile {
     /// Returns once the file is synced.
     pub async fn commit(mut self) -> Result<(), Fault> {
         let (draft, checksummer) = self.write().await?;
-        let IncomingFile { node, segment, stats, lacking_bytes, .. } = self;
+        let IncomingFile { node, segment, stats, watch, lacking_bytes, .. } = self;
         let sums = checksummer.finish();
         if lacking_bytes > 0 || sums.checksum() != stats.checksum {
             return Err(Fault::Transfer("the file does not have the promised checksum".into()));
         }
         node.sums.insert(sums);
-        node.disk.file_ops.run(move || draft.commit(segment, &stats)).await
+        node.disk.file_ops.run(move || draft.commit(segment, &stats)).stepping(watch.steps()).await
     }
 
     async fn write(&mut self) -> Result<(Draft, Checksummer), Fault> {
@@ -142,6 +147,6 @@ impl IncomingFile {
             draft.write_all(&bytes).map_err(write_fault)?;
             Ok((draft, checksummer))
         };
-        self.node.disk.streams.run(write).await
+        self.node.disk.streams.run(write).stepping(self.watch.steps()).await
     }
 }
