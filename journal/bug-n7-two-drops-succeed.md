@@ -39,4 +39,4 @@ An independent review did not break it. Two earlier builds each wrote a catalog 
 The new binary showed the same tables and versions. Six clients then dropped each of three tables while the leader was killed and restarted, and each time one exited with 0 and five with 2. One coordinator then lost its disk, and all were restarted, with no change.
 By reading, a drop after a recovery or beyond the bound is answered as unknown, and never as a success.
 
-The changed case is stricter, since it now also fails if no drop succeeds. It fails without the fix. The oracle's check of drops is stricter too.
+The changed case is stricter, since it now also fails if no drop succeeds. It fails without the fix, and so does the scripted test. The oracle's check of drops is stricter too.

@@ -84,6 +84,6 @@ A fourth review, of the fix for full disks, broke it in three ways. Each has a t
 6,000 ordinary seeds of the simulator passed, but none of them made room for a manifest. So 6,000 scripts were drawn that fill every disk during attaches and loads, with drops, reads, failovers, power losses and workers' old disks.
 Room was made in 4,790 of them, and none broke a promise. `a-drop-overtakes-an-attach-on-full-disks.txt` is a script of that kind. The simulator has no recovery, so it says nothing of that.
 
-The oracle's new rule is right: it takes a table as gone only if the version that was last confirmed is the one whose drop was. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` demands more than it did, and fails without the fix.
+The oracle's new rule is right: it takes a table as gone only if the version that was last confirmed is the one whose drop was. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` demands more than it did, and fails without the fix, as the scripted test does.
 Two checks demanded that an attach be confirmed while every disk is full, which was the bug: `a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks` and the chaos fault `FullThenOldDisks`.
 In both, one worker now has room for the manifest, and stays down while the old coordinators start. So it is still only full disks that can expose them.

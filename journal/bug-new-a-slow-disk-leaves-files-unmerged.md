@@ -26,5 +26,5 @@ Those results take one more write of their bytes where they were left unmerged b
 
 ## The attempt to break it
 
-An independent review read it, and found nothing wrong. It decides only whether files are merged, and never which rows they have. No existing check was changed.
+An independent review read it, and found nothing wrong. It decides only whether files are merged, and never which rows they have. No existing check was changed, and the new test fails without the fix.
 Several workers that write to a folder with slow syncs can still leave files unmerged, with the warning.

@@ -61,7 +61,7 @@ Each commit to such a store costs a listing of `metadata/`, a rename and a few m
 
 An independent review ran it on a real HDFS name node. After two commits, twelve appends raced, four at a time. All succeeded, and the hint was 14. A late writer was not staged there.
 Of eight files planted in `metadata/`, the writers deleted those whose paths merely began like an earlier staged file's, such as `.staged-hint.1.dead`. Only the exact form of the name is deleted now (`no_other_file_is_taken_for_a_staged_hint`).
-By reading, a store with no condition must now also allow deletions in `metadata/`. The late-hint test and `a_repeated_attach_notices_a_rewrite_of_the_same_size` both demand more than they did, and both fail without their fixes.
+By reading, a store with no condition must now also allow deletions in `metadata/`. The late-hint test and `a_repeated_attach_notices_a_rewrite_of_the_same_size` both demand more than they did, and both fail without their fixes. So does the test in a shared folder.
 
 ## What is still open
 
