@@ -227,6 +227,9 @@ No job was ever logged in them, so the limit on the whole run was 30 s, while th
 Retirements that share a scarce uplink or one slow target with a join are still late, such as that of seed 816002814, which is now the expected failure. To put their copies first would stop a nightly join for as long as they take, and was not tried.
 None of the fixes in these three sections has had an independent review.
 
+With all of them, 50,000 fresh seeds ran, from 26,000,000 past the first of each family. Six failed, as they do without these fixes, and none was read. In 826004379 a join is failed as stuck, in 1026002479 one hangs beside other jobs,
+and in 826001552 the jobs reach the cap. In 826005445 a retirement is late, in 526005878 a file stays short of copies, and in 526007720 an orphan is not deleted.
+
 ## The attempt to break the last fixes
 
 An independent review read the six fixes, and looked for a manifest that is never stored, a doomed join that never fails, and work that is redone for ever. It found none.
