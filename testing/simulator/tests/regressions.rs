@@ -113,6 +113,31 @@ fn a_manifest_is_sent_to_a_hung_disk_once_and_to_a_retiring_worker_seldom() {
 }
 
 #[test]
+fn a_draining_worker_stays_for_its_only_copy_while_it_or_another_is_briefly_silent() {
+    for fault in [
+        "Pause worker=1 at=JoinSubmitted+2s lasts=3s",
+        "Pause worker=0 at=JoinSubmitted+6s lasts=2800ms",
+        "SessionReset worker=1 at=JoinSubmitted+6s",
+    ] {
+        let script = format!("{}fault kind={fault}", timed("only-holder-drains"));
+        let report = run_script(&script, true).unwrap();
+        assert_eq!(report.violation, None);
+        // The join takes over 20 s.
+        let dismissal = report.trace.iter().find(|line| line.contains("DrainComplete"));
+        let time = |line: &String| line.split_whitespace().next().unwrap().parse::<f64>().unwrap();
+        assert!(dismissal.is_none_or(|it| time(it) > 20.0), "{fault}: {dismissal:?}");
+    }
+}
+
+#[test]
+fn a_draining_worker_stops_once_those_to_whom_it_could_hand_over_are_down() {
+    let lost = "fault kind=Kill worker=1 at=JoinSubmitted+3s lasts=30s";
+    let script = format!("{}{lost}", timed("only-holder-drains"));
+    let [(dismissed_at, _)] = lines_with(&script, ["DrainComplete"]);
+    assert!((10.0..20.0).contains(&dismissed_at), "at {dismissed_at} s");
+}
+
+#[test]
 fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_a_worker_that_serves_nobody() {
     known_issue("F1", "no progress for", || {
         let script = fs::read_to_string(format!("{FOLDER}/source-serves-nobody.txt")).unwrap();

@@ -122,7 +122,9 @@ impl Departures {
     /// reviewed, which is when they take note of who is leaving.
     pub fn review(&mut self, jobs: &Jobs, cluster: &mut Cluster) {
         for worker in cluster.outbox.sessions() {
-            let is_needed = |runner: &Runner| is_needed_by(runner, worker, cluster);
+            let is_needed = |runner: &Runner| {
+                is_needed_by(runner, worker, cluster) || may_be_needed_by(runner, worker, cluster)
+            };
             if cluster.fleet.is_draining(worker) && !jobs.iter().any(is_needed) {
                 cluster.outbox.order(worker, Order::DrainComplete);
             }
@@ -366,6 +368,21 @@ fn doubt(
 fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {
     let Runner::Join(join) = runner else { return false };
     cluster.view(join.job).is_some_and(|view| join.schedule.needs(worker, view))
+}
+
+/// A join needs nothing of a silent worker, nor of one that has too few others to hand over to. But a
+/// dismissal is final, so it waits until those who are silent have been heard, or are down.
+fn may_be_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {
+    let Runner::Join(join) = runner else { return false };
+    let Some(view) = cluster.view(join.job) else { return false };
+    let are_enough = |states: &[WorkerState]| {
+        let staying = view.roster.staying().map(|(it, _)| it);
+        let staying = staying.filter(|&it| !view.fleet.is_leaving(it));
+        let present = staying.filter(|&it| states.contains(&view.fleet.state(it)));
+        view.roster.spreads(view.ledger.redundancy(), present)
+    };
+    use WorkerState::{Resting, Silent, Up};
+    !view.fleet.is_live(worker) || are_enough(&[Up, Resting]) != are_enough(&[Up, Resting, Silent])
 }
 
 /// Explains why the worker cannot leave the set of witnesses, if too few of them are up.

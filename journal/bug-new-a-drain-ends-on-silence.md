@@ -1,0 +1,31 @@
+# A draining worker left a join that needed it
+
+This bug has no number. An independent review found it by reading.
+
+## How it showed
+
+One of three workers had the only copy of a join's input, and got SIGTERM. It or one of the others was then paused for 2.8 s. The draining worker stopped at once,
+and the join failed for lack of its files, although promise P83 says that such a worker stays. No answer was wrong, and nothing was lost.
+
+## What caused it
+
+A join needs nothing of a worker that is silent, nor of one that has too few live workers to hand over to. The leader took either for a reason to dismiss the worker, which cannot be undone.
+But a worker is silent after about two seconds, whenever its session is reset, and until it has found a new leader.
+
+## The fix
+
+While a join runs, the leader dismisses no silent worker. It takes the others for too few only once the missing ones are down (`leader/src/workers/departures.rs`). Retirements are unchanged.
+
+## The tests
+
+`a_draining_worker_stays_for_its_only_copy_while_it_or_another_is_briefly_silent` is in `testing/simulator/tests/regressions.rs`. Without the fix, its three scripts had the worker dismissed within 10 s, in a join of over 20 s.
+`a_draining_worker_stops_once_those_to_whom_it_could_hand_over_are_down` shows that the wait ends. On real processes, the join above failed with either pause before the fix, and committed twice with each after it.
+
+## What it cost
+
+A worker that drains during a join, just as the last of those that could take over has died, stops up to 11 s later, and still within `--drain-time`. No format or message has changed.
+A draining worker that has had no leader for 3 s still stops, as before.
+
+## The attempt to break it
+
+Not yet made.
