@@ -51,7 +51,14 @@ The protocol has one more request, and no stored type has changed. After such a 
 What stays is a known issue: the listed files of a job that fails, and all data files if there is no table to ask. Only a commit in the intended version could rule out the late write, and a job that fails must make none.
 `a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed` demands that other files go, and is expected to fail for those.
 `a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_a_catalogs_table` is expected to fail for a job that commits to an Iceberg catalog.
-No test demands that the files go of a job with `--layout`, or of a failed job that was to create its table or whose table has expired snapshots.
+Three more are expected to fail, each for a file that the job never listed:
+
+- `a_job_with_a_layout_that_outlasts_a_restart_of_the_quorum_leaves_no_unlisted_file`, for a job that commits and one that is cancelled.
+- `a_job_that_fails_to_create_its_table_after_a_restart_of_the_quorum_leaves_no_unlisted_file`, in both formats.
+- `a_job_that_fails_after_a_restart_of_the_quorum_leaves_no_unlisted_file_in_an_iceberg_table`, if a snapshot has expired. If none has, it demands that the file goes.
+
+No fix was made for these. In each, a forgotten commit can leave the same objects behind as no commit at all: its list was handed to the client, its log was removed, or its snapshot expired.
+The last two are among the ways in which the review below lost committed files.
 
 ### The attempt to break that
 

@@ -2,6 +2,7 @@
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use serde_json::json;
 
 use crate::harness::{
     Running, Shell, cluster, contents, copy_folder, parquet_files, spec, wait_until,
@@ -64,7 +65,7 @@ fn the_files_of_a_forgotten_commit_outlast_the_failure_of_its_job() {
     start(&cluster);
     shell.ok("cancel late");
     wait_until(|| shell.json("status")["unknown_tables"] == 1);
-    assert_eq!(shell.json("recover --delete-leftovers")["discarded"], serde_json::json!([]));
+    assert_eq!(shell.json("recover --delete-leftovers")["discarded"], json!([]));
     assert_eq!(shell.json("job late")["state"], "committed");
     shell.ok("export scans exported");
     assert!(contents(&shell.path("exported")) == contents(&shell.path("scans")));
@@ -170,6 +171,89 @@ write_deltalake('s3://lake/out', pa.table({'id': [1]}), storage_options=options)
     lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
 }
 
+/// Restarts every node during a join, and then cancels the join or lets it commit. Returns the key of a
+/// file that the join never listed, once the clean-up has run.
+fn end_with_a_stray_file(
+    lake: &Lake,
+    cluster: &Cluster,
+    flags: &str,
+    is_cancelled: bool,
+) -> String {
+    let Lake { shell, s3 } = lake;
+    let flags = format!("{flags} --job-id night --stall-timeout 10m");
+    let mut join = lake.join_up_to(Gate::Inspections, &flags);
+    join.until(|_| !data_keys(lake).is_empty());
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    let folder = data_keys(lake)[0].rsplit_once('/').unwrap().0.to_owned();
+    let (stray, staged) = (format!("{folder}/lost.parquet"), format!("{folder}/_staging/pack"));
+    for key in [&stray, &staged] {
+        s3.put(&parquet_files(&shell.path("scans"))[0], key).unwrap();
+    }
+    start(cluster);
+    if is_cancelled {
+        // A cancel is refused until the table has been asked whether the job committed.
+        wait_until(|| shell.command("cancel night").output().unwrap().status.success());
+    }
+    lake.release(ServerMode::Normal);
+    join.exits(is_cancelled.into());
+    // Every clean-up deletes this object, together with any data files.
+    wait_until(|| !s3.keys("out").unwrap().contains(&staged));
+    stray
+}
+
+fn is_known_to_stay(lake: &Lake, stray: &String) {
+    let stays = data_keys(lake).contains(stray);
+    lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
+}
+
+#[test]
+fn a_job_with_a_layout_that_outlasts_a_restart_of_the_quorum_leaves_no_unlisted_file() {
+    for is_cancelled in [false, true] {
+        let (lake, cluster) = Lake::on_cluster();
+        let fields = [("id", "long"), ("depot", "string"), ("city", "string")].map(
+            |(name, kind)| json!({"name": name, "type": kind, "nullable": true, "metadata": {}}),
+        );
+        let layout = json!({"schema": {"type": "struct", "fields": fields}});
+        std::fs::write(lake.shell.path("layout.json"), layout.to_string()).unwrap();
+        let stray = end_with_a_stray_file(&lake, &cluster, "--layout layout.json", is_cancelled);
+        is_known_to_stay(&lake, &stray);
+    }
+}
+
+#[test]
+fn a_job_that_fails_to_create_its_table_after_a_restart_of_the_quorum_leaves_no_unlisted_file() {
+    for format in ["--format delta", "--format iceberg"] {
+        let (lake, cluster) = Lake::on_cluster();
+        let stray = end_with_a_stray_file(&lake, &cluster, format, true);
+        is_known_to_stay(&lake, &stray);
+    }
+}
+
+const EXPIRE_SNAPSHOTS: &str = "key = 'out/metadata/v1.metadata.json'
+table = json.load(s3.get_object(Bucket='lake', Key=key)['Body'])
+table |= {'snapshots': [], 'snapshot-log': [], 'refs': {}, 'current-snapshot-id': -1}
+s3.put_object(Bucket='lake', Key=key, Body=json.dumps(table))";
+
+#[test]
+fn a_job_that_fails_after_a_restart_of_the_quorum_leaves_no_unlisted_file_in_an_iceberg_table() {
+    for has_expired in [false, true] {
+        let (lake, cluster) = Lake::on_cluster();
+        // The table's one snapshot is empty, so every data file is the later job's.
+        let empty = "join s3://lake/parcels s3://lake/parcels --on city --how anti";
+        lake.shell.ok(&format!("{empty} --into s3://lake/out --format iceberg"));
+        assert!(data_keys(&lake).is_empty());
+        if has_expired {
+            python(&lake, EXPIRE_SNAPSHOTS);
+        }
+        let flags = "--format iceberg --replace --overwrite-schema";
+        let stray = end_with_a_stray_file(&lake, &cluster, flags, true);
+        match has_expired {
+            true => is_known_to_stay(&lake, &stray),
+            false => wait_until(|| !data_keys(&lake).contains(&stray)),
+        }
+    }
+}
+
 fn catalog_on_cluster() -> (Lake, Cluster) {
     let Lake { s3, shell } = lake_with_catalog();
     let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(3) }).unwrap();
@@ -185,8 +269,7 @@ fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_a_c
     join.exits(0);
     // The lists under `_staging` are the last to be deleted.
     wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
-    let stays = data_keys(&lake).contains(&stray);
-    lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
+    is_known_to_stay(&lake, &stray);
 }
 
 #[test]
@@ -269,9 +352,5 @@ catalog.create_table_transaction('db.out', pa.schema({'id': pa.int64()})).commit
 
 #[test]
 fn the_files_of_a_forgotten_commit_outlast_its_iceberg_snapshot() {
-    let expire = "key = 'out/metadata/v1.metadata.json'
-table = json.load(s3.get_object(Bucket='lake', Key=key)['Body'])
-table |= {'snapshots': [], 'snapshot-log': [], 'refs': {}, 'current-snapshot-id': -1}
-s3.put_object(Bucket='lake', Key=key, Body=json.dumps(table))";
-    check_that_files_outlast("s3://lake/out --format iceberg", expire);
+    check_that_files_outlast("s3://lake/out --format iceberg", EXPIRE_SNAPSHOTS);
 }
