@@ -23,7 +23,7 @@ and not that workers were missing, and failed for another reason than its known 
 | `test_a_retry_after_the_commit_repeats_nothing` | It compared the counts of unavailable files too, which change while a worker reconnects. | It compares each table's name, version, rows, bytes and files. |
 | `a_hint_leads_to_a_coordinator_that_was_not_listed` | It answered one hello, which the worker gives up after 2 s. | It answers every hello. |
 | `a_leader_that_applied_what_the_others_forgot_follows_them` | If the new leader lost its term, the harness took the frozen one for the leader, and called it with no time limit. | `find_leader` passes over frozen coordinators. |
-| `a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader` | A stall of a second rightly causes an election. | Each coordinator measures its own stalls, and only a stall of over half a second in the same round excuses a new leader. |
+| `a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader` | A stall of a second rightly causes an election. | Each coordinator measures its own stalls, and only a stall of over half a second in the same round excuses a new leader. Such a round is run again. |
 
 ## Found by reading, and not seen to fail
 
@@ -39,4 +39,21 @@ A paused client gives up later, by the length of its pause. On a fresh clone, `.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read each replacement, and put the bugs back for four of them.
+
+| Test | What was put back | The verdict |
+|---|---|---|
+| `a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader` | No pre-vote | **It was weaker.** An excused round counted as passed, so a coordinator that blocked its own thread would have excused itself. It now needs two rounds in which the leader is kept, of at most 40, and so failed in 7 of 7 runs. It does not notice the lack of pre-vote if reverse connections are turned off too. |
+| `a_replacement_waits_until_some_worker_can_store_its_manifest` | A commit goes on once every keeper has refused | It failed. The rule is the leader's, whatever the size of its quorum, and two tests beside it still have three coordinators. |
+| `a_drain_ends_when_the_drain_time_is_up` | No limit on a drain; a leader that dismisses at once | It failed for each. |
+| `a_second_signal_ends_a_drain` | The second signal is ignored | It failed. |
+
+The others were only read, and are as strict. `test_a_retry_after_the_commit_repeats_nothing` still compares the job's id and each table's version, one of which any second job would change.
+The interrupted recovery is stricter, since `tables` must now fail. With the process tree stopped for up to 2.5 s about every 4 s, the first test in the table passed 20 times of 20, and the other three 12 times of 12.
+
+**A paused client still gives up.** Each pause counts as up to a second, so a search of 14 s ends after about as many pauses. With no coordinator, a client that ran for only 0.2 to 200 ms between pauses of 3 or 5 s
+exited after 13 to 17 of them, in 43 to 68 s. Python runs the client in a process of its own, so a blocked thread there does not stop the search. The obstacle that an error keeps is marked as earlier, and only changes its text.
+
+**A load whose client was stopped** said that its copies lack workers on two machines when one of two workers was dead or paused, and did not say so when all were back.
+
+Reading the draining tests showed [a fault of the system](bug-new-a-drain-ends-on-silence.md), which is fixed.

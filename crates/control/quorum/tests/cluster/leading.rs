@@ -1,6 +1,6 @@
 //! Leaders, terms and the size of the log.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lazyjoin_quorum::{ConfirmLeadershipError, ProposeError};
@@ -64,20 +64,31 @@ fn a_deposed_leader_that_wakes_confirms_nothing() {
 #[test]
 fn a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader() {
     let mut cluster = Cluster::formed(3, 0);
-    for _ in 0..2 {
-        let (stalls, leader) = (cluster.stalls(), cluster.leader());
+    let rounds = (0..40).map(|_| {
+        // The commit shows that no earlier stall is still about to depose this leader.
+        let stalls = cluster.stalls();
+        cluster.recovers();
+        let leader = cluster.leader();
         let follower = (leader.0 + 1) % 3;
         // A leader that the machine has held up is rightly replaced. Nothing else excuses that.
-        let is_kept =
-            |cluster: &Cluster| cluster.find_leader() == Some(leader) || cluster.stalls() > stalls;
+        let is_kept = |cluster: &Cluster| {
+            let is_kept = cluster.find_leader() == Some(leader);
+            assert!(is_kept || cluster.stalls() > stalls, "{leader:?} was deposed");
+            is_kept
+        };
         cluster.refuse_connections(follower, true);
-        cluster.throughout(Duration::from_secs(3), "it leads", || is_kept(&cluster));
+        let began = Instant::now();
+        cluster.until_true("the time is up", || {
+            !is_kept(&cluster) || began.elapsed() > Duration::from_secs(3)
+        });
         cluster.refuse_connections(follower, false);
         cluster.kill(follower);
         cluster.start(follower);
         cluster.recovers();
-        assert!(is_kept(&cluster), "{leader:?} was deposed");
-    }
+        is_kept(&cluster)
+    });
+    // An excused round shows nothing, and a coordinator could be causing its own stalls.
+    assert_eq!(rounds.filter(|&is_kept| is_kept).take(2).count(), 2, "every leader stalls");
 }
 
 /// Two followers that both accept no connections cannot call each other, so each reaches only the
