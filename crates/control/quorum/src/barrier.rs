@@ -5,7 +5,7 @@
 //! 1. The *durability check* waits until the processes now running on a majority of the members
 //!    each say that their disk holds all that the leader has applied. Raft's match indexes cannot
 //!    show that, because they remember acknowledgements from disks that have since been lost.
-//! 2. Raft's ReadIndex then shows that this node still leads.
+//! 2. Raft's ReadIndex then shows that this node still leads, if it has no doubt of its epoch.
 //!
 //! Callers that arrive during one round share the next.
 
@@ -66,7 +66,7 @@ async fn run_round<M: StateMachine>(
         FuturesUnordered::from_iter(checks).take(majority(members.count())).count().await
     };
     membership.restart_on_change(check_durability).await;
-    while node.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+    while node.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() || !node.is_sure() {
         sleep(TICK).await;
     }
     let applied = applied().expect("a leader has applied its first entry");

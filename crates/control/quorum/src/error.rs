@@ -156,8 +156,8 @@ pub(crate) fn explain(
                 false => "",
             };
             format!(
-                "the coordinators have restarted, and must hear from more nodes that their disks \
-                 are not old{}{advice}",
+                "the coordinators have restarted or been out of touch, and must hear from more nodes \
+                 that their disks are not old{}{advice}",
                 remedy(start("worker", silent))
             )
         }

@@ -29,7 +29,7 @@ pub(crate) async fn reconfigure_while_leading<M: StateMachine>(
 ) -> Infallible {
     loop {
         let metrics = node.metrics();
-        if node.leader_contact(&metrics) == LeaderContact::Leading {
+        if node.leader_contact(&metrics) == LeaderContact::Leading && node.is_sure() {
             timeout(STEP_TIME_MAX, step(node, &metrics, &supervisor.statuses())).await.ok();
         }
         sleep(TICK).await;
@@ -96,7 +96,10 @@ async fn invite_pending<M: StateMachine>(node: &RaftNode<M>, statuses: &[Status]
         .map(|status| (status.node_id.member(), status.node_id))
         .filter(|(member, node_id)| node.invited.lock().get(member) != Some(node_id))
         .collect();
-    if !uninvited.is_empty() && node.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok() {
+    if !uninvited.is_empty()
+        && node.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+        && node.is_sure()
+    {
         node.invited.lock().extend(uninvited);
     }
 }

@@ -107,6 +107,8 @@ pub(crate) struct ActiveStatus {
     pub leader_contact: LeaderContact,
     /// The end of the log on its disk, once it has caught up.
     pub synced: Option<LogPosition>,
+    /// Whether it has caught up, and has no doubt that its epoch is the latest.
+    pub is_sure: bool,
     /// How many workers are asking it where the leader is.
     pub searching_workers: usize,
     /// Whether it can call enough voters to win an election.

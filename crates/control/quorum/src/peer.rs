@@ -30,8 +30,8 @@ pub(crate) struct Peer {
     idle: Mutex<Vec<Connection>>,
     /// Whether the latest call that needed a new connection is without an answer.
     cannot_connect: AtomicBool,
-    /// Its latest status, and when that arrived.
-    heard: Mutex<Option<(Instant, Status)>>,
+    /// Its latest status, with when that was asked for and when it arrived.
+    heard: Mutex<Option<([Instant; 2], Status)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -83,12 +83,18 @@ impl Peer {
     /// Its status, if it has answered lately.
     pub fn status(&self) -> Option<Status> {
         let heard = self.heard.lock();
-        let (at, status) = heard.as_ref()?;
+        let ([_, at], status) = heard.as_ref()?;
         (at.elapsed() < STATUS_AGE_MAX).then(|| status.clone())
     }
 
-    pub fn record_status(&self, status: Option<Status>) {
-        *self.heard.lock() = status.map(|status| (Instant::now(), status));
+    /// The same with the time of the question, unless the answer may have waited through a pause.
+    pub fn prompt_status(&self) -> Option<(Instant, Status)> {
+        let ([asked_at, _], status) = self.heard.lock().clone()?;
+        (asked_at.elapsed() < STATUS_AGE_MAX).then_some((asked_at, status))
+    }
+
+    pub fn record_status(&self, asked_at: Instant, status: Option<Status>) {
+        *self.heard.lock() = status.map(|status| ([asked_at, Instant::now()], status));
     }
 
     pub async fn ask_status(&self, membership: &Membership) -> Result<Status, CallError> {

@@ -17,8 +17,8 @@ use crate::members::{NodeId, PeerSet};
 use crate::message::{NodeState, Status};
 use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
-    BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN, LogHistory,
-    choose_bootstrapper, detect_loss, may_lend,
+    BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
+    LogHistory, choose_bootstrapper, detect_loss, majority, may_lend, more_than_majority,
 };
 use crate::store::{Disk, Stored, encode, replay};
 use crate::supervisor::{Supervisor, TICK};
@@ -205,6 +205,7 @@ pub(crate) async fn await_start<M: StateMachine>(
     use BootstrapDecision::{Blocked, Bootstrapper, NewCluster};
     let (mut logged, began) = (None, Instant::now());
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
+    let mut together = (Vec::new(), began);
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
@@ -212,6 +213,7 @@ pub(crate) async fn await_start<M: StateMachine>(
             return StartMode::Join(epoch_info);
         }
         let members = supervisor.members();
+        supervisor.keep_in_touch(&members);
         let statuses = supervisor.statuses_in(&members);
         let is_formed = statuses.iter().any(|status| status.epoch().is_some());
         let state = if is_formed { MemberState::CatchingUp } else { MemberState::Uninitialized };
@@ -223,13 +225,22 @@ pub(crate) async fn await_start<M: StateMachine>(
         let own = pending_nodes.iter().position(|it| it.node_id == node_id);
         supervisor.set_lending(own.is_some_and(|own| may_lend(&evidence, own)));
         let decision = choose_bootstrapper(&evidence);
+        // The epoch before may still have a majority, if one of these is a standby. Its lease must run out.
+        let ids = Vec::from_iter(pending_nodes.iter().map(|it| it.node_id));
+        if ids.len() == majority(members.count()) && ids != together.0 {
+            together = (ids.clone(), Instant::now());
+        }
+        let must_wait = ids.len() < more_than_majority(members.count())
+            && together.1.elapsed() < BARE_MAJORITY_WAIT;
         let other = match decision {
-            Bootstrapper { at, .. } if Some(at) != own => Some(pending_nodes[at].node_id),
+            Bootstrapper { at, .. } if Some(at) != own && !must_wait => {
+                Some(pending_nodes[at].node_id)
+            }
             _ => None,
         };
         let borrowed = borrower.take_log_of(other);
         let basis = match (decision, detect_loss(&evidence)) {
-            (Bootstrapper { .. }, _) if other.is_some() && borrowed.is_none() => None,
+            (Bootstrapper { .. }, _) if must_wait || other.is_some() && borrowed.is_none() => None,
             (Bootstrapper { is_verified: true, .. }, _) => Some(BootstrapBasis::Verified),
             (Bootstrapper { is_verified: false, .. }, _) => Some(BootstrapBasis::Unverified),
             // A client sends `init` to every coordinator at once, and rival epochs would split the

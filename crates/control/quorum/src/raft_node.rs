@@ -22,7 +22,7 @@ use crate::peer::Peer;
 use crate::pending::StartParams;
 use crate::raft::{EpochInfo, Metrics, Raft, Vote, position, settings};
 use crate::rules::{
-    LeaderContact, LogPosition, ReachableMember, can_elect, epoch_has_ended, majority,
+    Heard, LeaderContact, LogPosition, ReachableMember, Touch, can_elect, epoch_has_ended, majority,
 };
 use crate::store::{AppliedState, Log, Stored, Writer};
 use crate::supervisor::{Supervisor, TICK};
@@ -45,6 +45,7 @@ pub(crate) struct RaftNode<M: StateMachine> {
     /// leading that term again, so a caller that starts to lead knows that none of its earlier
     /// proposals is still in flight.
     pub abandoned_term: Mutex<Option<u64>>,
+    pub touch: Mutex<Touch>,
     writer: Writer,
     /// Whether the quorum has a single member, which needs no acknowledgements to lead.
     is_alone: bool,
@@ -82,6 +83,7 @@ impl<M: StateMachine> RaftNode<M> {
             invited: Mutex::new(invited),
             barrier: Barrier::default(),
             abandoned_term: Mutex::new(None),
+            touch: Mutex::new(Touch::new(supervisor.size, Instant::now())),
             writer,
             is_alone: supervisor.size == 1,
         })
@@ -121,6 +123,12 @@ impl<M: StateMachine> RaftNode<M> {
             metrics.running_state.clone().map_err(io::Error::other)?;
             if !self.writer.is_healthy() {
                 return Err(io::Error::other("the disk does not complete writes"));
+            }
+            if self.review_touch(supervisor, &metrics) {
+                tracing::warn!(
+                    "this epoch of the quorum was out of touch, and may not be the latest"
+                );
+                return Ok(());
             }
             self.publish_state(supervisor, &metrics);
 
@@ -176,12 +184,43 @@ impl<M: StateMachine> RaftNode<M> {
         }
     }
 
+    /// Returns whether this node has been in doubt for so long that it should leave the epoch.
+    fn review_touch(&self, supervisor: &Supervisor<M>, metrics: &Metrics) -> bool {
+        let members = supervisor.members();
+        let as_heard = |(asked_at, status): (Instant, Status)| {
+            Some(Heard { asked_at, is_sure: status.active_in(&self.epoch_info)?.is_sure })
+        };
+        let peers =
+            Vec::from_iter(members.peers().filter_map(Peer::prompt_status).filter_map(as_heard));
+        let have_vouched = |since| {
+            let Some(applied) = self.applied() else { return false };
+            let log = self.epoch_info.base.continued_to(applied.into());
+            let (witnesses, places) = self.state.read(|it| (it.witnesses(), it.places()));
+            match witnesses.members().is_empty() {
+                // It then takes every coordinator to bootstrap. Only a leader knows that the set is empty.
+                true => metrics.state.is_leader() && applied.term == metrics.current_term,
+                false => supervisor.is_vouched_for(&log, &witnesses, &places, since),
+            }
+        };
+        // Only this task changes it, and a status must not wait for the state or the reports.
+        let mut touch = *self.touch.lock();
+        let should_leave = touch.review(Instant::now(), &peers, have_vouched);
+        *self.touch.lock() = touch;
+        should_leave
+    }
+
+    /// Whether this node may take it that no later epoch has confirmed anything.
+    pub fn is_sure(&self) -> bool {
+        self.touch.lock().is_sure(Instant::now())
+    }
+
     fn publish_state(&self, supervisor: &Supervisor<M>, metrics: &Metrics) {
         let term = metrics.current_term;
         let applied = self.state.applied();
         let votes = applied.last_membership.voter_ids().any(|voter| voter == self.node_id);
         let may_lead = applied.last_log_id.is_some_and(|last| position(&last).term == term)
-            && *self.abandoned_term.lock() != Some(term);
+            && *self.abandoned_term.lock() != Some(term)
+            && self.is_sure();
         let member_state = match self.leader_contact(metrics) {
             LeaderContact::Leading if may_lead => {
                 MemberState::Leading { cluster: self.epoch_info.base.cluster, term }
@@ -260,6 +299,7 @@ impl<M: StateMachine> RaftNode<M> {
             epoch_info: self.epoch_info.clone(),
             leader_contact: self.leader_contact(&metrics),
             synced: self.synced(),
+            is_sure: self.has_caught_up() && self.is_sure(),
         };
         NodeState::Active(active)
     }

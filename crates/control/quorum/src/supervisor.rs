@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use lazyjoin_model::{Address, ClusterId, Membership, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets, WitnessedPosition};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -34,7 +34,10 @@ use crate::peer::{CallError, Peer};
 use crate::pending::{LoadedStore, LogOrigin, PendingNode, await_start};
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
-use crate::rules::{LogPosition, LogReport, WorkerReport, is_replaced, majority};
+use crate::rules::{
+    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport, is_replaced,
+    is_vouched_for, majority,
+};
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
 use crate::{MemberState, StateMachine};
@@ -77,6 +80,8 @@ pub(crate) struct Supervisor<M: StateMachine> {
     folder: PathBuf,
     phase: Mutex<Phase<M>>,
     memory: Mutex<ProcessMemory>,
+    /// This process's touch with the others while it is in no epoch.
+    touch: Mutex<Touch>,
 }
 
 enum Phase<M: StateMachine> {
@@ -89,6 +94,8 @@ enum Phase<M: StateMachine> {
 struct ProcessMemory {
     /// Whether some Raft node of this process has caught up with a leader.
     has_caught_up: bool,
+    /// When it last got back in touch with a majority, if it has not been sure of an epoch since.
+    back_in_touch_at: Option<Instant>,
     /// The ids of its latest Raft nodes, oldest first.
     earlier_ids: Vec<NodeId>,
     /// What each worker has last reported.
@@ -106,6 +113,7 @@ impl ProcessMemory {
         let (earlier_ids, witnessed, called_at, applied) = Default::default();
         Self {
             has_caught_up: false,
+            back_in_touch_at: None,
             earlier_ids,
             witnessed,
             called_at,
@@ -113,12 +121,19 @@ impl ProcessMemory {
             listened: Duration::ZERO,
         }
     }
+
+    fn outdated_workers(&self) -> BTreeSet<Address> {
+        let is_outdated =
+            |at: Instant| self.back_in_touch_at.is_some_and(|it| at < it + BACKLOG_TIME);
+        self.called_at.iter().filter(|it| is_outdated(*it.1)).map(|it| it.0.clone()).collect()
+    }
 }
 
 impl<M: StateMachine> Supervisor<M> {
     pub fn new(membership: LocalMembership, folder: PathBuf) -> Self {
+        let size = membership.current().count();
         Self {
-            size: membership.current().count(),
+            size,
             membership,
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),
@@ -132,6 +147,7 @@ impl<M: StateMachine> Supervisor<M> {
             folder,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(ProcessMemory::blank()),
+            touch: Mutex::new(Touch::new(size, Instant::now())),
         }
     }
 
@@ -205,7 +221,9 @@ impl<M: StateMachine> Supervisor<M> {
                     voters: pending.voters.clone(),
                     earlier_ids: memory.earlier_ids.clone(),
                     has_caught_up: memory.has_caught_up,
+                    was_out_of_touch: memory.back_in_touch_at.is_some(),
                     workers: memory.witnessed.clone(),
+                    outdated: memory.outdated_workers(),
                     listened: memory.listened,
                 };
                 let wants_init = Instant::now() < *self.init_wanted_until.lock();
@@ -275,6 +293,16 @@ impl<M: StateMachine> Supervisor<M> {
         self.memory.lock().listened += time;
     }
 
+    /// Notes whom the pending node hears. What it knew before a long gap may have been overtaken.
+    pub fn keep_in_touch(&self, members: &PeerSet) {
+        let as_heard = |(asked_at, _)| Heard { asked_at, is_sure: false };
+        let peers = Vec::from_iter(members.peers().filter_map(Peer::prompt_status).map(as_heard));
+        let mut touch = self.touch.lock();
+        touch.hear(Instant::now(), &peers);
+        let memory = &mut *self.memory.lock();
+        memory.back_in_touch_at = memory.back_in_touch_at.max(touch.doubted_at());
+    }
+
     /// The latest status of every coordinator that answers, including this one, in member order.
     pub fn statuses(&self) -> Vec<Status> {
         self.statuses_in(&self.membership.current())
@@ -305,6 +333,21 @@ impl<M: StateMachine> Supervisor<M> {
         }
     }
 
+    /// Whether the witnesses vouch for this log in the reports that they have made since a time.
+    pub fn is_vouched_for(
+        &self,
+        log: &LogHistory,
+        witnesses: &WitnessSets<Address>,
+        places: &BTreeMap<Address, Place>,
+        since: Instant,
+    ) -> bool {
+        let memory = self.memory.lock();
+        is_vouched_for(log, witnesses, places, |worker| {
+            memory.called_at.get(worker).filter(|&&at| at >= since)?;
+            memory.witnessed.get(worker).copied()
+        })
+    }
+
     /// Whether the workers' reports show that a later epoch has taken the place of this node's.
     pub fn has_seen_replaced(&self, node: &RaftNode<M>) -> bool {
         let EpochInfo { epoch, base, .. } = &*node.epoch_info;
@@ -319,9 +362,8 @@ impl<M: StateMachine> Supervisor<M> {
     }
 
     fn searching_workers(&self) -> usize {
-        let (memory, now) = (&mut *self.memory.lock(), Instant::now());
-        memory.called_at.retain(|_, at| now - *at < SEARCH_CALL_AGE_MAX);
-        memory.called_at.len()
+        let now = Instant::now();
+        self.memory.lock().called_at.values().filter(|&&at| now - at < SEARCH_CALL_AGE_MAX).count()
     }
 
     pub fn set_state(&self, state: MemberState) {
@@ -360,6 +402,7 @@ impl<M: StateMachine> Supervisor<M> {
     async fn poll(&self, peer: &Peer, membership: &Membership) {
         let mut warned = false;
         loop {
+            let asked_at = Instant::now();
             let status = peer.ask_status(membership).await;
             if let Err(CallError::OtherMembership(theirs)) = &status {
                 self.adopt_from_peer(theirs.clone()).await;
@@ -377,7 +420,7 @@ impl<M: StateMachine> Supervisor<M> {
             if matches!(status, Ok(_) | Err(CallError::Absent)) && self.raft_node().is_none() {
                 self.ask_applied(peer).await;
             }
-            peer.record_status(status.ok());
+            peer.record_status(asked_at, status.ok());
             if let Some(invitation) = self.invitation_for(peer, membership) {
                 // A lost invitation is sent again, because the peer then still reports as pending.
                 peer.call(&invitation, &[]).await.ok();
@@ -482,7 +525,10 @@ impl<M: StateMachine> Supervisor<M> {
             self.deactivate();
             raft_node.raft.shutdown().await.ok();
             let is_replaced = self.has_seen_replaced(&raft_node);
+            let touch = *raft_node.touch.lock();
+            *self.touch.lock() = touch;
             let mut memory = self.memory.lock();
+            let earlier_gap = memory.back_in_touch_at.filter(|_| !raft_node.has_caught_up());
             let mut earlier_ids = std::mem::take(&mut memory.earlier_ids);
             earlier_ids.push(node_id);
             earlier_ids.drain(..earlier_ids.len().saturating_sub(EARLIER_IDS_MAX));
@@ -493,6 +539,8 @@ impl<M: StateMachine> Supervisor<M> {
                 *memory = ProcessMemory { has_caught_up: !is_replaced, ..ProcessMemory::blank() };
             }
             memory.earlier_ids = earlier_ids;
+            let gap = (!touch.is_sure(Instant::now())).then(Instant::now);
+            memory.back_in_touch_at = gap.or(earlier_gap);
             served.unwrap_or(Ok(()))
         };
         let served = served.await;

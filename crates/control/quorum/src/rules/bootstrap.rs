@@ -9,6 +9,7 @@
 //!   enough to show the commit's position.
 //!
 //! A process that is not a voter of the best log counts as restarted, since another may have had its seat.
+//! So do processes that were [out of touch](super::touch), unless they are more than a bare majority.
 //!
 //! So the best log is safe to use if each of a majority *backs* it, either from its own memory or
 //! because enough of that log's own witnesses vouch for it. If the log is old and the witnesses have
@@ -23,7 +24,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, ClusterId, Place, Vouching, WitnessSets, WitnessedPosition};
 use serde::{Deserialize, Serialize};
 
-use super::{LogHistory, majority};
+use super::{LogHistory, majority, more_than_majority};
 use crate::members::NodeId;
 
 /// How long a coordinator collects workers' reports before they count. It is longer than a worker's
@@ -48,12 +49,16 @@ pub struct LogReport {
     pub places: BTreeMap<Address, Place>,
     /// Whether this process has caught up with a leader, and its disk has not failed since.
     pub has_caught_up: bool,
+    /// Whether it has since been out of touch, for long enough that an epoch may have run without it.
+    pub was_out_of_touch: bool,
     /// The ids of the Raft nodes that this process has run.
     pub earlier_ids: Vec<NodeId>,
     /// The voters as of the end of this log, or the next ones if they are changing.
     pub voters: Option<BTreeSet<NodeId>>,
     /// What each worker has last reported to this process.
     pub workers: BTreeMap<Address, WorkerReport>,
+    /// Those that have not reported since it got back in touch. They may object, but do not vouch.
+    pub outdated: BTreeSet<Address>,
     /// For how long those reports have been collected.
     pub listened: Duration,
 }
@@ -175,17 +180,24 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
         reports.iter().filter(|report| counts(report)).count() >= majority(*members)
     };
-    if is_majority(&|report| report.backs(log, &reports[at])) {
+    // Without witnesses, a bare majority could have bootstrapped nothing behind the backs of the others.
+    let remembering = reports.iter().filter(|it| it.remembers(log, &reports[at])).count();
+    let is_only_epoch =
+        remembering >= more_than_majority(*members) || witnesses.members().is_empty();
+    let backs = |report: &LogReport| {
+        report.remembers(log, &reports[at]) && (is_only_epoch || !report.was_out_of_touch)
+            || report.has_vouchers(log, &reports[at])
+    };
+    if is_majority(&backs) {
         return Ok(BootstrapDecision::Bootstrapper { at, is_verified: true });
     }
-    if are_all_present && is_majority(&|it| it.backs(log, &reports[at]) || it.has_heard(witnesses))
-    {
+    if are_all_present && is_majority(&|it| backs(it) || it.has_heard(witnesses)) {
         return match evidence.shows_fork(log) {
             true => Err(BootstrapObstacle::Forked),
             false => Ok(BootstrapDecision::Bootstrapper { at, is_verified: false }),
         };
     }
-    let is_silent = |worker: &&Address| !is_majority(&|it| it.workers.contains_key(*worker));
+    let is_silent = |worker: &&Address| !is_majority(&|it| it.current(worker).is_some());
     let silent = witnesses.members().into_iter().filter(is_silent).cloned().collect();
     Err(BootstrapObstacle::Unverified { silent })
 }
@@ -284,27 +296,44 @@ impl Evidence {
 }
 
 impl LogReport {
+    fn current(&self, worker: &Address) -> Option<WorkerReport> {
+        self.workers.get(worker).copied().filter(|_| !self.outdated.contains(worker))
+    }
+
     /// `holder` is the report of the node that has the best log.
-    fn backs(&self, best: &LogHistory, holder: &LogReport) -> bool {
-        let vouches = |worker: &Address| {
-            let &WorkerReport { position, is_from_memory, place } = self.workers.get(worker)?;
-            let position = position.filter(|it| it.cluster == best.cluster)?;
-            let knows_all = is_from_memory && holder.places.get(worker) == Some(&place);
-            let how = if knows_all { Vouching::FromMemory } else { Vouching::FromDisk };
-            best.contains(position.into()).then_some(how)
-        };
+    fn remembers(&self, best: &LogHistory, holder: &LogReport) -> bool {
         // A process that has lost its vote may have slept while another had its seat, and confirmed commits.
         let has_voted_in = |set: &BTreeSet<_>| self.earlier_ids.iter().any(|id| set.contains(id));
         self.has_caught_up
             && holder.voters.as_ref().is_none_or(has_voted_in)
             && self.history.as_ref().is_some_and(|own| best.descends_from(own))
-            || self.listened >= LISTEN_MIN && holder.witnesses.have_vouched(vouches)
+    }
+
+    fn has_vouchers(&self, best: &LogHistory, holder: &LogReport) -> bool {
+        self.listened >= LISTEN_MIN
+            && is_vouched_for(best, &holder.witnesses, &holder.places, |it| self.current(it))
     }
 
     fn has_heard(&self, witnesses: &WitnessSets<Address>) -> bool {
         self.listened >= if witnesses.current.is_empty() { LISTEN_MAX } else { LISTEN_MIN }
-            && witnesses.members().into_iter().all(|worker| self.workers.contains_key(worker))
+            && witnesses.members().into_iter().all(|worker| self.current(worker).is_some())
     }
+}
+
+/// Whether these reports show that a log with these witnesses, in these places, lacks no confirmed commit.
+pub(crate) fn is_vouched_for(
+    log: &LogHistory,
+    witnesses: &WitnessSets<Address>,
+    places: &BTreeMap<Address, Place>,
+    report_of: impl Fn(&Address) -> Option<WorkerReport>,
+) -> bool {
+    witnesses.have_vouched(|worker| {
+        let WorkerReport { position, is_from_memory, place } = report_of(worker)?;
+        let position = position.filter(|it| it.cluster == log.cluster)?;
+        let knows_all = is_from_memory && places.get(worker) == Some(&place);
+        let how = if knows_all { Vouching::FromMemory } else { Vouching::FromDisk };
+        log.contains(position.into()).then_some(how)
+    })
 }
 
 /// One node with a newer position is enough to block a bootstrap. A node of another cluster counts
@@ -356,6 +385,30 @@ mod tests {
         };
         assert!(is_founded([1, 2, 3]) && is_founded([11, 2, 3]));
         assert!(!is_founded([4, 2, 3]));
+    }
+
+    /// So many of three coordinators have been out of touch. Their only witness has reported to each.
+    #[test]
+    fn a_bare_majority_that_was_out_of_touch_must_hear_the_witnesses_again() {
+        let is_founded = |count: usize, is_outdated: bool| {
+            let (end, worker) = (Epoch(1).bootstrap_term() + 1, Address("worker:1".into()));
+            let end = LogPosition { term: end, index: 1 };
+            let position = Some(end.in_cluster(ClusterId(1)));
+            let report = LogReport {
+                history: Some(LogHistory::new(ClusterId(1)).continued_to(end)),
+                witnesses: WitnessSets::of([worker.clone()]),
+                has_caught_up: true,
+                was_out_of_touch: true,
+                outdated: is_outdated.then(|| worker.clone()).into_iter().collect(),
+                workers: [(worker, WorkerReport { position, ..WorkerReport::default() })].into(),
+                listened: LISTEN_MAX,
+                ..LogReport::default()
+            };
+            decide(&Evidence { members: 3, reports: vec![report; count], active: Vec::new() })
+                .is_ok()
+        };
+        assert!(!is_founded(2, true));
+        assert!(is_founded(2, false) && is_founded(3, true));
     }
 
     #[test]

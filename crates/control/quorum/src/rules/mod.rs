@@ -5,7 +5,9 @@ mod bootstrap;
 mod epoch_end;
 mod history;
 mod loss;
+mod touch;
 
+pub(crate) use bootstrap::is_vouched_for;
 pub use bootstrap::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogReport,
     WorkerReport, choose_bootstrapper, may_lend,
@@ -15,6 +17,7 @@ pub(crate) use epoch_end::{
 };
 pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
+pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};
 
 pub fn majority(of: usize) -> usize {
     of / 2 + 1
