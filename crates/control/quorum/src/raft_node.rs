@@ -220,7 +220,8 @@ impl<M: StateMachine> RaftNode<M> {
         let votes = applied.last_membership.voter_ids().any(|voter| voter == self.node_id);
         let may_lead = applied.last_log_id.is_some_and(|last| position(&last).term == term)
             && *self.abandoned_term.lock() != Some(term)
-            && self.is_sure();
+            // A lone coordinator keeps its term, since it could hand over to nobody. Its barrier waits.
+            && (self.is_alone || self.is_sure());
         let member_state = match self.leader_contact(metrics) {
             LeaderContact::Leading if may_lead => {
                 MemberState::Leading { cluster: self.epoch_info.base.cluster, term }

@@ -7,12 +7,15 @@
 //! So two waits form a lease. A bare majority waits for [`BARE_MAJORITY_WAIT`] before it bootstraps, and
 //! a node that is out of touch for the shorter [`GAP_MAX`] is in doubt. It then serves nothing, and
 //! admits nobody, until some answer shows that no later epoch has confirmed anything. No time ends a doubt.
+//!
+//! A lone coordinator is not covered, since every pause would leave it needing most of the workers. After
+//! one it only gives the workers the time to object, which proves nothing.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::majority;
+use super::{LISTEN_MIN, majority};
 
 const GAP_MAX: Duration = Duration::from_secs(4);
 /// How long the same bare majority must have been pending before it bootstraps an epoch.
@@ -52,9 +55,8 @@ impl Touch {
         Self { members, heard_at: now, doubted_at: None }
     }
 
-    /// A lone coordinator always hears a majority, so it cannot tell that it was away.
     fn is_out_of_touch(&self, now: Instant) -> bool {
-        self.members > 1 && now - self.heard_at > GAP_MAX
+        now - self.heard_at > GAP_MAX
     }
 
     pub fn is_sure(&self, now: Instant) -> bool {
@@ -88,10 +90,15 @@ impl Touch {
     ) -> bool {
         let hears_majority = self.hear(now, peers);
         let Some(since) = self.doubted_at.filter(|_| hears_majority) else { return false };
-        if peers.iter().any(|peer| peer.is_sure)
-            || peers.len() + 1 >= more_than_majority(self.members)
-            || have_vouched(since + BACKLOG_TIME)
-        {
+        let is_over = match self.members {
+            1 => now - since > LISTEN_MIN,
+            members => {
+                peers.iter().any(|peer| peer.is_sure)
+                    || peers.len() + 1 >= more_than_majority(members)
+                    || have_vouched(since + BACKLOG_TIME)
+            }
+        };
+        if is_over {
             self.doubted_at = None;
         }
         self.doubted_at.is_some() && now - since > DOUBT_MAX
@@ -129,9 +136,12 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_coordinator_is_never_in_doubt() {
-        let now = Instant::now();
-        assert!(Touch::new(1, now).is_sure(now + 2 * GAP_MAX));
+    fn a_lone_coordinator_only_listens_after_a_pause() {
+        let (mut touch, woke_at) = (Touch::new(1, Instant::now()), Instant::now() + 2 * GAP_MAX);
+        for (now, is_sure) in [(woke_at, false), (woke_at + LISTEN_MIN + SECOND, true)] {
+            assert!(!touch.review(now, &[], |_| false));
+            assert_eq!(touch.is_sure(now), is_sure);
+        }
     }
 
     #[test]
@@ -183,7 +193,7 @@ mod tests {
         };
         for members in [3, 5] {
             assert!(!is_ever_sure(members, BARE_MAJORITY_WAIT));
-            assert!(is_ever_sure(members, super::super::LISTEN_MIN));
+            assert!(is_ever_sure(members, LISTEN_MIN));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -74,8 +74,14 @@ pub struct Cluster {
     /// Every value that has been confirmed.
     pub confirmed: Vec<u64>,
     processes: Vec<Option<Process>>,
-    stalls: Arc<AtomicUsize>,
+    stalls: Arc<Stalls>,
     folder: TempDir,
+}
+
+#[derive(Default)]
+struct Stalls {
+    count: AtomicUsize,
+    longest_ms: AtomicU64,
 }
 
 struct Process {
@@ -263,7 +269,12 @@ impl Cluster {
     pub fn stalls(&self) -> usize {
         // A stall that has just ended is counted before a later timer of the same thread fires.
         self.running().for_each(|member| self.call(member, async |_| sleep(STALL_MIN / 5).await));
-        self.stalls.load(SeqCst)
+        self.stalls.count.load(SeqCst)
+    }
+
+    /// The longest time for which the thread of some coordinator has not run.
+    pub fn longest_stall(&self) -> Duration {
+        Duration::from_millis(self.stalls.longest_ms.load(SeqCst))
     }
 
     /// A frozen coordinator still says that it leads, but a call to it would never return.
@@ -355,12 +366,13 @@ impl Cluster {
     }
 }
 
-async fn count_stalls(stalls: Arc<AtomicUsize>) {
+async fn count_stalls(stalls: Arc<Stalls>) {
     let mut woke_at = Instant::now();
     loop {
         sleep(STALL_MIN / 10).await;
         let before = std::mem::replace(&mut woke_at, Instant::now());
-        stalls.fetch_add((woke_at - before > STALL_MIN).into(), SeqCst);
+        stalls.count.fetch_add((woke_at - before > STALL_MIN).into(), SeqCst);
+        stalls.longest_ms.fetch_max((woke_at - before).as_millis() as u64, SeqCst);
     }
 }
 

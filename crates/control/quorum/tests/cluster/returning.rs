@@ -1,8 +1,10 @@
 //! Coordinators that come back with an intact, an old, an empty or a damaged disk.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
+use lazyjoin_model::{Address, WitnessedPosition};
 use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::rules::LISTEN_MAX;
 use rand::rngs::StdRng;
@@ -35,7 +37,7 @@ fn one_commit_on_two_disks() -> (Cluster, [usize; 3], Backup) {
 #[test]
 fn one_coordinator_votes_again_whatever_its_disk_holds_even_without_workers() {
     let mut cluster = Cluster::formed(3, 3);
-    cluster.workers.clear();
+    let down = std::mem::take(&mut cluster.workers);
     let backups = [0, 1, 2].map(|member| cluster.back_up(member));
     let foreign = Cluster::formed(1, 0).back_up(0);
     type Fault<'a> = &'a dyn Fn(&Cluster, usize);
@@ -52,6 +54,15 @@ fn one_coordinator_votes_again_whatever_its_disk_holds_even_without_workers() {
         cluster.kill(member);
         fault(&cluster, member);
         cluster.start(member);
+        // If the machine holds up the other two for seconds, they have not kept running, and rightly wait.
+        cluster.until_true("it votes, or the majority was away", || {
+            let state = cluster.member_state(member);
+            matches!(state, MemberState::Following { .. } | MemberState::Leading { .. })
+                || cluster.longest_stall() > Duration::from_secs(2)
+        });
+        if cluster.longest_stall() > Duration::from_secs(2) && cluster.workers.is_empty() {
+            cluster.workers = down.clone();
+        }
         cluster.recovers();
     }
 }
@@ -89,6 +100,44 @@ fn all_coordinators_restart_while_the_workers_are_down_and_wait_for_them_or_an_o
     }
 }
 
+/// Pauses the running coordinators for longer than they may be out of touch. No worker reports afterwards.
+fn sleep_without_workers(cluster: &mut Cluster) -> BTreeMap<Address, Option<WitnessedPosition>> {
+    cluster.until_true("the workers have reported", || true);
+    let frozen = Vec::from_iter(cluster.running().map(|member| cluster.freeze(member)));
+    std::thread::sleep(Duration::from_secs(5));
+    drop(frozen);
+    std::mem::take(&mut cluster.workers)
+}
+
+/// The third and a standby with the address of one of them may have confirmed commits meanwhile.
+#[test]
+fn a_bare_majority_that_slept_confirms_nothing_until_it_has_heard_the_workers() {
+    let mut cluster = Cluster::formed(3, 3);
+    let ([leader, _, third], (_, term)) = (cluster.roles(), cluster.leader());
+    cluster.kill(third);
+    let down = sleep_without_workers(&mut cluster);
+    assert!(cluster.confirm(leader, term).is_err());
+    cluster.until_true("they name what they wait for", || {
+        let names_all = |text: String| down.keys().all(|worker| text.contains(&worker.0));
+        if let Some((member, term)) = cluster.find_leader() {
+            assert!(cluster.confirm(member, term).is_err());
+        }
+        cluster.quorum(leader).obstacle().is_some_and(names_all)
+    });
+    cluster.workers = down;
+    cluster.recovers();
+}
+
+#[test]
+fn more_than_a_bare_majority_that_slept_needs_no_worker() {
+    let mut cluster = Cluster::formed(3, 3);
+    cluster.until_true("all vote", || {
+        cluster.find_leader().is_some_and(|it| cluster.quorum(it.0).voters().len() == 3)
+    });
+    sleep_without_workers(&mut cluster);
+    cluster.recovers();
+}
+
 #[test]
 fn two_restart_while_the_third_and_one_worker_of_five_are_gone_for_good() {
     let (mut cluster, [a, b, _], _) = one_commit_on_two_disks();
@@ -109,6 +158,21 @@ fn two_restart_while_the_third_and_two_workers_of_five_are_gone_and_wait_for_one
     cluster.waits_for(a, [&cluster.addresses[c], &first.0, &second.0]);
     cluster.workers.extend([first]);
     cluster.recovers();
+}
+
+/// Of the two witnesses of a commit, one is away. The other is resumed from a snapshot of its machine's
+/// memory, so it is the same process in the same place, with an earlier position.
+#[test]
+fn a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log() {
+    let mut cluster = Cluster::formed(1, 3);
+    let (backup, mut earlier) = (cluster.back_up(0), cluster.workers.clone());
+    cluster.commit();
+    cluster.kill(0);
+    cluster.restore(0, &backup);
+    earlier.pop_first();
+    cluster.workers = earlier;
+    cluster.start(0);
+    lazyjoin_testbed::known_issue("N6", "none votes", || stays_leaderless(&cluster));
 }
 
 #[test]
