@@ -1,6 +1,6 @@
 # N6. A worker that slept while a standby had its address vouches for an old log
 
-**It is fixed for workers, and for a coordinator that was replaced while a majority ran. [A part is open](#what-is-still-open).** An independent audit found it while it compared the guarantees with their earlier text. [The review of N4](bug-n4-too-few-witnesses.md#the-attempt-to-break-it) had named the case, and had not run it.
+**It is fixed for workers, and for three or five coordinators that are paused or cut apart. [A part is open](#what-is-still-open).** An independent audit found it while it compared the guarantees with their earlier text. [The review of N4](bug-n4-too-few-witnesses.md#the-attempt-to-break-it) had named the case, and had not run it.
 
 ## How it showed
 
@@ -65,19 +65,36 @@ The place must be confirmed on the vouchers' side too. An old log may end in the
 - **A majority of the coordinators that slept while a standby helped to found an era.** They woke as a majority of the old era, elected a leader, and answered `tables` from the old state although every worker called with a later position.
   A coordinator now leaves its era once so many witnesses show a later one that the rest could confirm nothing, and it then backs no log from memory. Leaving is always safe.
 
+## Coordinators that were out of touch
+
+That sleeping majority still answered from the old state until the workers had called it. An audit that kept the workers away saw old tables, and a committed `--job-id` that ran again.
+
+**Without a clock, one of two ordinary things would have to wait.** Of coordinators A, B and C, let A and C see B and the workers fall silent, and let B and a new A see C fall silent. Each half is harmless, and neither can see the other.
+Either two coordinators of three could not go on once one of them has rebooted, or they could not even list tables or fail a job without most of the workers. So the fix is a lease, in `quorum/src/rules/touch.rs`.
+
+- A node that has not heard a majority of its era for 4 s is *in doubt*. It does not lead, confirms nothing, and admits no newcomer, whose disk may hold the later era. An answer counts from the time of its question, since it may have waited in a socket.
+- A bare majority founds an era only after the same nodes have been together for 5 s. If one of them is a standby, the sleepers are in doubt by then. More than a bare majority need not wait, since it leaves the old era too few.
+- Only an answer ends a doubt: from a peer that has had none, from one more coordinator of the era than a majority, or from enough witnesses, as for a founding. The workers' reports from before, and from the first second, do not vouch.
+- A doubt that lasts for 4 s beside a majority makes the node leave its era. A founding then names the nodes to start, and allows `recover`. In it, a process that was out of touch backs a log from memory only as one of more than a bare majority.
+  This also covers a coordinator that fell asleep while it waited to found an era.
+
+A failover raises no doubt, however long the election takes, since the survivors hear each other. A lone coordinator that was paused for 4 s listens to the workers for 2 s before it answers, and then goes on without them.
+
 ## What is still open
 
-**That sleeping majority answers from the old state until the workers have called it,** which they do about once a second if they can. The case `coordinators_that_slept_while_a_standby_founded_an_era_do_not_answer_from_the_old_one` keeps them away, and is expected to fail.
-By reading, workers that never saw the later era could also confirm commits for it, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
-The sleepers cannot tell this from a pause in which nothing happened, so the founding would have to wait. Places for coordinators would do that, but then two coordinators of three could not go on when one of them has rebooted. That was not built.
+The lease takes a short silence for proof that no era was founded in it. So old answers, and a second run of a `--job-id`, remain possible in these cases, until enough workers have called.
 
-Three more were found by reading, and were not run.
+- **A lone coordinator** that wakes while the workers are away. It could be made to wait for them, but then any stall of 4 s would stop a cluster that has lost two fifths of its workers. Its case is expected to fail.
+- **A majority that is cut off together,** and so stays in touch, while the other side gives the address of one to a standby. This is the pair of histories above. It was not run, and the lone coordinator's case stands for it.
+- **A machine whose monotonic clock stands still while it is paused,** as that of a virtual machine may. One such sleeper is enough. This was not run.
 
-- **A machine that is resumed from a snapshot of its memory** has the same place and the same Raft ids, and has forgotten what it recorded. Every rule here, and Raft itself, takes it that memory does not go back.
-- **A worker that was given up with `retire --force` while it only slept** counts as having recorded everything, on the operator's word that it is gone for good. If it wakes beside coordinators on old disks, it can vouch for them.
-- **A coordinator that fell asleep while it waited to found an era** still has the workers' reports from before, and would back a log with them after a standby has had its seat.
+By reading, workers that never saw the later era could also confirm commits for the old one in those cases, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
 
-Two workers that wake after standbys have had both addresses are two witnesses on old disks, which is the first excepted case.
+**A machine that is resumed from a snapshot of its memory** has the same place and the same Raft ids, and has forgotten what it recorded. Every rule here, and Raft itself, takes it that memory does not go back.
+`a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log` is expected to fail.
+
+Three more are outside the promise. A worker that was given up with `retire --force` must have ended, and can vouch for an old log if it only slept. Two workers that wake after standbys have had both addresses are two witnesses on old disks,
+which is the first excepted case. And the counts for coordinators likewise allow for one standby at a time.
 
 ## The tests
 
@@ -85,7 +102,9 @@ Two workers that wake after standbys have had both addresses are two witnesses o
   Its old logs are prefixes of the true one, so it does not cover the enrolment that no later leader knew of. It has no coordinator that sleeps.
 - Three tests in `leader/tests/scripted/witnesses.rs`: a restart in place confirms with one other worker, a standby does not under either of two leaders, and it does once its move is witnessed.
 - Unit tests of the counts, of the reports from two places, of a coordinator that has lost its vote, and of an era that has been replaced. `catalog/tests/moves.rs` reads a snapshot that has no moves.
-- Four cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
+- A search of the real lease, second by second, lets a bare majority of three or five sleep in every way. No node is sure once a standby may have founded an era, and one is if the founders wait only 2 s. It has no cuts and no workers.
+- In `quorum/tests/cluster/returning.rs`, a bare majority that slept waits for the workers, and three coordinators do not.
+- Eight cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
   and then demands that it is confirmed once that worker is back. Its check for the table is unchanged.
 
 The simulator's workers always restart in their places.
@@ -95,10 +114,22 @@ The simulator's workers always restart in their places.
 - **Availability.** If a worker is rebooted or replaced just as others go, and exactly two fifths of the set are left with it, commits wait for one more. Of three workers, that is one that reboots and one that dies within a second of it.
   The error names the absent ones, and `retire --force` goes on without them. A restart of the process alone costs nothing, with the same disk or an empty one. Where `/proc` does not name the boot and the namespace, every restart is a move.
   A majority of the coordinators that restarts before a move is confirmed needs one more voucher. A coordinator that ran on, but is not a voter of the best log, needs the workers to vouch.
-- **Speed.** A move takes two entries and one round of syncs.
+  A bare majority that returns from a pause or a cut of over 4 s needs the workers as after a restart, even if the missing coordinator is then restarted. With the workers up it answered 1.1 s after a pause of 8 s, and 5.7 s after one of 25 s.
+- **Speed.** A move takes two entries and one round of syncs. A bare majority founds an era after 5 s, where it took 2 s, or no time if all of it had run on. A lone coordinator answers 2 s later after a pause of over 4 s.
 - **Formats.** The catalog's snapshot ends in one more field, and one without it is read as having no moves. An incarnation has 32 random bits in place of 64, and two places are mistaken for one once in four billion times.
-- **Protocol.** A waiting coordinator's report has the places, the voters and its earlier ids.
+- **Protocol.** A waiting coordinator's report has the places, the voters and its earlier ids, whether it was out of touch, and which workers it has not heard since. A running one says whether it is in doubt.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the rules against the argument above, and found no loss in the workers' half. It closed the part of the coordinators' half that [the lease](#coordinators-that-were-out-of-touch) covers. **The lease has had no review but its author's.**
+
+- **Sleeping coordinators.** Two cases lost a table before the lease and hold with it: the sleepers of a running era, and those of a founding. The audit's case of a follower's standby already held.
+  The lone coordinator answered from the old state even with the workers up, and now listens first. The audit once saw leaders hand over every 4 s without end, on a build from before any of these fixes. That was not reproduced.
+- **Ordinary use** ran with real processes, and nothing waited. Workers were restarted one by one with a new boot id, twice each, in clusters of two, three and five, and then every node at once. A worker rebooted beside one that had been dead for seconds.
+  Workers moved to other ports, and each coordinator in turn rejoined with an empty disk. All three coordinators, two of three, and three of four that were left of five were paused with every worker dead, and answered afterwards.
+- **Upgrades in place** from 659d62f with three coordinators, and from 07827db with one, kept their tables, drops and job ids through the upgrade and a further restart. Both had a snapshot without the two trailing fields.
+  Each field reads as empty at the end of the bytes, and in the order in which they were added.
+- **False reports,** by reading. One of another cluster never counts towards leaving an era, and one of a forgotten era takes over three fifths of the witnesses. Leaving also clears the reports, so it cannot repeat without new ones.
+- **The changed checks.** The first case may now wait, but a build that confirms the load still meets the old check, and the second case demands the load. `races.rs` strips both fields because the snapshots that it stands for have neither, and `moves.rs` covers those with one.
+  The model counts a sleeper as an old disk, so it shows safety for one sleeper, and not for a sleeper beside a second old witness. That is what the guarantees say.
+  The review itself changed `one_coordinator_votes_again_whatever_its_disk_holds_even_without_workers`, which now lets the workers return if the machine has held up a coordinator for over 2 s, since the majority has then not kept running.

@@ -40,7 +40,7 @@ a majority of identities, so of two rival eras only one can run.
 The founding goes ahead only if no worker's mark, and nothing that a coordinator has said it applied, is beyond that log, and one of these holds.
 
 1. A majority of the coordinators each stand behind the log. A process that had caught up, and has run ever since, does so from
-   memory, if it is one of that log's voters. Any other must hear enough of the log's own witnesses *vouch* for it, each with a mark that the log contains.
+   memory, if it is one of that log's voters and [has stayed in touch](bug-n6-a-standby-and-a-sleeper.md#coordinators-that-were-out-of-touch), or if more than a bare majority ran on. Any other must hear enough of the log's own witnesses *vouch* for it, each with a mark that the log contains.
 2. All coordinators and all of the log's witnesses have answered, and no disk or mark shows a fork. Too few may have vouched,
    because their disks are empty, but there is nobody left to wait for. Such an era is *unverified*, and a later mark that it lacks stops it.
 
@@ -50,7 +50,7 @@ A coordinator with an empty disk, or one of another cluster, fills a seat but of
 names, unless all of them have moved and brought their disks. It does not count if its own witnesses have all answered, and more of them belong to another cluster than to its own.
 A coordinator without a log founds nothing, even for `init` or `recover`, while a coordinator outside its `--peers` says that its own cluster has a seat for it.
 Coordinators also listen for 2 s, or 6 s if the log names no witness. That gives
-every running worker the time to object, but nothing below depends on it.
+every running worker the time to object, but nothing below depends on it. A bare majority also waits until it has been together for 5 s.
 
 `init` is a founding with nothing to go on. It needs every coordinator present and blank, and no
 mark from any worker after 2 s of listening. Only the first seat founds it, when any coordinator says that it was asked to.
