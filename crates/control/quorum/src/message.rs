@@ -59,7 +59,7 @@ pub(crate) enum Call {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Status(Status),
+    Status(Box<Status>),
     Cluster(Option<ClusterId>),
     Applied(Option<WitnessedPosition>),
     /// The peer has this membership, which is not the caller's.

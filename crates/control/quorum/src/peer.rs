@@ -99,7 +99,7 @@ impl Peer {
 
     pub async fn ask_status(&self, membership: &Membership) -> Result<Status, CallError> {
         match self.call(&Request::Status(membership.clone()), &[]).await? {
-            Reply::Status(status) => Ok(status),
+            Reply::Status(status) => Ok(*status),
             Reply::OtherMembership(theirs) => Err(CallError::OtherMembership(theirs)),
             _ => Err(CallError::Absent),
         }

@@ -22,7 +22,7 @@ pub(crate) async fn serve<M: StateMachine>(
                 }
                 match supervisor.members() {
                     members if members.membership == membership => {
-                        supervisor.status(&members).map(Reply::Status)
+                        supervisor.status(&members).map(|it| Reply::Status(it.into()))
                     }
                     members => Some(Reply::OtherMembership(members.membership.clone())),
                 }
