@@ -62,7 +62,7 @@ When no peer could connect to the only holder of a file, that worker still scann
 
 The probes now cover this. The only holder of a file is dialled by one peer, and by all once that has failed. The second timer runs while every peer fails, no peer has had a byte from it for 4 s,
 and the join is sure to need one of its splits. That join now fails 28 s after the cut, and the error names the holder. The test is `a_join_whose_only_holder_no_peer_can_reach_fails_after_one_stall_timeout`,
-and `a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer` guards the other side. Both are in the simulator, and this was not run on real processes or reviewed.
+and `a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer` guards the other side. Both are in the simulator.
 
 It costs one connection to each such holder in each round of probes, and about 16 a second once one has failed. The holder must be back within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
 
@@ -92,3 +92,7 @@ A merge now also takes steps while it checks the pieces that it has downloaded, 
 A join whose syncs of scratch files each took 7 s committed in 153 s, under a stall timeout of 20 s. It took 145 s before the probes. The dialling of peers was only read.
 
 The changed test of an attach is as strict. It demanded patience for a worker that takes no step, which was the bug, and now demands a failure.
+
+A third review tried to fail a healthy join by a passing cut of its only holder, and could not. All of 400 random scripts committed, each with up to five cuts of up to three fifths of the stall timeout.
+On real processes with a stall timeout of 20 s, connections to the holder were refused for 8, 13 and 17 s, and each result was exact. With a lasting cut, the join failed after 20 s and named the holder.
+A doomed join that borrowed another's progress at a hung disk was [fixed too](bug-f1-healthy-joins-failed-as-stuck.md#the-seeds-that-were-left).

@@ -225,9 +225,9 @@ The first fix delays a join's new segments by the copies of its old ones.
 No job was ever logged in them, so the limit on the whole run was 30 s, while the modelled operator waits for 50 s before calling a retirement off. A run with no job and a retirement now has those 50 s too. No other run's limit changes.
 
 Retirements that share a scarce uplink or one slow target with a join are still late, such as that of seed 816002814, which is now the expected failure. To put their copies first would stop a nightly join for as long as they take, and was not tried.
-None of the fixes in these three sections has had an independent review.
+The fixes in these three sections were [reviewed later](#the-attempt-to-break-the-fixes-for-slow-disks-and-cuts).
 
-With all of them, 50,000 fresh seeds ran, from 26,000,000 past the first of each family. Six failed, as they do without these fixes, and none was read. In 826004379 a join is failed as stuck, in 1026002479 one hangs beside other jobs,
+With all of them, 50,000 fresh seeds ran, from 26,000,000 past the first of each family. Six failed, as they do without these fixes, and five are [read below](#the-seeds-that-were-left). In 826004379 a join is failed as stuck, in 1026002479 one hangs beside other jobs,
 and in 826001552 the jobs reach the cap. In 826005445 a retirement is late, in 526005878 a file stays short of copies, and in 526007720 an orphan is not deleted.
 
 ## The attempt to break the last fixes
@@ -250,3 +250,40 @@ With these fixes the same scripts gave the same totals, and 28,000 fresh seeds r
 One failed, as it does without them: in 816002814 a retirement is late.
 
 An independent review read these three fixes, and ran no seed of its own. They change only when a join counts as stuck, when a worker is tried again, and a message, so none can change a result. They only added tests.
+
+## The seeds that were left
+
+Each script is in `testing/simulator/tests/regressions`, and fails on the engine from before its fix. No format or message changes, and these fixes have had no independent review.
+
+| Seed | The cause | The fix | The test |
+|---|---|---|---|
+| 826004379 | With short scratch, a slow worker's task was taken back as late just after the pass had moved on. The pass came back for it, gave it to the same worker, and moved on again. Each turn cost a whole scan, and only the task's own bytes counted as waste. | A cell is taken back for slowness only once after its pass has ended. | `late-tasks-outside-the-pass` |
+| 1026002479 | Two doomed joins were queued at a worker whose disk hung, and one took the other's scan elsewhere for a sign that its turn was coming. | Nothing is lent for a wait at a worker whose disk stalls and whose threads do not advance. | `two-joins-queue-at-a-hung-disk` |
+| 7201194 | Three targets were tried for the copy of a new segment whose writer no peer could reach, which took most of a stall timeout of 8 s. | While a join stands still, two are enough, as they were for an accepted segment. | `writer-of-a-last-segment-is-unreachable` |
+| 622003743 | A load's client is told to begin only when earlier commits are confirmed, and its timer ran meanwhile. | Each of those confirmations restarts it. | `load-behind-two-slow-commits` |
+| 526007720 | A worker with no session was not told that a load had failed, and listed its store before the upload landed. | After its first listing it is told of each failed load among the last 32 tombstones. | `a_worker_that_missed_the_end_of_a_load_is_told_of_it_though_its_upload_has_yet_to_land`, and the seed, which failed before |
+
+The first version of the first fix never took back a task outside the pass. Of 200 scripts with short scratch and a slow link, one then took 1.8 times as long. With the final one, each takes exactly as long as before.
+The third fix is partial: of 80 scripts like its test, three failed before it and one does still. That is the known issue of stall timeouts of seconds. It costs a segment that may be joined again for nothing.
+
+Seed 826001552 stays open, as an expected failure under A8. One of its two workers has a slow disk, and scans most of the input in every pass. The join advances, but does not end in 1,500 s.
+
+**One correction of the oracle,** which has had no independent review. In seed 526005878 the last copy of a file of 112 MB was behind a link that needs 236 s for it. The repair ran at that link's full rate, and was allowed 180 s.
+The limit on repairs and deletions is now 180 s or, if that is longer, the time that the largest stored file needs on the slowest link and 5 s more.
+
+## The attempt to break the fixes for slow disks and cuts
+
+An independent review broke the wait of 5 s for a manifest's keepers in two ways. Both are fixed, and both scripts showed their fault before.
+
+- If none of the first three keepers stored the manifest, and one of them heard nothing, no other was asked, and the commit was never confirmed. That was 7 of 400 random scripts with two or three faulty workers, and is now none.
+  More keepers are asked after 5 s, and then after waits that double, up to a minute. The test is `other_keepers_are_asked_for_a_manifest_that_none_of_the_first_has_stored`.
+- A table could be confirmed with one manifest and stay so, since no keeper of any table was replaced while one owed an answer. That wait now ends after 30 s.
+  The test is `a_table_that_is_confirmed_with_one_manifest_gets_more_while_its_other_keepers_hear_nothing`.
+
+The cost is that a manifest may be sent to more than three workers. By reading, the 5 s do not let a table be confirmed with no manifest, unless every worker is retiring, and do not touch the record of a drop.
+
+A copy on a worker that serves nobody is still read by that worker before a commit or a retirement, so it is safe, but no reader can fetch it until the worker is mended. That too was only read, as were the changes to the worker and to `retire`.
+
+Slow links cost what they did. With 40 modelled workers and 200 GB, the scenarios `slow-in`, `slow-out`, `slow-both`, `wander`, `tight`, `late` and `uneven` took the same seconds and moves before and after. The 17 cases of F1 to F6 hold on real processes.
+
+The changed limit on a run with a retirement and no job is sound. The old one ended the run before the modelled operator could call the retirement off. A retirement with no obstacle must still end in 50 s, as in every other run, where the old limit happened to give it 30 s.

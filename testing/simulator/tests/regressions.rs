@@ -197,6 +197,20 @@ fn a_commit_is_confirmed_though_one_keeper_of_its_manifest_hears_nothing() {
 }
 
 #[test]
+fn other_keepers_are_asked_for_a_manifest_that_none_of_the_first_has_stored() {
+    lines_with(&timed("first-keepers-store-nothing"), ["is told that `first` has ended"]);
+}
+
+#[test]
+fn a_table_that_is_confirmed_with_one_manifest_gets_more_while_its_other_keepers_hear_nothing() {
+    let script = timed("first-keepers-store-nothing")
+        .replace("fault kind=DiskFull", "# fault kind=DiskFull");
+    let words = ["LOG Commit", "StoreManifest"];
+    let [(committed_at, _), (asked_at, _)] = lines_with(&script, words);
+    assert!(asked_at > committed_at + 5.0, "no further keeper was asked");
+}
+
+#[test]
 fn accepted_segments_are_kept_while_every_disk_stalls() {
     let report = run_script(&timed("both-disks-stall"), true).unwrap();
     assert_eq!(report.violation, None);

@@ -104,6 +104,18 @@ fn a_join_with_a_short_stall_timeout_is_not_failed_for_one_worker_that_delivers_
     }
 }
 
+/// The last copy of a file of 112 MB is behind a link that needs 236 s for it.
+#[test]
+fn a_large_file_is_repaired_over_a_slow_link() {
+    assert_eq!(run(526_005_878, false).violation, None);
+}
+
+/// A worker that missed the failure of a load has listed its store before the files arrive.
+#[test]
+fn an_upload_that_lands_after_its_load_has_failed_is_deleted() {
+    assert_eq!(run(526_007_720, false).violation, None);
+}
+
 #[track_caller]
 fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
     lazyjoin_testbed::known_issue(number, reason, || assert_eq!(run(seed, false).violation, None));
@@ -122,6 +134,12 @@ fn a_join_behind_scarce_uplinks_has_a_segment_accepted_soon() {
 #[test]
 fn joins_on_a_slow_disk_end_in_time() {
     is_known_to_fail("A8", "have not ended", 812_009_913);
+}
+
+/// One of two workers has a slow disk, and still scans most of the input in each of eight passes.
+#[test]
+fn a_join_of_many_passes_beside_a_slow_disk_ends_in_time() {
+    is_known_to_fail("A8", "have not ended", 826_001_552);
 }
 
 /// No job ever starts, both witnesses are lost, and the operator is told so until the retirement is called off.

@@ -97,9 +97,8 @@ impl AcceptedSegments {
             // No copy is tried from a holder that serves nobody, so none would ever fail.
             let has_no_source = (accepted.holders())
                 .all(|holder| fleet.serves_nobody(holder) || is_gone(holder, RETIRE_AFTER));
-            let is_hopeless = join.copies.is_hopeless(segment.id)
-                || (view.stands_still()
-                    && (has_no_source || join.copies.keeps_failing(segment.id)));
+            let is_hopeless =
+                join.copies.is_given_up(segment.id, view) || (view.stands_still() && has_no_source);
             if is_lost || (can_redo && (is_better_redone || is_hopeless)) {
                 join.copies.end(segment.id, None, out);
                 for holder in accepted.holders().filter(|&holder| is_mute(holder)) {

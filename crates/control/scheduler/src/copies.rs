@@ -17,7 +17,7 @@ use lazyjoin_protocol::session::{Arrival, Heartbeat, Order};
 
 use crate::fleet::{STUCK_AFTER, SUSPECTED_AFTER};
 use crate::resources::{BACKLOG_FLOWS, CRAWLING, FLOWS_PER_LINK, Resource, SLOW};
-use crate::{ByWorker, Fleet, Shares, Step, cheapest};
+use crate::{ByWorker, Fleet, Shares, Step, View, cheapest};
 
 /// After this many failures, the source is more likely at fault than all of the targets.
 const FAILURES_MAX: usize = 3;
@@ -392,9 +392,11 @@ impl Copies {
         self.wants.contains_key(&id)
     }
 
-    /// Whether the copy has failed more than once, which a small cluster may never count further.
-    pub(crate) fn keeps_failing(&self, id: SegmentId) -> bool {
-        self.wants.get(&id).is_some_and(|want| want.failed.len() > 1)
+    /// Whether the segment should be joined again. While the join stands still, two failures are enough:
+    /// a small cluster may never count further, and a short stall timeout leaves no time to.
+    pub(crate) fn is_given_up(&self, id: SegmentId, view: View) -> bool {
+        let keeps_failing = self.wants.get(&id).is_some_and(|want| want.failed.len() > 1);
+        self.is_hopeless(id) || (keeps_failing && view.stands_still())
     }
 
     /// Whether nobody seems able to fetch the segment from its holders.

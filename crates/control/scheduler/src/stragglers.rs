@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Direction, SegmentId, WorkerId};
+use lazyjoin_model::{Cover, Direction, SegmentId, WorkerId};
 use lazyjoin_protocol::session::Computation;
 
 use crate::copies::Attempt;
@@ -38,6 +38,9 @@ pub(crate) struct Stragglers {
     pub moves: u64,
     /// What had been done of those that were taken because their worker seemed slow.
     wasted_bytes: f64,
+    /// The cells that were taken for that reason after their pass had ended. That costs a whole scan, and
+    /// they may go back to the same worker, so it is done only once for each.
+    rescanned: Vec<Cover>,
 }
 
 impl Stragglers {
@@ -166,7 +169,7 @@ impl Stragglers {
                     Stage::Copying(_) => false,
                 };
             let is_hung = fleet.hung_work(worker).any(|work| work == Computation::Join(id));
-            let is_stuck = is_idle || is_hung || join.copies.is_hopeless(id);
+            let is_stuck = is_idle || is_hung || join.copies.is_given_up(id, view);
             let is_blocked = !fleet.delivers(worker)
                 || fleet.is_disk_stalled(worker)
                 || (fleet.are_all_threads_hung(worker) && !open.is_written())
@@ -210,20 +213,25 @@ impl Stragglers {
     /// A slow worker keeps the tasks that are nearest their end, as many as it can finish in time.
     fn revoke_late_tasks(&mut self, worker: WorkerId, join: &mut JoinState, out: &mut Vec<Step>) {
         let counted = join.tasks.of(worker).filter(|open| !join.tasks.is_speculative(open.task.id));
-        let (local, mut others): (Vec<OpenTask>, Vec<_>) =
-            counted.partition(|open| join.local_hot.is_local(worker, open.task.cover));
+        let needs_scan = |join: &JoinState, cover| !join.passes.cover().encloses(cover);
+        let (kept, mut others): (Vec<OpenTask>, Vec<_>) = counted.partition(|open| {
+            // The cells of a local hot set would come straight back to it. Its splits must move first.
+            join.local_hot.is_local(worker, open.task.cover)
+                || (needs_scan(join, open.task.cover)
+                    && self.rescanned.iter().any(|it| it.overlaps(open.task.cover)))
+        });
         let bytes_left = |open: &OpenTask| {
             let backlog = join.backlog_of(open);
             backlog.inbound_bytes + backlog.outbound_bytes
         };
         others.sort_by(|a, b| bytes_left(a).total_cmp(&bytes_left(b)));
 
-        // The cells of a local hot set that it keeps would come straight back to it. Its splits must move first.
         let mut backlog =
-            local.iter().fold(join.fixed_backlog(worker), |sum, open| sum + join.backlog_of(open));
+            kept.iter().fold(join.fixed_backlog(worker), |sum, open| sum + join.backlog_of(open));
         for open in others {
             if join.forecast.is_late(worker, backlog + join.backlog_of(&open), open.cost) {
                 join.revoke(open.task.id, "it would end late", out);
+                self.rescanned.extend(needs_scan(join, open.task.cover).then_some(open.task.cover));
                 self.wasted_bytes += open.cost - open.unfetched_bytes();
                 self.moves += 1;
             } else {

@@ -63,12 +63,20 @@ pub fn check(world: &mut World) -> bool {
         let Some(pending) = pending_cleanup(world) else {
             return world.quorum.is_steady();
         };
-        (idle > SETTLING_MAX).then_some(pending)
+        (idle > SETTLING_MAX && idle > time_for_largest_file(world)).then_some(pending)
     };
     if let Some(Violation { promise, detail }) = overdue {
         world.env.violate(promise, detail);
     }
     false
+}
+
+/// No repair of the largest stored file could be quicker, if it had to use the slowest link.
+fn time_for_largest_file(world: &World) -> Duration {
+    let versions = world.quorum.catalog.tables().versions().filter(|it| it.is_stored());
+    let bytes = versions.flat_map(|it| &it.table.files).map(|it| it.stats.bytes).max();
+    let seconds = bytes.unwrap_or(0) as f64 / deadline::slowest_link_bytes_per_second(world);
+    Duration::from_secs_f64(seconds) + 2 * REST_MIN
 }
 
 /// A commit or an intent is logged, and fewer than two sound workers are left to witness it. Clients are told

@@ -1,6 +1,6 @@
 //! Follows the manifests of the tables that one round of witnessing confirms, until a worker has each.
 //!
-//! A keeper that fails or falls silent has stored nothing, so others are asked in its place.
+//! A keeper that fails, falls silent or never answers has stored nothing, so others are asked in its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +17,8 @@ use crate::tables::keepers::ask_keepers;
 /// How long the other keepers are waited for, if one has the manifest. A worker can send heartbeats
 /// and hear nothing.
 const OTHER_KEEPERS_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The longest that keepers are waited for before more are asked, if none has it.
+const ANY_KEEPER_WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub(super) struct FirstManifests {
     cluster: ClusterId,
@@ -63,7 +65,11 @@ impl FirstManifests {
         fleet: &Fleet,
         outbox: &mut Outbox,
     ) {
-        if self.unkept.is_empty() || self.is_storing(fleet, outbox) {
+        // Each wait is as long as all before it, so that a large manifest is not sent to ever more workers.
+        let wait =
+            (self.retry_at - self.began_at).clamp(OTHER_KEEPERS_WAIT_MAX, ANY_KEEPER_WAIT_MAX);
+        let is_early = fleet.now() <= self.retry_at + wait;
+        if self.unkept.is_empty() || (is_early && self.is_storing(fleet, outbox)) {
             return;
         }
         let is_able = |&it: &WorkerId| catalog.roster().stays(it) && !fleet.is_disk_stalled(it);

@@ -170,6 +170,11 @@ impl Log {
         sequence <= self.witnessed
     }
 
+    /// The sequence up to which enough workers have witnessed the log.
+    pub fn witnessed_to(&self) -> u64 {
+        self.witnessed
+    }
+
     /// Why the log has not been witnessed, if that is overdue.
     pub fn obstacle(&self, fleet: &Fleet) -> Option<String> {
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };

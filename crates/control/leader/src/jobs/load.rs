@@ -1,6 +1,7 @@
 //! Makes a table of the files that a client has uploaded, once their holders have read them again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lazyjoin_catalog::Command;
 use lazyjoin_model::{
@@ -22,6 +23,8 @@ use crate::tables::verification::CommitVerification;
 pub(crate) struct Load {
     job: JobId,
     timer: StallTimer,
+    /// The part of the log that must yet be witnessed before the client is told to begin.
+    unwitnessed: Range<u64>,
     /// Present once the client has named the files.
     table: Option<Table>,
     /// The holders that have confirmed their copies. A confirmation lapses if the holder restarts.
@@ -32,9 +35,10 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub fn new(job: JobId, timer: StallTimer) -> Load {
+    pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Load {
+        let unwitnessed = cluster.log.witnessed_to()..cluster.log.to_witness();
         let (confirmed, verification, copies) = Default::default();
-        Load { job, timer, table: None, confirmed, verification, copies }
+        Load { job, timer, unwitnessed, table: None, confirmed, verification, copies }
     }
 
     /// The leader cannot see an upload, so until it ends, word from the client that makes it counts
@@ -68,6 +72,11 @@ impl Load {
     pub fn review(&mut self, cluster: &mut Cluster) {
         let Some(job) = cluster.catalog().jobs().running(self.job) else { return };
         let Some(table) = &mut self.table else {
+            // Each earlier decision that is confirmed brings the client's turn nearer.
+            if !self.unwitnessed.is_empty() && self.unwitnessed.start < cluster.log.witnessed_to() {
+                self.unwitnessed.start = cluster.log.witnessed_to();
+                self.timer.advance(cluster);
+            }
             if self.timer.has_expired(cluster) {
                 // A client is not told to begin until the log is witnessed.
                 let obstacle = (cluster.log.obstacle(&cluster.fleet))

@@ -274,7 +274,7 @@ impl Jobs {
             Work::Attach { folder, options } => {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
             }
-            Work::Load { .. } => Runner::Load(Load::new(job, timer)),
+            Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster)),
         })
     }
 

@@ -266,7 +266,10 @@ impl StallDetector {
             if !beat.advancing_questions.is_empty() && schedule.has_all_inputs() {
                 self.timer.advance(cluster);
             }
-            self.wait_turn(schedule, cluster);
+            // Whatever the other jobs get done elsewhere, it brings this one's turn here no nearer.
+            if !cluster.fleet.is_halted(worker) {
+                self.wait_turn(schedule, cluster);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command, Version};
-use lazyjoin_model::{FileStats, JobId, SegmentId, TableFile, WorkerId};
+use lazyjoin_model::{FileStats, JobId, Outcome, SegmentId, TableFile, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question, StoredCopy};
 use lazyjoin_scheduler::Step;
@@ -24,6 +24,8 @@ use crate::{Action, Cluster};
 /// overlooked.
 const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const REPAIR_REVIEW_GAP: Duration = Duration::from_millis(500);
+/// No upload is taken to outlast so many later tombstones.
+const RECENT_TOMBSTONES: usize = 32;
 
 /// Compares what the workers store with what the catalog says, and drives repairs and trimming.
 #[derive(Default)]
@@ -148,6 +150,7 @@ impl Maintenance {
                 file.holders.contains(&worker).then_some((segment, file.stats))
             });
             self.unshown.insert(worker, unshown.collect());
+            end_failed_uploads(worker, cluster);
         }
         self.reconcile_store(worker, &stored, cluster);
         credited
@@ -337,6 +340,22 @@ impl Maintenance {
         if matches!(answer, Answer::MissingCopies(_)) {
             self.ask_about_found(worker, cluster);
         }
+    }
+}
+
+/// A worker that had no session when a load failed was not told of that. An upload that is still on its
+/// way there is in no listing, and would be stored for good.
+fn end_failed_uploads(worker: WorkerId, cluster: &mut Cluster) {
+    let catalog = cluster.catalog();
+    let is_failed_load = |&job: &JobId| {
+        catalog.jobs().ended(job).is_some_and(|ended| {
+            matches!(ended.job.request.work, Work::Load { .. })
+                && !matches!(ended.outcome, Outcome::Committed(_))
+        })
+    };
+    let recent = catalog.tables().tombstones().rev().take(RECENT_TOMBSTONES);
+    for job in Vec::from_iter(recent.filter(is_failed_load)) {
+        cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
     }
 }
 

@@ -246,3 +246,18 @@ fn a_request_to_retire_that_is_sent_again_is_logged_once() {
     }
     assert_eq!(script.commands().filter(|it| matches!(it, Command::SetRetiring(..))).count(), 1);
 }
+
+#[test]
+fn a_worker_that_missed_the_end_of_a_load_is_told_of_it_though_its_upload_has_yet_to_land() {
+    let mut script = Script::with_two_workers();
+    script.feed([submit("t", Work::Load { digest: Default::default() })]);
+    let job = script.last_job();
+    assert!(script.reply_to(Request::Cancel("t".into())).is_ok());
+
+    let mut script = script.with_next_leader();
+    script.witness_and_confirm();
+    wait(&mut script);
+    script.answer_all(|it| matches!(it, Question::Inventory(_)), Answer::Inventory(Vec::new()));
+    script.witness_and_confirm();
+    assert!(script.deleted.contains(&job));
+}

@@ -246,6 +246,11 @@ impl Fleet {
         self.workers[worker].threads.is_any_advancing()
     }
 
+    /// Whether its disk has stopped answering, and none of its scans or joins advances.
+    pub fn is_halted(&self, worker: WorkerId) -> bool {
+        self.is_disk_stalled(worker) && !self.is_computing(worker)
+    }
+
     pub(crate) fn hung_work(&self, worker: WorkerId) -> impl Iterator<Item = Computation> {
         self.workers[worker].threads.hung()
     }
