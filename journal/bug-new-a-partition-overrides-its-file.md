@@ -15,25 +15,40 @@ pyiceberg reads a manifest's doubles as floats, and writes them back so. Its `ad
 
 ## The fix
 
-The manifest's value is used only if the file has no size or count for the column, or its null count agrees with that value and it is not a float (`storage/iceberg/input.rs`).
+The manifest's value is used only if the file has no size for the column, or its null count agrees with that value and it is not a float (`storage/iceberg/input.rs`).
 Pruning allows for the rounding of a double, and `--replace-partitions` finds a rounded partition by its file's bounds, so that the old rows do not stay beside the new ones.
 
 A filter missed the same rows: `depot IS NULL` left out a file that `add_files` had put in the partition `OSL`, as it does in pyiceberg. So a partition no longer proves that a stored column has no null or NaN,
-and the null partition proves nothing of it (`storage/iceberg/ranges.rs`). The file's own statistics decide. A bucket is still trusted, since `add_files` refuses to find one from statistics.
-It gives a file that has none the null bucket, so a filter on that column leaves the file out. That is a known issue, and `a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_wrong_bucket` is expected to fail.
-The entry looks like that of a true null bucket in a table that keeps no metrics. A first fix distrusted both, and so opened files that the Iceberg trial demands to be pruned.
-`--replace-partitions` still replaces such a file whole, with the partition that it is listed in.
+and the null partition proves nothing of it (`storage/iceberg/ranges.rs`). The file's own statistics decide.
+
+`add_files` refuses to find a bucket from statistics, and gives a file that has none the null bucket. A first fix distrusted every null bucket, and so opened files that the Iceberg trial demands to be pruned.
+Now the file's counts decide. If it has none, the null bucket is trusted only if the file lies in that bucket's folder, such as `depot_bucket_8=null`, where Spark and pyiceberg put what they write themselves.
+A name mapping does not tell the two apart: `add_files` always adds one, but so does SeaweedFS's catalog, and the trial failed with that rule too.
+
+`--replace-partitions` is refused, in a table with a name mapping, if it would delete or keep a file whose counts leave it open that it was imported with rows of other partitions (`write/conflicts.rs`).
+It cannot see a NaN that is listed under a number, since pyiceberg counts none, and replaces such a file whole.
 
 ## The test
 
 `a_double_that_a_manifest_has_rounded_is_read_filtered_and_replaced_by_its_true_value` and `an_imported_file_keeps_the_values_that_its_partition_leaves_out`, which fail without the fix.
+The review added `a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_wrong_bucket`, `a_partition_is_not_replaced_if_an_imported_file_has_its_rows_among_others` and
+`a_file_that_lacks_its_partition_column_gets_it_although_its_entry_counts_the_values`.
 
 ## What it cost
 
 The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression.
-A filter for nulls opens every manifest, and any filter opens those that have a null partition of its column. None of this was measured.
+A filter for nulls opens every manifest, and any filter opens those that have a null partition of its column.
+In a table with a name mapping, `--replace-partitions` reads those manifests too, and every one if it replaces a null partition. A file with no metrics that is in a null partition, and not in its folder, is not pruned by that column, and can have such a replacement refused. None of this was measured.
 On such a table the command now differs from Spark. The Spark plugin's lists of files are unchanged. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review had Spark 4.1 import Hive tables whose files lack the partition column, for eight types and three modes of metrics, and then delete, update, change the partitioning, rename and widen the column, and rewrite the manifests.
+With tables that Spark wrote itself, all 64 joins of the command gave Spark's rows, and so did the 8 that the plugin took. It leaves imported tables to Spark. Equality deletes ran only in the existing trial.
+It broke the fix in three ways, which are mended above:
+
+- **The fix brought a new wrong value.** A count of values was taken as proof that a file stores the column. An entry may count those of a column that the file lacks, which then read as null. Only a size proves it now. That entry was made by hand.
+- **The null bucket** lost rows under a filter, also when the file had statistics and the table kept only counts or no metrics, and when its manifest had other buckets too.
+- **`--replace-partitions`** deleted an imported file's rows of other partitions, or kept its old rows beside the new ones.
+
+In Delta the log's value is the column's by the protocol. A plain file that stores a folder's column keeps its own values, and the plugin gives the folder's, as Spark does. The one changed test only gained filters.

@@ -23,4 +23,5 @@ Nothing.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read Iceberg tables with `a` and `A` that were partitioned by either, filtered and selected each, and wrote such columns and members to a new Iceberg table and to folders. Each kept its own values.
+Delta refuses such names, in a new table and in an append, and so does a folder whose files spell a column differently. It found no fault.

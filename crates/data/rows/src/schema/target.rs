@@ -54,6 +54,10 @@ fn map_members(
     let name = |node: &Type| [path, &[node.name()]].concat().join(".");
     // A table may have names that differ only in case, and a column fills only the one that it names.
     let source = |(index, member): (usize, &TypePtr)| {
+        // Two members of one name are told apart by their places.
+        if result.get(index).is_some_and(|it| it.name() == member.name()) {
+            return Some(index);
+        }
         position(result, member.name())
             .filter(|&at| position(table, result[at].name()) == Some(index))
     };

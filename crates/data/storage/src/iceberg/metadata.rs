@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{file_bytes_max, unreadable, unsupported};
 use crate::{Result, schema_size};
 
+const NAME_MAPPING: &str = "schema.name-mapping.default";
+
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const FORMAT_VERSION_MAX: u64 = 3;
 /// Each is looked at for every manifest and file, on a thread that the worker cannot spare for long.
@@ -167,8 +169,13 @@ impl Metadata {
     }
 
     /// How to find the fields in files that were added to the table without field ids.
+    /// Whether files may have been imported, since `add_files` gives a table a name mapping. So do some catalogs.
+    pub fn has_imports(&self) -> bool {
+        self.table.properties().contains_key(NAME_MAPPING)
+    }
+
     pub fn name_mapping(&self) -> Result<Option<NameMapping>> {
-        let text = self.table.properties().get("schema.name-mapping.default");
+        let text = self.table.properties().get(NAME_MAPPING);
         text.map(|it| serde_json::from_str(it)).transpose().map_err(unreadable)
     }
 }

@@ -90,6 +90,8 @@ impl Pruning {
                 range.least,
                 range.greatest,
             ) {
+                // An imported file may be listed in the null bucket, whatever its values are.
+                _ if range.may_be_null => true,
                 (
                     Some(wanted),
                     Some(PrimitiveLiteral::Int(least)),

@@ -45,7 +45,9 @@ impl Column {
             may_be_present: nulls != Some(&file.record_count()),
         };
         let partition = file.partition().iter().map(Range::exactly);
-        stated.and(match is_stored(file, *id) {
+        let is_vouched_for =
+            |it: &PartitionField| it.source_id == *id && is_in_null_folder(file, it);
+        stated.and(match is_stored(file, *id) && !spec.fields().iter().any(is_vouched_for) {
             true => self.stored_range_by(spec, partition),
             false => self.range_by(spec, partition),
         })
@@ -53,15 +55,15 @@ impl Column {
 
     /// As [`Column::range_by`], for files that may store the column. pyiceberg's `add_files` takes a
     /// partition from the footer's minimum and maximum, which leave out nulls and NaN, and states null if
-    /// there are none. It cannot find a bucket so.
+    /// there are none. That is the only bucket that it ever states.
     pub fn stored_range_by(
         &self,
         spec: &PartitionSpec,
         partition: impl Iterator<Item = Range>,
     ) -> Range {
         let loosened = |(field, range): (&PartitionField, Range)| match field.transform {
-            Transform::Bucket(_) => range,
             _ if range.may_be_null => Range::UNKNOWN,
+            Transform::Bucket(_) => range,
             _ if self.is_float() => Range { greatest: None, may_be_null: true, ..range },
             _ => Range { may_be_null: true, ..range },
         };
@@ -215,9 +217,18 @@ impl Range {
     }
 }
 
-/// Whether the file is known to have the column with this id. One that came from Hive may lack it.
+/// Whether the file is known to have the column with this id. One that came from Hive may lack it, though
+/// its entry counts the column's values.
 pub(super) fn is_stored(file: &DataFile, id: i32) -> bool {
-    file.column_sizes().contains_key(&id) || file.value_counts().contains_key(&id)
+    file.column_sizes().get(&id).is_some_and(|&bytes| bytes > 0)
+}
+
+/// Whether a file that has no counts for a partition field's column lies in that field's folder for null.
+/// A writer that has looked at the rows puts it there, whereas an imported file stays where it was.
+pub(super) fn is_in_null_folder(file: &DataFile, field: &PartitionField) -> bool {
+    field.transform != Transform::Void
+        && !file.value_counts().contains_key(&field.source_id)
+        && file.file_path().contains(&format!("/{}=null/", field.name))
 }
 
 fn may_have_wrapped(value: &PrimitiveLiteral, width: u32) -> bool {

@@ -263,5 +263,7 @@ pq.write_table(pa.table({"id": [1]}), "ids.parquet")
     shell.ok("join alike ids.parquet --on id --into out");
     let read = "SELECT s.* FROM 'out/*.parquet'";
     assert_eq!(shell.sql(read), [["3", "5"], ["3", "5"]]);
+    shell.ok("join alike ids.parquet --on id --into parts --partition-by id");
+    assert_eq!(shell.sql("SELECT s.* FROM 'parts/*/*.parquet'"), [["3", "5"], ["3", "5"]]);
     shell.fails("join unlike ids.parquet --on id --into more", 2, &["`s`"]);
 }

@@ -394,19 +394,83 @@ fn a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_wrong_bucket() {
 from pyiceberg.transforms import BucketTransform
 rows = pa.table({"id": [1, 2], "depot": ["OSL", "BGO"]})
 pq.write_table(rows, "t.parquet", write_statistics=["id"])
+pq.write_table(rows, "counts.parquet")
+shutil.copy("counts.parquet", "none.parquet")
+for name, metrics in [("t", "full"), ("counts", "counts"), ("none", "none")]:
+    table = catalog.create_table(f"n.{name}", rows.schema, properties={"write.metadata.metrics.column.depot": metrics})
+    table.update_spec().add_field("depot", BucketTransform(8)).commit()
+    table.add_files([f"{here}/{name}.parquet"])
+    publish(table, name)
+# The manifest's range of buckets now leaves out that of OSL.
+table.transaction().set_properties({"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "1"}).commit_transaction()
+table.append(pa.table({"id": [99], "depot": ["d2"]}))
+assert len(table.current_snapshot().manifests(table.io)) == 1
+publish(table, "merged")
+"#;
+    write_iceberg(&lake, code);
+    for table in ["t", "counts", "none", "merged"] {
+        let join = format!("join {table}.metadata.json ids.parquet --on id --into out --replace");
+        for filter in ["true", "depot = 'OSL'", "depot IS NOT NULL"] {
+            lake.shell.ok(&format!("{join} --left-where `{filter}`"));
+            lake.shell.check_sql("out", &format!("FROM 't.parquet' WHERE {filter}"));
+        }
+    }
+}
+
+#[test]
+fn a_partition_is_not_replaced_if_an_imported_file_has_its_rows_among_others() {
+    let lake = Lake::alone();
+    let code = r#"
+def rows(*depots):
+    return pa.table({"id": [1] * len(depots), "depot": pa.array(depots, pa.string())})
+for name, depots, has_statistics in [("nulls", ["OSL", None], True), ("unknown", ["OSL", "BGO"], False), ("sound", ["OSL"] * 2, True)]:
+    table = catalog.create_table(f"n.{name}", rows(None).schema)
+    table.update_spec().add_identity("depot").commit()
+    pq.write_table(rows(*depots), f"{name}.parquet", write_statistics=has_statistics)
+    table.add_files([f"{here}/{name}.parquet"])
+    add_hint(table)
+for depot in ["OSL", "TRD", None]:
+    pq.write_table(rows(depot), f"{depot}.parquet")
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let replace = |depot: &str, table: &str| {
+        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        format!("join {depot}.parquet ids.parquet --on id {into}")
+    };
+    for table in ["nulls", "unknown"] {
+        for depot in ["OSL", "None"] {
+            lake.shell.fails(&replace(depot, table), 2, &["was imported"]);
+        }
+    }
+    lake.shell.ok(&replace("TRD", "nulls"));
+    lake.shell.ok(&replace("OSL", "sound"));
+    lake.shell.ok("join warehouse/n/sound ids.parquet --on id --into out");
+    lake.shell.check_sql("out", "FROM 'OSL.parquet'");
+}
+
+#[test]
+fn a_file_that_lacks_its_partition_column_gets_it_although_its_entry_counts_the_values() {
+    let lake = Lake::alone();
+    let code = r#"
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+rows = pa.table({"id": [1, 2], "depot": ["OSL"] * 2, "rate": [1.5] * 2})
+pq.write_table(rows, "rows.parquet")
+pq.write_table(rows.select(["id"]), "hive.parquet")
 table = catalog.create_table("n.t", rows.schema)
-table.update_spec().add_field("depot", BucketTransform(8)).commit()
-table.add_files([f"{here}/t.parquet"])
+table.update_spec().add_identity("depot").add_identity("rate").commit()
+with table.transaction() as transaction:
+    transaction.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+    with transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(DataFile.from_args(
+            content=DataFileContent.DATA, file_path=f"{here}/hive.parquet", file_format=FileFormat.PARQUET,
+            partition=Record("OSL", 1.5), record_count=2, file_size_in_bytes=os.path.getsize("hive.parquet"),
+            value_counts={1: 2, 2: 2, 3: 2}, column_sizes={1: 50, 3: 0}))
 publish(table, "t")
 "#;
     write_iceberg(&lake, code);
-    let join = "join t.metadata.json ids.parquet --on id --into out --replace";
-    lake.shell.ok(join);
-    lake.shell.check_sql("out", "FROM 't.parquet'");
-    let rows = lake.shell.json(&format!("{join} --left-where depot='OSL'"))["rows"].clone();
-    lazyjoin_testbed::known_issue("Imported buckets", "the filter kept 0", || {
-        assert!(rows == 1, "the filter kept {rows}");
-    });
+    lake.shell.ok("join t.metadata.json ids.parquet --on id --into out");
+    lake.shell.check_sql("out", "FROM 'rows.parquet'");
 }
 
 #[test]

@@ -6,15 +6,15 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataFile, Datum, Literal, ManifestFile, ManifestStatus, Operation, PartitionField,
-    PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct, Transform,
+    DataContentType, DataFile, Datum, Literal, ManifestFile, ManifestStatus, Operation,
+    PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct, Transform,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{REPLACES_TABLE, summary};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
-use crate::iceberg::ranges::{Column, Range};
+use crate::iceberg::ranges::{Column, Range, is_in_null_folder, is_stored};
 use crate::{Buckets, Result};
 
 /// The rows that a commit takes out of its table.
@@ -34,7 +34,8 @@ pub(super) enum Replaced<'a> {
 pub(super) enum Overlap {
     None,
     Whole,
-    /// It belongs to another spec, and may have such rows among others.
+    /// It belongs to another spec, or was imported into a partition that is not that of all its rows, and may
+    /// have such rows among others.
     Possible,
 }
 
@@ -77,7 +78,8 @@ impl<'a> Replaced<'a> {
             {
                 let may_have = |it: &Struct| {
                     it.iter().zip(&ranges).all(|(value, range)| {
-                        Range::exactly(value).before_rounding().may_overlap(range)
+                        (metadata.has_imports() && (value.is_none() || range.may_be_null))
+                            || Range::exactly(value).before_rounding().may_overlap(range)
                     })
                 };
                 values.iter().any(may_have)
@@ -87,18 +89,20 @@ impl<'a> Replaced<'a> {
     }
 
     /// `spec` is the file's own.
-    pub fn overlap(&self, file: &DataFile, spec: &PartitionSpec) -> Overlap {
+    pub fn overlap(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> Overlap {
         match self {
             Replaced::Nothing => Overlap::None,
             Replaced::Everything => Overlap::Whole,
-            Replaced::Partitions { spec: ours, values, .. } if ours.spec_id() == spec.spec_id() => {
-                if values.contains(&written_partition(file, spec)) {
-                    Overlap::Whole
-                } else {
-                    Overlap::None
-                }
-            }
             Replaced::Partitions { spec: ours, values, sources } => {
+                if ours.spec_id() == spec.spec_id() {
+                    let is_listed = values.contains(&written_partition(file, spec));
+                    match (is_listed, metadata.has_imports() && may_be_misfiled(file, spec)) {
+                        (true, false) => return Overlap::Whole,
+                        (false, false) => return Overlap::None,
+                        (true, true) => return Overlap::Possible,
+                        (false, true) => {}
+                    }
+                }
                 let stored = Vec::from_iter(sources.iter().map(|it| it.range_in(file, spec)));
                 let may_have = |partition: &Struct| {
                     sources.iter().zip(&stored).all(|(column, stored)| {
@@ -181,7 +185,7 @@ impl<'a> Replaced<'a> {
                 let spec = metadata.spec(manifest.partition_spec_id)?;
                 for entry in entries {
                     let file = xxh3_128(entry.file_path().as_bytes());
-                    if self.overlap(entry.data_file(), spec) == Overlap::None {
+                    if self.overlap(entry.data_file(), spec, metadata) == Overlap::None {
                         continue;
                     } else if is_written && entry.status == ManifestStatus::Existing {
                         carried_over.insert(file);
@@ -193,6 +197,22 @@ impl<'a> Replaced<'a> {
         }
         Ok(false)
     }
+}
+
+/// Whether the counts of a data file leave it open that `add_files` has [misstated](Column::stored_range_by)
+/// its partition.
+fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec) -> bool {
+    let may_differ = |(field, stated): (&PartitionField, Option<&Literal>)| {
+        let nulls = file.null_value_counts().get(&field.source_id);
+        field.transform != Transform::Void
+            && is_stored(file, field.source_id)
+            && match stated {
+                Some(_) => nulls.is_some_and(|&it| it > 0),
+                None => nulls != Some(&file.record_count()) && !is_in_null_folder(file, field),
+            }
+    };
+    file.content_type() == DataContentType::Data
+        && spec.fields().iter().zip(file.partition().iter()).any(may_differ)
 }
 
 /// A file's partition, with each double that its manifest [may have rounded](Range::before_rounding)

@@ -208,7 +208,7 @@ async fn carry_over(
         let (spec, mut removed, mut kept) =
             (metadata.spec(manifest.partition_spec_id)?, Vec::new(), Vec::new());
         for entry in entries.into_iter().filter(|it| it.is_alive()) {
-            match replaced.overlap(entry.data_file(), spec) {
+            match replaced.overlap(entry.data_file(), spec, metadata) {
                 Overlap::Whole => removed.push(entry),
                 // Spark would leave such rows in the table, beside the new ones.
                 Overlap::Possible if manifest.content == ManifestContentType::Data => {
@@ -216,8 +216,8 @@ async fn carry_over(
                     return Err(refused(
                         write,
                         format!(
-                            "`{path}` is from an earlier partitioning, and may have rows of the partitions to \
-                         replace; rewrite it first, as Spark's rewrite_data_files does"
+                            "`{path}` is from an earlier partitioning or was imported, and may have rows of the \
+                         partitions to replace beside others; rewrite it first, as Spark's rewrite_data_files does"
                         ),
                     ));
                 }
