@@ -107,5 +107,15 @@ def test_spark_writes_the_result_where_lazyjoin_cannot(spark, table, definition,
     assert reason in explain(spark, insert.format(f"{table}_on")).partition("The write stays")[2]
 
 
+def test_a_null_is_refused_where_spark_enforces_not_null(spark):
+    if spark.version.startswith("4.1."):
+        pytest.skip("this Spark never enforces NOT NULL in a plain table")
+    with setting(spark, **{"spark.sql.fileSource.insert.enforceNotNull": True}):
+        spark.sql("CREATE TABLE required (city string NOT NULL) USING parquet")
+        with pytest.raises(Exception, match="NOT_NULL_ASSERT_VIOLATION"):
+            spark.sql(f"INSERT INTO required SELECT city FROM {JOIN}")
+    assert spark.table("required").count() == 0
+
+
 def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")

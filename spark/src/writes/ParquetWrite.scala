@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import io.lazyjoin.spark.planner.StaysInSpark
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.SortOrder
+import org.apache.spark.sql.catalyst.expressions.objects.AssertNotNull
 import org.apache.spark.sql.catalyst.plans.logical.Sort
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.datasources.WriteFiles
@@ -53,6 +54,10 @@ private object ParquetWrite {
       case sort: Sort if !sort.global && sort.order.forall(isByPartition) => sort.child
       case other => other
     }
+    // Every column of a plain Parquet file is optional, so its layout refuses no null.
+    StaysInSpark.when(
+      rows.exists(_.expressions.exists(_.exists(_.isInstanceOf[AssertNotNull]))),
+      "Spark checks one of its columns for nulls")
     val join = WrittenJoin(rows, session)
     ParquetWriteExec(ParquetFilesExec(write.child.output, s"writes Parquet, $join"))(write, join)
   }
