@@ -86,6 +86,9 @@ An independent review read every call in a shared folder, looking for those that
 The tests are `a_worker_goes_on_after_a_job_is_cancelled_while_its_upload_hangs`, `an_upload_that_hangs_holds_up_no_other_job` and `a_cancelled_attach_of_a_delta_log_that_hangs_keeps_only_the_thread_of_its_read`, which fail on the old binary.
 `a_shared_folder_needs_none_of_the_runtimes_blocking_threads` now lists a log too, and was not run on the old code. The cost is one more trip to a thread for each file that is read, and 5 MiB for each job that uploads while another's store hangs.
 
+An independent review cancelled five joins while their uploads hung in a shared folder, whole and in parts, into Delta and Iceberg tables. It committed another join to the same place, and then let the old writes go on.
+No file appeared or changed, and only the new job's staging files went. No worker stopped. It did find that [tables which hang held up sound ones](bug-new-metadata-kills-every-worker.md#the-attack-on-schemas-dictionaries-and-turns), and mended that.
+
 ## What is still open
 
 The limit of 64 top folders or 32 neighbours remains, and one file server with a mount for each of dozens of folders can reach it. It is a known issue again, and `so_do_a_hundred_folders` is expected to fail.

@@ -58,12 +58,12 @@ The tests are `the_partition_fields_of_an_iceberg_table_are_looked_up_in_linear_
 `a_large_dictionary_of_a_checkpoint_is_streamed_or_refused_within_memory` and `many_wide_tables_are_attached_at_once_within_memory`. Each fails on the old binary, the first only for the limit on fields, since it has no clock.
 
 It costs the attach of a table that is too wide to be joined with that `--memory`, and of a checkpoint with 12 to 36 MiB of dictionaries in random order at 16 MiB. A third table waits for the listings of two others on its worker, and on a small worker a second does.
-Each table that hangs can delay the others by 2 s. No format or message changed.
+A folder or a store that hangs delays the tables elsewhere by 2 s, and each table that hangs delays its neighbours by as much. No format or message changed.
 
 ## What is still open
 
 Delta tables just within the new limits were attached, joined with a filter and appended to, in seven shapes, at `--memory 16MiB`. A worker peaked at 76 MiB or less, but for one at 82, after which the limit on properties was lowered.
-An Iceberg table with 70 schemas of 500 columns is within the older limit on parsed metadata, and took a worker to 79 MiB in one run and 91 in another. Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
+Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
 
 Only read: inspecting, publishing and looking for a lost commit take no turn, and each new key of an Iceberg table's equality deletes is looked up in all its schemas, on a thread of the runtime.
 
@@ -102,3 +102,31 @@ The changes to existing tests only add a case, or make helpers public.
 Another review looked for ordinary tables that the new limits refuse, and found none among [the large tables](bug-c8-long-lists.md#the-attempt-to-break-it) that it read at `--memory 16MiB`,
 or among 19 new random histories of Spark, `deltalake` and pyiceberg. It made no hostile file of its own.
 On the new reader of checkpoints it ran ten more histories, and four checkpoints of 40,000 files (of `deltalake`, and of Spark: classic, in parts and with a sidecar), of which a later commit removed all but 500. Each gave the right rows.
+
+### The attack on schemas, dictionaries and turns
+
+**Ordinary Iceberg tables took a worker past its bound.** A table of 70 schemas was known to, and a long history turned out to do more. These are the peaks, in MiB, of a worker that attaches a table and then appends to it.
+
+| Table | `--memory` | Bound | Before | After |
+|---|--:|--:|--:|--:|
+| 5,000 of Spark's snapshots | 16 | 80 | 107 | 59 |
+| 9,000 of them | 16 | 80 | 145 | refused |
+| 70 schemas of 500 columns | 16 | 80 | 99 | refused |
+| 100 such schemas | 64 | 128 | 139 | 88 |
+
+The whole file was parsed into a tree before the library saw it, and made into one again to be written. Now only one schema or spec at a time is a tree, and the library reads and writes the text.
+A worker that is near its bound also gives back free pages and unused code before it reads a table's metadata, as it does for an oversized row. That lowered the peaks of Delta tables too: a filtered join of one with the parsed statistics of 1,200 columns went from 84 to 65.
+The test is `an_iceberg_table_with_a_long_history_is_read_and_appended_to_within_memory_or_refused`. A property of 17 MB with an escape in it still took 91, so the text now counts once more, and that is a new case of `a_costly_iceberg_schema_is_refused_before_it_is_parsed`.
+
+The cost is a [lower limit](../docs/limits.md) on workers of less than about 80 MiB, and the refusal of a file that has the same key twice. The keys of a metadata file that lazyjoin writes are no longer sorted.
+
+**Tables that hung held up sound ones for long.** With 24 attaches of twelve Iceberg tables in a dead folder, a sound attach waited for 47 s, and so did a join of plain files, whose output needlessly took a turn. The next turn now goes to the table whose URL is
+farthest from the silent ones, and such an output takes none. The same two then took 1.0 and 1.3 s. By reading, a pause of the worker also counted as the silence of a store, and let a second table in. The tests are `so_do_any_number_of_tables_in_a_folder_that_hangs` and
+`a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store`. No test shows the output that takes no turn. A table that is slow but not silent still makes the others on a small worker wait for its whole listing.
+
+**The streamed dictionaries gave no wrong row.** Thirty-five checkpoints had dictionaries of up to 30 MB, of statistics or of partition values, with repeats and nulls, in six codecs and both versions of pages. Thirty-one filtered joins matched `deltalake`.
+The other four, which were of the largest size and repeated three values in ten, were refused as documented. Tables of 1,700 to 20,000 columns, from `deltalake` and pyiceberg, were joined or refused just as before these limits.
+Twenty-two hand-made Iceberg files, with deep nesting, repeated keys and the wrong kinds of values, stopped no worker.
+
+The tests of memory were run ten times on a machine with a load of about 90, and ten times while all their processes were stopped for up to 2.5 s about every 8 s. No worker passed 61 MiB of the 80 that they allow, and that of
+`a_large_checkpoint_and_long_commits_give_each_live_file_once_within_memory` did not pass 58. The former expected failure now demands both the refusal and the bound, so it is stricter.

@@ -86,8 +86,9 @@ pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
 pub use output::is_result_file;
 pub use oversized::{
     COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,
-    list_bytes_max, metadata_bytes_max, on_oversized_turn, oversized_bytes_max, oversized_reserve,
-    oversized_reserve_for, row_bytes_max, set_oversized_bytes_max, set_oversized_reserve,
+    list_bytes_max, make_room_for_metadata, metadata_bytes_max, on_oversized_turn,
+    oversized_bytes_max, oversized_reserve, oversized_reserve_for, row_bytes_max,
+    set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays};
 pub use resolved::{AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax};

@@ -120,6 +120,8 @@ fn take_turn_for(row_bytes: usize) -> bool {
 pub enum OversizedTurn {
     Begins,
     Ends,
+    /// A table's metadata is about to need the same memory. That takes turns of its own, and no lock.
+    Metadata,
 }
 
 struct Guard {
@@ -141,6 +143,11 @@ impl Drop for Guard {
     fn drop(&mut self) {
         ON_TURN.get().inspect(|tell| tell(OversizedTurn::Ends));
     }
+}
+
+/// Call this before each step that may hold much of a table's metadata.
+pub fn make_room_for_metadata() {
+    ON_TURN.get().inspect(|tell| tell(OversizedTurn::Metadata));
 }
 
 /// Call this between rows, when the fewest copies are held.

@@ -21,23 +21,30 @@ const PARTS: [&str; 6] = ["elementType", "keyType", "valueType", "element", "key
 const TOO_LARGE: &str =
     "its columns, with their names and metadata, need more memory than --memory allows";
 
-/// Fails unless these schemas, in Delta's or Iceberg's JSON, can be held together with `other_bytes`. Only
-/// one of them is turned into the engine's schema at a time.
-pub(crate) fn check<'a>(
-    schemas: impl IntoIterator<Item = &'a Value>,
+/// What a table's schemas take together. Only one of them is turned into the engine's schema at a time.
+#[derive(Default)]
+pub(crate) struct SchemaSize {
+    largest_bytes: usize,
     other_bytes: usize,
-) -> Result<(), &'static str> {
-    let (mut largest, mut paths) = (0, 0);
-    for schema in schemas {
+}
+
+impl SchemaSize {
+    pub fn beside(other_bytes: usize) -> SchemaSize {
+        SchemaSize { largest_bytes: 0, other_bytes }
+    }
+
+    /// Fails unless this schema, in Delta's or Iceberg's JSON, can be held too.
+    pub fn add(&mut self, schema: &Value) -> Result<(), &'static str> {
         let mut size = Size::default();
         size.add_members(schema, 0, 0);
         if size.is_malformed {
             return Err("its schema is malformed");
         }
-        (largest, paths) = (largest.max(size.column_bytes), paths + size.path_bytes);
+        self.largest_bytes = self.largest_bytes.max(size.column_bytes);
+        self.other_bytes += PATH_COPIES * size.path_bytes;
+        let bytes_max = (columns_bytes_max() + MARGIN_BYTES).min(2 * metadata_bytes_max());
+        (self.largest_bytes + self.other_bytes <= bytes_max).then_some(()).ok_or(TOO_LARGE)
     }
-    let bytes_max = (columns_bytes_max() + MARGIN_BYTES).min(2 * metadata_bytes_max());
-    (largest + PATH_COPIES * paths + other_bytes <= bytes_max).then_some(()).ok_or(TOO_LARGE)
 }
 
 #[derive(Default)]

@@ -1,7 +1,8 @@
 //! Has the requests that read a Delta or Iceberg table's metadata take turns.
 //!
 //! The limits on metadata hold for one table, and a worker may be asked for dozens at once. A request
-//! whose store has fallen silent stops counting, so that it holds up no other table for long.
+//! whose store has fallen silent stops counting, so that it holds up no other table for long. Its neighbours
+//! will most likely hang too, so the next turn goes to the table that is farthest from it.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -17,6 +18,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Another request for the same table would most likely hang too, and take a turn to find that out.
 const OWN_TABLES_SILENCE_MAX: Duration = Duration::from_secs(10);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A longer time between two looks shows that this process stood still, and not that a store did.
+const LOOK_GAP_MAX: Duration = Duration::from_millis(200);
 
 /// The requests that have a turn or wait for one, in the order of asking.
 #[derive(Default)]
@@ -26,8 +29,16 @@ struct Asker {
     number: u64,
     table: Url,
     steps: StepCounter,
-    /// Once it has its turn, its count of steps, and since when that has been the same.
-    seen: Option<(u64, Instant)>,
+    /// It is set once the asker has its turn.
+    seen: Option<Seen>,
+}
+
+/// A count of steps, when it was last looked at, and for how long it has been seen to stay the same.
+#[derive(Clone, Copy)]
+struct Seen {
+    steps: u64,
+    at: Instant,
+    silence: Duration,
 }
 
 pub(crate) struct Turn<'a>(&'a Turns, u64);
@@ -61,27 +72,43 @@ impl Turns {
 /// Gives out the turns that are free, and returns whether the asker of this number has one.
 fn admit(askers: &mut [Asker], turns: usize, number: u64) -> bool {
     let (now, mut has_moved) = (Instant::now(), false);
+    let afresh =
+        |steps: &StepCounter| Seen { steps: steps.count(), at: now, silence: Duration::ZERO };
     for Asker { steps, seen, .. } in &mut *askers {
-        if let Some(seen) = seen.as_mut().filter(|it| it.0 != steps.count()) {
-            (*seen, has_moved) = ((steps.count(), now), true);
+        match seen {
+            Some(seen) if seen.steps != steps.count() => (*seen, has_moved) = (afresh(steps), true),
+            Some(Seen { at, silence, .. }) => {
+                (*at, *silence) = (now, *silence + (now - *at).min(LOOK_GAP_MAX));
+            }
+            None => {}
         }
     }
-    let is_heard = |it: &Asker, within| it.seen.is_some_and(|(_, since)| now - since < within);
-    for at in 0..askers.len() {
-        if askers[at].seen.is_some() {
-            continue;
-        }
-        let is_in_the_way =
-            |it: &Asker| it.table == askers[at].table && is_heard(it, OWN_TABLES_SILENCE_MAX);
-        let is_free = askers.iter().filter(|it| is_heard(it, SILENCE_MAX)).count() < turns;
-        if is_free && !askers.iter().any(is_in_the_way) {
-            askers[at].seen = Some((askers[at].steps.count(), now));
-            let has_moved_up = |it: &&Asker| it.seen.is_none() && it.table != askers[at].table;
-            askers.iter().filter(has_moved_up).for_each(|it| it.steps.step());
-        }
+    let is_heard = |it: &Asker, within| it.seen.is_some_and(|it| it.silence < within);
+    for _ in askers.iter().filter(|it| is_heard(it, SILENCE_MAX)).count()..turns {
+        let holders = Vec::from_iter(askers.iter().filter(|it| it.seen.is_some()));
+        let is_held_back = |table: &Url| {
+            holders.iter().any(|it| it.table == *table && is_heard(it, OWN_TABLES_SILENCE_MAX))
+        };
+        let nearness_to_silence = |table: &Url| {
+            let silent = holders.iter().filter(|it| !is_heard(it, SILENCE_MAX));
+            silent.map(|it| shared_names(&it.table, table)).max()
+        };
+        let next = (0..askers.len())
+            .filter(|&at| askers[at].seen.is_none() && !is_held_back(&askers[at].table))
+            .min_by_key(|&at| nearness_to_silence(&askers[at].table));
+        let Some(at) = next else { break };
+        askers[at].seen = Some(afresh(&askers[at].steps));
+        let has_moved_up = |it: &&Asker| it.seen.is_none() && it.table != askers[at].table;
+        askers.iter().filter(has_moved_up).for_each(|it| it.steps.step());
     }
     askers.iter().filter(|it| has_moved && it.seen.is_none()).for_each(|it| it.steps.step());
     askers.iter().any(|it| it.number == number && it.seen.is_some())
+}
+
+/// How many of the names in their paths two URLs begin with alike.
+fn shared_names(one: &Url, other: &Url) -> usize {
+    let pairs = one.as_str().split('/').zip(other.as_str().split('/'));
+    pairs.take_while(|(one, other)| one == other).count()
 }
 
 impl Drop for Turn<'_> {
@@ -125,10 +152,30 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store() {
+        let (turns, [first, second]) = (Turns::default(), ["a", "b"].map(table));
+        let _turn = turns.take_one_of(1, &first).await;
+        let mut waiting = Box::pin(turns.take_one_of(1, &second));
+        for _ in 0..3 {
+            assert!(futures::poll!(&mut waiting).is_pending());
+            tokio::time::advance(Duration::from_secs(60)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn any_number_of_requests_for_a_table_that_hangs_hold_up_another_only_once() {
+        assert_held_up_once(|_| "dead".into()).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_do_any_number_of_tables_in_a_folder_that_hangs() {
+        assert_held_up_once(|number| format!("dead/{number}")).await;
+    }
+
+    async fn assert_held_up_once(name: fn(u32) -> String) {
         let (turns, began_at) = (Turns::default(), Instant::now());
-        let hang = async |_| {
-            let _turn = turns.take_one_of(1, &table("dead")).await;
+        let hang = async |number| {
+            let _turn = turns.take_one_of(1, &table(&name(number))).await;
             pending::<()>().await
         };
         let sound = Box::pin(async { drop(turns.take_one_of(1, &table("sound")).await) });

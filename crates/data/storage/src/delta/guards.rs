@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use serde_json::Value;
 
-use crate::schema_size;
+use crate::schema_size::SchemaSize;
 
 /// A column of 100 levels takes three times as many in JSON.
 const JSON_DEPTH_MAX: usize = 320;
@@ -61,8 +61,8 @@ pub(super) fn definition_bytes_max() -> usize {
 /// that is not JSON is left for the kernel to refuse.
 pub(super) fn check_schema(text: &str, other_bytes: usize) -> Result<(), &'static str> {
     JsonGauge::default().add(text.as_bytes(), definition_bytes_max())?;
-    let schema = serde_json::from_str::<Value>(text).ok();
-    schema_size::check(&schema, PROPERTY_EXPANSION * other_bytes)
+    let schema = serde_json::from_str(text).unwrap_or_default();
+    SchemaSize::beside(PROPERTY_EXPANSION * other_bytes).add(&schema)
 }
 
 /// The same for a `.crc` file or a `_last_checkpoint`. They may repeat the table's metadata, and the

@@ -126,6 +126,7 @@ impl Log {
     }
 
     fn open(engine: Arc<dyn Engine>, root: url::Url, version: Option<u64>) -> Result<Log> {
+        lazyjoin_rows::make_room_for_metadata();
         let engine = Arc::new(BoundedEngine::new(engine));
         let mut builder = delta_kernel::Snapshot::builder_for(root);
         if let Some(version) = version {
@@ -186,6 +187,7 @@ impl Log {
     /// Visits the kernel's scan rows for the live files, a batch at a time.
     pub fn visit_live(&self, mut visit: impl FnMut(ScanMetadata) -> Result<()>) -> Result<()> {
         for slice in Slice::all(self.names_bytes()?) {
+            lazyjoin_rows::make_room_for_metadata();
             let engine = self.engine.showing(slice.clone());
             let scan =
                 guarded(|| self.snapshot.clone().scan_builder().without_row_transforms().build())?;

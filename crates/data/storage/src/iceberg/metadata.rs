@@ -13,10 +13,12 @@ use lazyjoin_model::TableIdentity;
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{file_bytes_max, unreadable, unsupported};
-use crate::{Result, schema_size};
+use crate::Result;
+use crate::schema_size::SchemaSize;
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
@@ -27,6 +29,8 @@ const PARTITION_FIELDS_MAX: usize = 256;
 /// Each entry of a larger object, such as the table's properties, is copied into a hash table too.
 const SMALL_OBJECT_ENTRIES: usize = 24;
 const ENTRY_BYTES: usize = 400;
+/// The smallest worker has room for no more than this of metadata and its text, since a commit copies it.
+const PARSED_BYTES_ALWAYS_ALLOWED: usize = 36 << 20;
 
 pub(super) struct Metadata {
     pub table: TableMetadata,
@@ -42,23 +46,53 @@ fn too_large() -> Fault {
     unreadable("it needs more memory than --memory allows; expire some of its snapshots")
 }
 
-/// Parses JSON whose tree could take a hundred times the memory of its text.
-pub(super) fn parse_json(text: &[u8]) -> Result<Value> {
+/// Fails if this JSON is too large to parse. It could take a hundred times the memory of its text.
+fn check_size(text: &[u8]) -> Result<()> {
     let (mut bytes, mut entries) = (lazyjoin_rows::json_memory_bytes(text), 0);
     for byte in text {
         entries = if *byte == b'{' { 0 } else { entries + usize::from(*byte == b':') };
         bytes += if *byte == b':' && entries > SMALL_OBJECT_ENTRIES { ENTRY_BYTES } else { 0 };
     }
-    if bytes > 4 * lazyjoin_rows::list_bytes_max() {
-        return Err(too_large());
-    }
+    let room = PARSED_BYTES_ALWAYS_ALLOWED + 10 * lazyjoin_rows::oversized_reserve();
+    let fits = bytes + text.len() <= room && bytes <= 4 * lazyjoin_rows::list_bytes_max();
+    fits.then_some(()).ok_or_else(too_large)
+}
+
+pub(super) fn parse_json(text: &[u8]) -> Result<Value> {
+    check_size(text)?;
     serde_json::from_slice(text).map_err(unreadable)
+}
+
+/// A JSON object whose members are parsed one at a time. A tree of all of a table's snapshots and
+/// schemas would take more memory than the table does.
+pub(super) struct Members<'a>(HashMap<String, &'a RawValue>);
+
+impl<'a> Members<'a> {
+    pub fn of(text: &'a [u8]) -> Result<Members<'a>> {
+        check_size(text)?;
+        serde_json::from_slice(text).map(Members).map_err(unreadable)
+    }
+
+    /// An absent member is null.
+    pub fn text(&self, name: &str) -> &'a str {
+        self.0.get(name).map_or("null", |it| it.get())
+    }
+
+    pub fn get<T: Deserialize<'a>>(&self, name: &str) -> Result<T> {
+        serde_json::from_str(self.text(name)).map_err(unreadable)
+    }
+
+    /// Visits the items of the list `many`, and the member `one` by which version 1 has just one.
+    fn visit(&self, many: &str, one: &str, mut it: impl FnMut(Value) -> Result<()>) -> Result<()> {
+        let items = self.get::<Option<Vec<&RawValue>>>(many)?.into_iter().flatten();
+        let mut items = items.chain(self.0.get(one).copied());
+        items.try_for_each(|item| it(serde_json::from_str(item.get()).map_err(unreadable)?))
+    }
 }
 
 impl Metadata {
     pub fn of_file(bytes: &[u8], location: String) -> Result<Metadata> {
-        let json = parse_json(&Metadata::decompressed(bytes)?)?;
-        Metadata::of_json(json, location)
+        Metadata::of_json(&Metadata::decompressed(bytes)?, location)
     }
 
     pub fn decompressed(bytes: &[u8]) -> Result<Cow<'_, [u8]>> {
@@ -75,33 +109,37 @@ impl Metadata {
 
     /// The crate says only that it could not parse the metadata, so what it is known to refuse is
     /// looked for first, and named.
-    pub fn of_json(json: Value, location: String) -> Result<Metadata> {
-        match json["format-version"].as_u64() {
-            Some(1..=FORMAT_VERSION_MAX) => {}
-            Some(version) => return Err(unsupported(format!("format version {version}"))),
-            None => return Err(unreadable("it states no format version")),
+    pub fn of_json(text: &[u8], location: String) -> Result<Metadata> {
+        let json = Members::of(text)?;
+        lazyjoin_rows::make_room_for_metadata();
+        match json.get::<u64>("format-version") {
+            Ok(1..=FORMAT_VERSION_MAX) => {}
+            Ok(version) => return Err(unsupported(format!("format version {version}"))),
+            Err(_) => return Err(unreadable("it states no format version")),
         }
-        if !json["properties"]["encryption.key-id"].is_null() {
+        if !json.get::<Value>("properties")?["encryption.key-id"].is_null() {
             return Err(unsupported("encryption"));
         }
-        let schemas = json["schemas"].as_array().into_iter().flatten().chain(json.get("schema"));
-        schema_size::check(schemas.clone(), 0).map_err(unreadable)?;
-        for schema in schemas {
-            check_types(schema, "")?;
-        }
-        let mut specs = json["partition-specs"].as_array().into_iter().flatten();
-        if specs.any(|spec| {
-            spec["fields"].as_array().into_iter().flatten().any(|it| it["source-id"].is_null())
-        }) {
-            return Err(unsupported("a partition transform of several columns"));
-        }
-        let specs = json["partition-specs"].as_array().into_iter().flatten();
-        let is_long = |it: &Value| it.as_array().is_some_and(|it| it.len() > PARTITION_FIELDS_MAX);
-        if specs.map(|it| &it["fields"]).chain([&json["partition-spec"]]).any(is_long) {
-            return Err(unsupported(format!("over {PARTITION_FIELDS_MAX} partition fields")));
-        }
-        let refs = Option::deserialize(&json["refs"]).map_err(unreadable)?.unwrap_or_default();
-        let table = serde_json::from_value(json).map_err(unreadable)?;
+        let mut size = SchemaSize::default();
+        json.visit("schemas", "schema", |schema| {
+            size.add(&schema).map_err(unreadable)?;
+            check_types(&schema, "")
+        })?;
+        json.visit("partition-specs", "partition-spec", |spec| {
+            let fields = spec.get("fields").unwrap_or(&spec).as_array();
+            let fields = fields.map_or(&[][..], Vec::as_slice);
+            if fields.len() > PARTITION_FIELDS_MAX {
+                return Err(unsupported(format!("over {PARTITION_FIELDS_MAX} partition fields")));
+            }
+            match fields.iter().any(|it| it["source-id"].is_null()) {
+                true => Err(unsupported("a partition transform of several columns")),
+                false => Ok(()),
+            }
+        })?;
+        let refs = json.get::<Option<_>>("refs")?.unwrap_or_default();
+        drop(json);
+        let table = serde_json::from_slice(text).map_err(unreadable)?;
+        lazyjoin_rows::make_room_for_metadata();
         let metadata = Metadata { table, location, refs, fields: HashMap::new() };
         let mut fields = HashMap::new();
         for (&id, field) in metadata.schemas().into_iter().flat_map(|it| it.field_id_to_fields()) {

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use http::StatusCode;
 use lazyjoin_model::{ICEBERG_PREFIX, Url};
 use lazyjoin_protocol::Fault;
-use serde_json::Value;
 
-use super::metadata::{Metadata, parse_json};
+use super::metadata::{Members, Metadata};
 use super::rest::RestCatalog;
 use super::{file_bytes_max, parse, unreadable};
 use crate::{Buckets, Result};
@@ -113,9 +112,9 @@ pub(super) async fn load_file(buckets: &Buckets, url: &Url) -> Result<Option<Met
 
 /// Parses a catalog's `LoadTableResult`.
 pub(super) fn parse_loaded(body: &[u8]) -> Result<Metadata> {
-    let mut loaded = parse_json(body)?;
-    let location = loaded["metadata-location"].as_str().unwrap_or_default().to_owned();
-    Metadata::of_json(loaded.get_mut("metadata").map(Value::take).unwrap_or_default(), location)
+    let loaded = Members::of(body)?;
+    let location = loaded.get("metadata-location").unwrap_or_default();
+    Metadata::of_json(loaded.text("metadata").as_bytes(), location)
 }
 
 /// The number and URL of the newest metadata file of a table in a folder. The hint is written after

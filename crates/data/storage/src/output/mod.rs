@@ -40,7 +40,10 @@ pub(crate) enum Found<T> {
 impl Buckets {
     /// Changes nothing that a reader can see, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
-        let turn = self.turns.take(&write.table).await;
+        let turn = match write.format {
+            OutputFormat::Files(_) => None,
+            _ => Some(self.turns.take(&write.table).await),
+        };
         let found = match &write.format {
             OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await?,
             OutputFormat::Iceberg => iceberg::prepare(self, write).await?,

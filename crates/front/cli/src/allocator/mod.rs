@@ -80,12 +80,14 @@ pub fn machine_bytes() -> u64 {
 /// An oversized row may be in many small buffers, or in a few large ones. Neither allocator can use
 /// the other's free memory, so little of that is kept during such a turn.
 fn note_turn(turn: OversizedTurn) {
-    ALLOCATOR.set_aside(match turn {
-        OversizedTurn::Begins => TURN_BYTES,
-        OversizedTurn::Ends => -TURN_BYTES,
-    });
+    match turn {
+        OversizedTurn::Begins => ALLOCATOR.set_aside(TURN_BYTES),
+        OversizedTurn::Ends => ALLOCATOR.set_aside(-TURN_BYTES),
+        OversizedTurn::Metadata if exceeds_memory_by(TURN_EXCESS_BYTES_MAX) => {}
+        OversizedTurn::Metadata => return,
+    }
     return_free_pages();
-    if turn == OversizedTurn::Begins {
+    if turn != OversizedTurn::Ends {
         unmap_code_beyond(TURN_EXCESS_BYTES_MAX);
     }
 }
@@ -93,9 +95,13 @@ fn note_turn(turn: OversizedTurn) {
 /// Code counts as resident once it, or code near it, has run. How near depends on how the kernel has
 /// cached the binary, and can add tens of megabytes that the work in hand never uses.
 fn unmap_code_beyond(excess_bytes: u64) {
-    if resident_bytes() > Some(MEMORY_BYTES.load(Relaxed).saturating_add(excess_bytes)) {
+    if exceeds_memory_by(excess_bytes) {
         code::unmap();
     }
+}
+
+fn exceeds_memory_by(bytes: u64) -> bool {
+    resident_bytes() > Some(MEMORY_BYTES.load(Relaxed).saturating_add(bytes))
 }
 
 fn return_free_pages() {

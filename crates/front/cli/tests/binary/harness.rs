@@ -329,7 +329,8 @@ pub fn contents(folder: &Path) -> Vec<Vec<u8>> {
 #[track_caller]
 pub fn assert_within_memory(cluster: &Cluster) {
     for worker in cluster.workers() {
-        assert!(cluster.usage(worker).peak_memory_bytes < cluster.spec().memory_bytes + (64 << 20));
+        let peak = cluster.usage(worker).peak_memory_bytes;
+        assert!(peak < cluster.spec().memory_bytes + (64 << 20), "{worker} took {peak} bytes");
     }
 }
 

@@ -167,6 +167,8 @@ fn a_costly_iceberg_schema_is_refused_before_it_is_parsed() {
     let mut cases =
         Vec::from_iter(costly_schemas().into_iter().take(3).map(|it| table(it, json!({}))));
     cases.push(table(json!({ "type": "struct", "fields": [] }), many_properties()));
+    let escaped = json!({ "note": format!("\n{}", "x".repeat(17_000_000)) });
+    cases.push(table(json!({ "type": "struct", "fields": [] }), escaped));
     assert_each_is_refused(iceberg, cases);
 }
 

@@ -172,6 +172,40 @@ json.dump(metadata | {"notes": [{"a": 1}] * 200_000}, open("t.metadata.json", "w
     assert_within_memory(&cluster);
 }
 
+/// The snapshots have the summaries that Spark writes.
+#[test]
+fn an_iceberg_table_with_a_long_history_is_read_and_appended_to_within_memory_or_refused() {
+    let code = r#"
+import json, os, pyarrow as pa, pyarrow.parquet as pq
+pq.write_table(pa.table({"column_0": [1]}), "one.parquet")
+summary = {"operation": "append"} | {f"total-of-some-kind-{n}": "1234" for n in range(15)}
+for table, schemas, columns, snapshots in [("old", 1, 1, 5000), ("changed", 50, 500, 0), ("older", 1, 1, 9000), ("restless", 70, 500, 0)]:
+    fields = [dict(id=n + 1, name=f"column_{n}", required=False, type="long") for n in range(columns)]
+    os.makedirs(f"{table}/metadata")
+    open(f"{table}/metadata/version-hint.text", "w").write("1")
+    json.dump({
+        "format-version": 2, "table-uuid": "0" * 32, "location": f"file://{os.getcwd()}/{table}",
+        "last-sequence-number": snapshots, "last-updated-ms": 1, "last-column-id": columns,
+        "schemas": [{"type": "struct", "schema-id": n, "fields": fields} for n in range(schemas)], "current-schema-id": 0,
+        "partition-specs": [{"spec-id": 0, "fields": []}], "default-spec-id": 0, "last-partition-id": 999,
+        "sort-orders": [{"order-id": 0, "fields": []}], "default-sort-order-id": 0,
+        "snapshots": [{"snapshot-id": n + 1, "sequence-number": n + 1, "timestamp-ms": 1, "summary": summary,
+                       "manifest-list": f"/{n:0120}.avro"} for n in range(snapshots)],
+    }, open(f"{table}/metadata/v1.metadata.json", "w"))
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let join = format!("join {url}/one.parquet {url}/one.parquet --on column_0 --format iceberg");
+    for table in ["old", "changed"] {
+        shell.ok(&format!("{join} --append --into {url}/{table}"));
+        assert_eq!(shell.json(&format!("attach {table} {url}/{table}"))["rows"], 1);
+        assert_within_memory(&cluster);
+    }
+    for table in ["older", "restless"] {
+        shell.fails(&format!("attach t {url}/{table}"), 2, &[table, "than --memory allows"]);
+    }
+    assert_within_memory(&cluster);
+}
+
 /// Pages are small here. It is the batch of 128 actions that is too large.
 #[test]
 fn many_long_actions_of_a_checkpoint_are_read_within_memory() {

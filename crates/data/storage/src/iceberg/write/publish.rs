@@ -59,6 +59,8 @@ pub(crate) async fn publish(
         files.await?;
         match &table {
             Table::InCatalog { catalog, namespace, name } => {
+                // The answer has all the metadata again.
+                drop(metadata);
                 let identifier = json!({ "namespace": namespace, "name": name });
                 let Proposal { requirements, updates, .. } = &proposal;
                 let body = json!({ "identifier": identifier, "requirements": requirements, "updates": updates });
@@ -246,14 +248,15 @@ impl Proposal {
             .properties()
             .get("write.metadata.compression-codec")
             .is_some_and(|it| it.eq_ignore_ascii_case("gzip"));
-        let mut json = json!(next);
         // The crate leaves out the branches and tags of version 1.
-        if next.format_version() == FormatVersion::V1 {
+        let refs = (next.format_version() == FormatVersion::V1).then(|| {
             refs[MAIN_BRANCH]["type"] = "branch".into();
             refs[MAIN_BRANCH]["snapshot-id"] = json!(next.current_snapshot_id());
-            json["refs"] = refs;
-        }
-        let (mut bytes, infix) = (encode(&json), if is_compressed { ".gz" } else { "" });
+            refs
+        });
+        lazyjoin_rows::make_room_for_metadata();
+        let mut bytes = encode(&MetadataFile { table: next, refs });
+        let infix = if is_compressed { ".gz" } else { "" };
         if is_compressed {
             let mut compressed = Vec::new();
             std::io::Read::read_to_end(
@@ -266,6 +269,14 @@ impl Proposal {
         let url = folder.join(&format!("metadata/v{version}{infix}.metadata.json"));
         buckets.of(folder)?.create(&url, bytes).await.map(drop)
     }
+}
+
+#[derive(Serialize)]
+struct MetadataFile {
+    #[serde(flatten)]
+    table: TableMetadata,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refs: Option<Value>,
 }
 
 /// The crate's own constructor would number the fields afresh.
