@@ -40,4 +40,13 @@ bounded by about 1.5 GiB, and one request by 512 MiB, apart from the slack of gr
 
 ## The attempt to break it
 
-Not yet made.
+An independent review stopped no node. It sent about 160,000 mutations of real requests, with a reader's key and a client's, to a leader and a worker. Neither ended or panicked.
+
+Nor did it find ordinary use that is refused. A client's list of 200,000 long URLs, in 61 MiB, and a `load` of 1,048,576 files were both decoded, and the leader peaked at 277 MiB. A list of a million files with partition values
+is over the older limit on a message. With 60 `tables` commands paused, `status` and `tables` were answered at once. With every worker paused, and a drop and 40 reads under way, they took at most 1.5 s.
+
+The changed tests are as strict as before. `a_reader_cannot_ask_for_anything_of_unbounded_size` still has both large requests refused, and now tries each limit one past its edge. The unit tests charge 64 requests where they
+charged 128 because each may now take more of a smaller budget, and the one assertion that went said that a client's replies have no budget, which was the bug.
+
+The tests that hold a connection to the leader could fail with `NotLeader` if a stall of the machine caused an election. They now have one coordinator, and ask again while it waits for its witnesses. No assertion changed, apart from there being
+one coordinator to measure. They passed ten times while all their processes were stopped for up to 5 s about every 4 s. The leader grew by at most 18 MiB, where they allow 96 and 150.

@@ -1,6 +1,6 @@
 //! Requests that the `lazyjoin` command would never send, made by hand with a real key.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use lazyjoin_model::{
@@ -11,12 +11,17 @@ use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::data::{CHUNK_RANGES_MAX, DataRequest, Piece};
 use lazyjoin_protocol::objects::Listed;
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
-use lazyjoin_testbed::Cluster;
 use lazyjoin_testbed::forge::Thrift;
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use lazyjoin_wire::{Connection, Purpose, Role, Security, WireError};
 
-use crate::harness::{JOIN, cluster, cluster_with_tables};
+use crate::harness::{HANG_TIME, JOIN, Shell, cluster, cluster_from, spec};
 use crate::hostile_files::nested;
+
+/// A connection is to one coordinator. Among three, a stall of the machine could elect another.
+fn lone_leader() -> (Cluster, Shell) {
+    cluster_from(ClusterSpec { coordinators: 1, ..spec(2) })
+}
 
 async fn connect(cluster: &Cluster, leader: &Address, role: Role) -> Connection {
     let security = Security::load(cluster.keys_dir(), role).unwrap();
@@ -27,9 +32,18 @@ fn leader_of(cluster: &Cluster) -> Address {
     Address(cluster.address(cluster.leader().unwrap()).to_string())
 }
 
+/// As any client does, it asks again while the leader is waiting for its witnesses.
 async fn ask(connection: &mut Connection, request: Request) -> Result<Reply, WireError> {
-    connection.send(&request).await?;
-    connection.recv().await
+    let deadline = Instant::now() + HANG_TIME;
+    loop {
+        connection.send(&request).await?;
+        match connection.recv().await? {
+            Err(Refusal::NotReady(_) | Refusal::Unconfirmed(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(100)).await
+            }
+            reply => return Ok(reply),
+        }
+    }
 }
 
 /// The request of a job that the real command has submitted.
@@ -50,7 +64,7 @@ fn assert_refused(reply: Result<Reply, WireError>, why: &str) {
 
 #[tokio::test]
 async fn a_load_with_a_deep_schema_or_absurd_file_sizes_is_refused() {
-    let (cluster, shell) = cluster(2);
+    let (cluster, shell) = lone_leader();
     shell.ok("load parcels parcels --job-id real");
     let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let Ok(Ok(Response::Table(table, _))) = ask(client, Request::Table("parcels".into())).await
@@ -100,7 +114,8 @@ async fn a_load_with_a_deep_schema_or_absurd_file_sizes_is_refused() {
 
 #[tokio::test]
 async fn a_reader_cannot_ask_for_anything_of_unbounded_size() {
-    let (cluster, shell) = cluster_with_tables(2);
+    let (cluster, shell) = lone_leader();
+    shell.load_samples();
     shell.ok(&format!("{JOIN} --job-id real"));
     let reader = &mut connect(&cluster, &leader_of(&cluster), Role::Reader).await;
     let real = request_of(reader, "real").await;
@@ -138,17 +153,17 @@ async fn readers_cannot_take_the_connections_of_others() {
     // that long to open them all. So each is used now and then, and counts only if it still answers.
     let still_open =
         async |mut reader: Connection| ask(&mut reader, Request::Init).await.ok().map(|_| reader);
-    let mut used_at = std::time::Instant::now();
+    let mut used_at = Instant::now();
     let deadline = used_at + Duration::from_secs(900);
     loop {
-        assert!(std::time::Instant::now() < deadline, "only {} stay open", held.len());
+        assert!(Instant::now() < deadline, "only {} stay open", held.len());
         let wanted = held.len() + 16;
         held.extend(join_all((0..16).map(&admitted)).await.into_iter().flatten());
         let is_full = held.len() < wanted;
         if is_full || held.len() > 1024 || used_at.elapsed() > Duration::from_secs(20) {
             held =
                 join_all(held.into_iter().map(&still_open)).await.into_iter().flatten().collect();
-            used_at = std::time::Instant::now();
+            used_at = Instant::now();
         }
         assert!(held.len() <= 1024, "there is no limit");
         if is_full {
@@ -189,7 +204,8 @@ async fn a_worker_holds_few_and_small_unfinished_requests_of_readers_and_clients
 
 #[tokio::test]
 async fn a_readers_filter_that_is_costly_to_parse_is_refused_by_the_leader() {
-    let (cluster, shell) = cluster_with_tables(2);
+    let (cluster, shell) = lone_leader();
+    shell.load_samples();
     shell.ok(&format!("{JOIN} --job-id real"));
     let reader = &mut connect(&cluster, &leader_of(&cluster), Role::Reader).await;
     let real = request_of(reader, "real").await;
@@ -210,26 +226,23 @@ fn peak_of_leader(cluster: &Cluster) -> u64 {
 
 #[tokio::test]
 async fn a_request_is_refused_before_it_grows_past_twelve_times_its_size() {
-    let (cluster, _shell) = cluster(2);
+    let (cluster, _shell) = lone_leader();
     let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let plain = JoinSpec::new(vec![Sides::from_fn(|_| "id".into())], JoinType::Inner);
     let spec = JoinSpec { select: vec![String::new(); 8 << 20], ..plain };
     let join = JoinRequest { tables: Sides::from_fn(|_| "t".into()), spec, policy: Policy::Lazy };
     let job = JobRequest::new("j".into(), "out".into(), Duration::from_secs(60), Work::Join(join));
-    let peaks =
-        || Vec::from_iter(cluster.coordinators().map(|it| cluster.usage(it).peak_memory_bytes));
-    let before = peaks();
+    let before = peak_of_leader(&cluster);
     let reply = ask(client, Request::Submit(job.into())).await;
-    for (before, after) in before.into_iter().zip(peaks()) {
-        assert!(after < before + 12 * (8 << 20), "it grew from {before} to {after}");
-    }
+    let after = peak_of_leader(&cluster);
+    assert!(after < before + 12 * (8 << 20), "it grew from {before} to {after}");
     assert_refused(reply, "once it is decoded");
 }
 
 /// This is the densest request that is real: short URLs, and delete files that apply to every file.
 #[tokio::test]
 async fn a_long_list_whose_files_share_many_delete_files_is_decoded() {
-    let (cluster, _shell) = cluster(2);
+    let (cluster, _shell) = lone_leader();
     let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let shared = |start| Deletes::Shared { list: 0, files: Span { start, end: start + 1 } };
     let (deletes, partition_values) = ((0..127).map(shared).collect(), Default::default());
@@ -244,7 +257,7 @@ async fn a_long_list_whose_files_share_many_delete_files_is_decoded() {
 
 #[tokio::test]
 async fn those_who_wait_for_a_job_share_its_request() {
-    let (cluster, shell) = cluster(2);
+    let (cluster, shell) = lone_leader();
     let leader = leader_of(&cluster);
     let accepted_inputs = vec![Address("ab".into()); 60_000];
     let options =
