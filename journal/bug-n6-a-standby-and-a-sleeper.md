@@ -125,6 +125,7 @@ An independent review read the rules against the argument above, and found no lo
 
 - **Sleeping coordinators.** Two cases lost a table before the lease and hold with it: the sleepers of a running era, and those of a founding. The audit's case of a follower's standby already held.
   The lone coordinator answered from the old state even with the workers up, and now listens first. The audit once saw leaders hand over every 4 s without end, on a build from before any of these fixes. That was not reproduced.
+  With the lease, the audit found no violation in 11 minutes of `sleeping_coordinator` with seed 290121, nor in 6 of `forgetful_majority` with seed 290105. Both seeds had failed before.
 - **Ordinary use** ran with real processes, and nothing waited. Workers were restarted one by one with a new boot id, twice each, in clusters of two, three and five, and then every node at once. A worker rebooted beside one that had been dead for seconds.
   Workers moved to other ports, and each coordinator in turn rejoined with an empty disk. All three coordinators, two of three, and three of four that were left of five were paused with every worker dead, and answered afterwards.
 - **Upgrades in place** from 659d62f with three coordinators, and from 07827db with one, kept their tables, drops and job ids through the upgrade and a further restart. Both had a snapshot without the two trailing fields.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::select_all;
@@ -17,6 +18,10 @@ use crate::outcome::{CliError, CliResult};
 const BLOCKED_THREADS_WAIT: Duration = Duration::from_millis(500);
 
 const STOP_SIGNALS: [SignalKind; 2] = [SignalKind::interrupt(), SignalKind::terminate()];
+
+/// Set once the command has its outcome. The runtime then drops its tasks in any order, so one that still
+/// runs may find another gone. That is no bug, and must not turn the exit code into an abort.
+static IS_TEARING_DOWN: AtomicBool = AtomicBool::new(false);
 
 pub fn prepare() {
     lazyjoin_wire::raise_descriptor_limit();
@@ -36,7 +41,9 @@ pub fn keep_files_private() {
 fn abort_on_bugs() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if !lazyjoin_rows::expects_panic() {
+        let is_left_over =
+            IS_TEARING_DOWN.load(SeqCst) && std::thread::current().name() != Some("main");
+        if !lazyjoin_rows::expects_panic() && !is_left_over {
             report(panic);
             std::process::abort();
         }
@@ -89,6 +96,7 @@ pub fn run<T>(
     let failed = |error| CliError::failed(format!("cannot start the runtime: {error}"));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(io_threads).enable_all().build().map_err(failed)?;
+    IS_TEARING_DOWN.store(false, SeqCst);
     let outcome = runtime.block_on(async {
         let first_signal = listen_for(stop_signals()).map_err(failed)?;
         let token = CancellationToken::new();
@@ -102,6 +110,7 @@ pub fn run<T>(
             never = relay => never,
         }
     });
+    IS_TEARING_DOWN.store(true, SeqCst);
     runtime.shutdown_timeout(BLOCKED_THREADS_WAIT);
     outcome
 }

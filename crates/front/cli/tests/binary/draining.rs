@@ -66,7 +66,7 @@ fn a_second_signal_ends_a_drain() {
     let busy = endless_drain(NO_LIMIT);
     wait_until(|| busy.shell.ok("status").stdout.contains("resting"));
     busy.cluster.terminate(DEPARTING);
-    assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
+    assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0), "{}", busy.cluster.log(DEPARTING));
 }
 
 #[test]
