@@ -68,3 +68,27 @@ The pass had no import into a bucketed table, which is a known issue. These diff
 - pyiceberg reads some null lists as empty ones, where its data files have nulls.
 - A Delta table that was converted from files with `uint8` columns is refused.
 - The types of hive-style folders are inferred, so a result that is partitioned by text such as `1`, `2` and `NULL` reads back as numbers and a null, as it does in DuckDB.
+
+## A fourth review, of the Spark plugin and Delta's features
+
+It read the plugin and the Python package, and ran Spark 4.3 as well as 4.1. It found [nulls that the plugin did not refuse](bug-new-spark-unchecked-nulls.md),
+and [three faults with imported Iceberg files](bug-new-a-partition-overrides-its-file.md#the-attempt-to-break-it), one of which was the known issue of imported buckets. After those fixes it made this pass:
+
+| What | Against | Comparisons |
+|---|---|--:|
+| Random joins that the plugin took, with seven zones, both rebase modes, ANSI mode on and off, `char`, collations, null-safe keys, NaN and both zeros | Spark 4.3 without it | 209 |
+| Footers of old Sparks, names in other cases, odd folders, reused exchanges, and options of writes | Spark 4.1 without it | 99 |
+| The plugin's writes of awkward partitions and constants, read in another zone | the same | 32 |
+| Delta histories with widened types, deletion vectors, column mapping, generated and default columns, and both kinds of checkpoint, through the command and the plugin | Spark 4.1 | 117 |
+| Iceberg tables that came from Hive, with deletes and new partitionings | the same | 72 |
+| Iceberg tables of imported and appended files, filtered, and with a partition replaced | a model | 696 |
+| Python's `load`, `join` and `read` | a model | 604 |
+
+No value differed. Before the fixes it had made over 1,500 more such comparisons, and read 215 pairs of a stored and a declared type in each Spark.
+Five joins in which an executor, a worker or a reader was killed gave Spark's rows. In a sixth, two executors died with both copies of some segments, and each task failed with an error that said so. These differences were left:
+
+- Spark reads the text `__HIVE_DEFAULT_PARTITION__` back as null if it has written that as a Delta partition itself. When the plugin writes it, the text is kept.
+- With a schema that declares an unsigned 32-bit column a double, Spark reads 4294967295 as -1, and the plugin as it is.
+- The plugin reads some files that Spark refuses: one with both `a` and `A`, unsigned integers that fit their declared type, and nanoseconds under a declared timestamp, which it cuts to microseconds.
+- Spark's own writer can fail on a partition column that has both 0.0 and -0.0, depending on the order of the rows. It does so with and without the plugin, though not on the same queries.
+- In the command's filters, a float equals `0.1` as it does in DuckDB, whereas Spark compares them as doubles.
