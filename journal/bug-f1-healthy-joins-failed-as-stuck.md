@@ -262,11 +262,15 @@ Each script is in `testing/simulator/tests/regressions`, and fails on the engine
 | 7201194 | Three targets were tried for the copy of a new segment whose writer no peer could reach, which took most of a stall timeout of 8 s. | While a join stands still, two are enough, as they were for an accepted segment. | `writer-of-a-last-segment-is-unreachable` |
 | 622003743 | A load's client is told to begin only when earlier commits are confirmed, and its timer ran meanwhile. | Each of those confirmations restarts it. | `load-behind-two-slow-commits` |
 | 526007720 | A worker with no session was not told that a load had failed, and listed its store before the upload landed. | After its first listing it is told of each failed load among the last 32 tombstones. | `a_worker_that_missed_the_end_of_a_load_is_told_of_it_though_its_upload_has_yet_to_land`, and the seed, which failed before |
+| 29002024, a fresh one | A full disk got room 5 s before the stall timeout, but its worker had just been backed off for 8 s. | A probe that finds room again ends the backoff. | `a_worker_is_tried_again_as_soon_as_its_disk_has_room` |
 
 The first version of the first fix never took back a task outside the pass. Of 200 scripts with short scratch and a slow link, one then took 1.8 times as long. With the final one, each takes exactly as long as before.
 The third fix is partial: of 80 scripts like its test, three failed before it and one does still. That is the known issue of stall timeouts of seconds. It costs a segment that may be joined again for nothing.
 
 Seed 826001552 stays open, as an expected failure under A8. One of its two workers has a slow disk, and scans most of the input in every pass. The join advances, but does not end in 1,500 s.
+
+Before the last of these fixes, 42,000 fresh seeds ran, from 29,000,000 past the first of each family. Four more failed, as they do without these fixes, and were not traced. In 829000652 and 829001791 jobs on slow disks reach the cap,
+and in 629000388 a job lacks its second witness. In 829000415 a retirement beside a join is late, which it was not before the fixes for slow disks and cuts.
 
 **One correction of the oracle,** which has had no independent review. In seed 526005878 the last copy of a file of 112 MB was behind a link that needs 236 s for it. The repair ran at that link's full rate, and was allowed 180 s.
 The limit on repairs and deletions is now 180 s or, if that is longer, the time that the largest stored file needs on the slowest link and 5 s more.

@@ -104,6 +104,12 @@ fn a_join_with_a_short_stall_timeout_is_not_failed_for_one_worker_that_delivers_
     }
 }
 
+/// The disk is full for 14 s of a stall timeout of 18 s, and its worker has just been backed off for 8 s.
+#[test]
+fn a_worker_is_tried_again_as_soon_as_its_disk_has_room() {
+    assert_eq!(run(29_002_024, false).violation, None);
+}
+
 /// The last copy of a file of 112 MB is behind a link that needs 236 s for it.
 #[test]
 fn a_large_file_is_repaired_over_a_slow_link() {

@@ -354,7 +354,7 @@ impl Leader {
             }
             Topic::Probe(job) => {
                 if let Some(Runner::Join(join)) = jobs.get_mut(job) {
-                    join.stalls.probes.answered(worker, answer, cluster.fleet.now());
+                    join.stalls.probes.answered(worker, answer, &mut cluster.fleet);
                 }
             }
             Topic::Job(job, subject) => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use lazyjoin_model::{JobId, Redundancy, SplitId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question};
-use lazyjoin_scheduler::{Schedule, View, some_of};
+use lazyjoin_scheduler::{Fleet, Schedule, View, some_of};
 
 use crate::Cluster;
 use crate::cluster::outbox::Topic;
@@ -117,13 +117,17 @@ impl Probes {
         self.out_of_reach.is_some()
     }
 
-    pub fn answered(&mut self, worker: WorkerId, answer: Answer, now: Duration) {
+    pub fn answered(&mut self, worker: WorkerId, answer: Answer, fleet: &mut Fleet) {
         let (disk_fault, unreached) = match answer {
             Answer::Probed { disk_fault, unreached } => (disk_fault, unreached),
             _ => Default::default(),
         };
         if let Some(finding) = self.workers.get_mut(&worker) {
-            *finding = Finding { at: now, is_owed: false, disk_fault, unreached };
+            // What is left of its backoff may be longer than what is left of the stall timeout.
+            if finding.disk_fault == Some(Fault::DiskFull) && disk_fault.is_none() {
+                fleet.end_backoff(worker);
+            }
+            *finding = Finding { at: fleet.now(), is_owed: false, disk_fault, unreached };
         }
     }
 

@@ -171,6 +171,12 @@ impl Fleet {
         }
     }
 
+    /// Lets the worker be tried at once. If it fails again, it is backed off for longer, as ever.
+    pub fn end_backoff(&mut self, worker: WorkerId) {
+        let until = &mut self.workers[worker].backed_off_until;
+        *until = self.now.min(*until);
+    }
+
     /// A success shortens the next backoff. A worker that fails only now and then may be the only one that
     /// can do the rest, and must not come to spend nearly all of its time backed off.
     pub fn note_outcome(&mut self, worker: WorkerId, event: &Event) {
