@@ -116,7 +116,7 @@ pub fn answer(request: StorageRequest, env: &mut Environment) -> Result<StorageR
             }
             Ok(StorageResponse::OrphansDeleted)
         }
-        StorageRequest::DeleteOrphans(orphans) => {
+        StorageRequest::DeleteOrphans(orphans, _) => {
             let is_in_table = env.table.version_of(orphans.job).is_some();
             if !env.table.ended.contains(&orphans.job) || is_in_table != orphans.published.is_some()
             {

@@ -31,8 +31,9 @@ pub enum StorageRequest {
     /// fault leaves the outcome unknown. `Unreadable` and `FailsJob` say that the store did answer,
     /// and that what it holds neither shows the outcome nor allows the write.
     Publish(Arc<Publication>, Intent),
-    /// Deletes what an ended job wrote and did not publish.
-    DeleteOrphans(OrphanObjects),
+    /// Deletes what an ended job wrote and did not publish. If it has failed and its table has a log,
+    /// that is first asked whether a restored copy of this cluster has committed it.
+    DeleteOrphans(OrphanObjects, Option<Box<ForgottenWrite>>),
     /// The same for a job of which the catalog may have forgotten a part, so that its table is asked.
     DeleteUnnamed(Box<ForgottenWrite>),
     /// Looks in the table for the commit of this very job, whose outcome is unknown. It commits nothing.
@@ -40,7 +41,7 @@ pub enum StorageRequest {
 }
 
 /// An ended job that may have committed: it was running when the quorum was formed again, or its
-/// outcome is unknown.
+/// outcome is unknown, or another cluster may have it from a backup.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ForgottenWrite {
     pub job: JobId,

@@ -84,7 +84,9 @@ fn unknown_outcome(name: &str, table: &Url, why: &str) -> CliError {
 pub async fn delete_orphans(client: &Client, name: &str, is_hurried: bool) {
     let deletion = async {
         let orphans = client.job(name).await.ok()?.orphans?;
-        Buckets::new(&["/".into()]).of(&orphans.folder).ok()?.delete_orphans(&orphans).await.ok()
+        let bucket = Buckets::new(&["/".into()]).of(&orphans.folder).ok()?;
+        // The job has lived in this process only, so nobody else can have committed it.
+        bucket.delete_orphans(&orphans, async { Ok(None) }).await.ok()
     };
     timeout(if is_hurried { LAST_STEP_TIME } else { CLEAN_UP_TIME }, deletion).await.ok();
 }

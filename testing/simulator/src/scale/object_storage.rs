@@ -67,7 +67,7 @@ impl ObjectStorage {
             }
             StorageRequest::FindCommit(_) => StorageResponse::NoCommit,
             StorageRequest::Publish(..) => StorageResponse::Published(0),
-            StorageRequest::DeleteOrphans(_) | StorageRequest::DeleteUnnamed(_) => {
+            StorageRequest::DeleteOrphans(..) | StorageRequest::DeleteUnnamed(_) => {
                 StorageResponse::OrphansDeleted
             }
         }

@@ -62,12 +62,13 @@ impl OrphanCleanup {
 /// The catalog cannot say which files a job from an earlier epoch has published, but its table can.
 fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
     let job = catalog.jobs().ended(orphans.job).map(|it| &it.job);
-    let job = job.filter(|it| it.past != Past::Known);
-    let forgotten = job.and_then(|it| forgotten_write(it, orphans.folder.clone())).map(Box::new);
-    forgotten.map_or_else(
-        || StorageRequest::DeleteOrphans(orphans.clone()),
-        StorageRequest::DeleteUnnamed,
-    )
+    match job.and_then(|it| Some((it.past, forgotten_write(it, orphans.folder.clone())?))) {
+        Some((Past::Known, write)) => {
+            StorageRequest::DeleteOrphans(orphans.clone(), Some(write.into()))
+        }
+        Some((_, write)) => StorageRequest::DeleteUnnamed(write.into()),
+        None => StorageRequest::DeleteOrphans(orphans.clone(), None),
+    }
 }
 
 /// `None` unless the job writes a table that has a log to ask.

@@ -19,8 +19,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Checksum, ColumnStats, DELTA_LOG_FOLDER, DataFile, Failure, FileLists, JobId, OrphanObjects,
-    PartitionTuple, Url,
+    Checksum, ColumnStats, Commit, DELTA_LOG_FOLDER, DataFile, FILE_LIST_NAME, Failure, FileLists,
+    JobId, OrphanObjects, PartitionTuple, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
@@ -202,7 +202,7 @@ impl JobFolder {
     }
 
     fn list_url(&self, run: u64, number: u32) -> Url {
-        self.url.join(&format!("{LISTS}{run:016x}-{number}"))
+        self.url.join(&format!("{}{number}", lists_of_run(run)))
     }
 
     pub(super) async fn read_object<T: DeserializeOwned>(&self, url: Url) -> Result<T> {
@@ -214,10 +214,19 @@ impl JobFolder {
 
 impl Bucket {
     /// Deletes what an ended job has written and not published. Several workers may do so at once.
-    pub async fn delete_orphans(&self, orphans: &OrphanObjects) -> Result<()> {
+    ///
+    /// The catalog knows only what its own cluster did. Another that was restored from its backup has
+    /// the same job and folder, and may have committed. So `find_commit` asks the table before the
+    /// files of a failed job go.
+    pub async fn delete_orphans(
+        &self,
+        orphans: &OrphanObjects,
+        find_commit: impl Future<Output = Result<Option<Commit>>>,
+    ) -> Result<()> {
         let OrphanObjects { job, folder: parent, published, files_digest } = orphans;
         let folder = JobFolder::new(self.clone(), parent, *job);
         let mut unwanted: Vec<Entry> = self.entries(&folder.url)?.try_collect().await?;
+        let is_staged = |it: &Entry| it.relative.starts_with(STAGING);
         if let Some(lists) = *published {
             // The lists go last, so if one is missing, no unpublished data file is left to find. A
             // worker that lost a race may write its own list in the gap, which names other files.
@@ -225,14 +234,22 @@ impl Bucket {
                 Err(Fault::FailsJob(_)) => None,
                 files => Some(files?).filter(|files| Some(digest(files)) == *files_digest),
             };
+            // The commit that this cluster took for its own may be of another's lists.
+            let own = lists_of_run(lists.run);
+            let is_rival =
+                |it: &Entry| it.relative.starts_with(LISTS) && !it.relative.starts_with(&own);
+            let files = files.filter(|_| !unwanted.iter().any(is_rival));
             let kept: Option<HashSet<Url>> =
                 files.map(|files| files.iter().map(|it| parent.join(&it.path)).collect());
             let is_unlisted =
                 |it: &str| kept.as_ref().is_some_and(|kept| !kept.contains(&folder.url.join(it)));
-            unwanted.retain(|Entry { relative, .. }| {
-                relative.starts_with(STAGING)
-                    || (relative.ends_with(".parquet") && is_unlisted(relative))
+            unwanted.retain(|it| {
+                is_staged(it) || (it.relative.ends_with(".parquet") && is_unlisted(&it.relative))
             });
+        } else if unwanted.iter().any(|it| it.relative == FILE_LIST_NAME)
+            || !unwanted.iter().all(is_staged) && find_commit.await?.is_some()
+        {
+            unwanted.retain(is_staged);
         } else {
             let log: Vec<_> = self.entries(&parent.join(DELTA_LOG_FOLDER))?.try_collect().await?;
             unwanted
@@ -245,6 +262,10 @@ impl Bucket {
         }
         Ok(())
     }
+}
+
+fn lists_of_run(run: u64) -> String {
+    format!("{LISTS}{run:016x}-")
 }
 
 /// See [`lazyjoin_model::Intent::files_digest`].
@@ -261,24 +282,26 @@ mod tests {
     use super::*;
     use crate::Buckets;
 
+    fn data_file(folder: &JobFolder, serial: u64) -> [DataFile; 1] {
+        let (path, partition, columns) = (folder.data_path("", serial, 0), vec![], vec![]);
+        [DataFile {
+            path,
+            rows: 1,
+            bytes: 1,
+            checksum: Checksum(0),
+            etag: None,
+            partition,
+            columns,
+        }]
+    }
+
     #[tokio::test]
     async fn a_list_that_arrives_after_the_cleanup_does_not_cost_the_committed_files() {
         let root = tempfile::tempdir().unwrap();
         let (table, job) = (Url::local(root.path()).unwrap(), JobId(1));
         let bucket = Buckets::new(&[root.path().into()]).of(&table).unwrap();
         let folder = JobFolder::new(bucket.clone(), &table, job);
-        let [winner, loser] = [1, 2].map(|serial| {
-            let (path, partition, columns) = (folder.data_path("", serial, 0), vec![], vec![]);
-            [DataFile {
-                path,
-                rows: 1,
-                bytes: 1,
-                checksum: Checksum(0),
-                etag: None,
-                partition,
-                columns,
-            }]
-        });
+        let [winner, loser] = [1, 2].map(|serial| data_file(&folder, serial));
         let exists = |[file]: &[DataFile; 1]| root.path().join(&file.path).exists();
         for [file] in [&winner, &loser] {
             bucket.create(&folder.data_url(&file.path), vec![0]).await.unwrap();
@@ -291,8 +314,44 @@ mod tests {
         };
         for list in [&winner, &loser] {
             folder.write_list(0, 0, list).await.unwrap();
-            bucket.delete_orphans(&orphans).await.unwrap();
+            bucket.delete_orphans(&orphans, async { Ok(None) }).await.unwrap();
             assert!(exists(&winner) && !exists(&loser));
         }
+    }
+
+    /// Two clusters have each listed one file of a job, and the first cleans up. Returns whether the
+    /// file of the second has stayed.
+    async fn spares_the_other(has_committed: bool, file_list: bool, found: Option<Commit>) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        let (table, job) = (Url::local(root.path()).unwrap(), JobId(1));
+        let bucket = Buckets::new(&[root.path().into()]).of(&table).unwrap();
+        let folder = JobFolder::new(bucket.clone(), &table, job);
+        let [own, other] = [1, 2].map(|run| data_file(&folder, run));
+        for (run, list @ [file]) in [(1, &own), (2, &other)] {
+            bucket.create(&folder.data_url(&file.path), vec![0]).await.unwrap();
+            folder.write_list(run, 0, list).await.unwrap();
+        }
+        if file_list {
+            bucket.create(&folder.url.join(FILE_LIST_NAME), vec![0]).await.unwrap();
+        }
+        let published = has_committed.then_some(FileLists { run: 1, count: 1 });
+        let orphans =
+            OrphanObjects { job, folder: table, published, files_digest: Some(digest(&own)) };
+        bucket.delete_orphans(&orphans, async { Ok(found) }).await.unwrap();
+        root.path().join(&other[0].path).exists()
+    }
+
+    #[tokio::test]
+    async fn the_files_that_a_restored_cluster_has_committed_outlast_the_cleanup_of_the_original() {
+        let commit = Commit { version: 0, files: 1, rows: 1, bytes: 1 };
+        assert!(spares_the_other(false, false, Some(commit)).await);
+        assert!(spares_the_other(false, true, None).await);
+        assert!(spares_the_other(true, false, None).await);
+    }
+
+    #[tokio::test]
+    async fn the_files_that_a_restored_cluster_is_committing_outlast_the_cleanup_of_the_original() {
+        let stays = spares_the_other(false, false, None).await;
+        lazyjoin_testbed::known_issue("Two copies", "it is gone", || assert!(stays, "it is gone"));
     }
 }

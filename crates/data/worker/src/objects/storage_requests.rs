@@ -60,8 +60,13 @@ pub async fn run_storage_request(
             bucket(node, &publication.output.folder).await?;
             node.objects.buckets.publish(&publication, &intent).await?
         }
-        StorageRequest::DeleteOrphans(orphans) => {
-            bucket(node, &orphans.folder).await?.delete_orphans(&orphans).await?;
+        StorageRequest::DeleteOrphans(orphans, write) => {
+            let find_commit = async {
+                let Some(write) = write else { return Ok(None) };
+                bucket(node, &write.table).await.ok();
+                node.objects.buckets.find_commit(&write).await
+            };
+            bucket(node, &orphans.folder).await?.delete_orphans(&orphans, find_commit).await?;
             StorageResponse::OrphansDeleted
         }
         StorageRequest::FindCommit(write) => {

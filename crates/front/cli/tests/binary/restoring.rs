@@ -119,6 +119,33 @@ fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
     lake.check_delta("out", 0, "inner");
 }
 
+/// Makes the table as a cluster would that has the job from a backup, with every file of the job.
+const COMMIT_AS_A_COPY: &str = "files = [it[4:] for it in keys('out/') if it.endswith('.parquet')]
+job = files[0].split('/')[0].removeprefix('lazyjoin-')
+schema = {'type': 'struct', 'fields': [{'name': 'id', 'type': 'long', 'nullable': True, 'metadata': {}}]}
+actions = [
+    {'protocol': {'minReaderVersion': 1, 'minWriterVersion': 2}},
+    {'metaData': {'id': job, 'format': {'provider': 'parquet', 'options': {}},
+        'schemaString': json.dumps(schema), 'partitionColumns': [], 'configuration': {}}},
+    {'txn': {'appId': f'lazyjoin:night/{job}/0/0/{len(files):x}/1/1', 'version': 0}},
+] + [{'add': {'path': it, 'partitionValues': {}, 'size': 1, 'modificationTime': 0, 'dataChange': True}} for it in files]
+s3.put_object(Bucket='lake', Key=f'out/_delta_log/{0:020}.json', Body='\\n'.join(map(json.dumps, actions)))";
+
+#[test]
+fn a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_committed() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let join = lake.join_up_to(Gate::Inspections, "--job-id night --stall-timeout 10m");
+    let committed = data_keys(&lake);
+    python(&lake, COMMIT_AS_A_COPY);
+    lake.shell.ok("cancel night");
+    lake.release(ServerMode::Normal);
+    join.exits(1);
+    // The lists under `_staging` are the last to be deleted.
+    wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
+    let left = data_keys(&lake);
+    assert!(committed.iter().all(|key| left.contains(key)), "only {left:?} of {committed:?}");
+}
+
 fn data_keys(lake: &Lake) -> Vec<String> {
     let keys = lake.s3.keys("out").unwrap().into_iter();
     keys.filter(|key| key.ends_with(".parquet") && !key.contains("_delta_log")).collect()
