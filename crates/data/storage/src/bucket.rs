@@ -182,6 +182,16 @@ impl Bucket {
         self.store.put_opts(&path(url)?, bytes.into(), mode).await.map(|_| step()).map_err(fault)
     }
 
+    /// Makes sure that what has been seen in `folder` outlasts a loss of power. Call it before reporting
+    /// a commit that was read there. Only a shared folder can show a write before it is durable.
+    pub(crate) async fn sync_folder(&self, folder: &Url) -> Result<()> {
+        if self.root.store() != StoreKind::SharedFolder {
+            return Ok(());
+        }
+        let folders = stores::shared_folders::SharedFolders::new(&self.environment.shared);
+        folders.sync_upwards(&path(folder)?).await.map_err(fault)
+    }
+
     /// Puts one object in the place of another, unless it has been deleted.
     pub(crate) async fn rename(&self, from: &Url, to: &Url) -> Result<()> {
         match self.store.rename(&path(from)?, &path(to)?).await.map_err(fault) {

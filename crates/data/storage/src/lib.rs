@@ -34,7 +34,9 @@ pub use output::{
     IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece, parse_layout,
 };
 pub use steps::counting_steps;
-pub use stores::shared_folders::{real_path, set_threads_for_shared_folders, set_umask_of_tables};
+pub use stores::shared_folders::{
+    real_path, set_threads_for_shared_folders, set_umask_of_tables, sync_upwards,
+};
 pub use upload::UploadMemory;
 
 type Result<T> = std::result::Result<T, lazyjoin_protocol::Fault>;

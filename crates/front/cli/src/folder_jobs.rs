@@ -89,6 +89,9 @@ impl FolderJobs {
         if receipt.fingerprint != fingerprint {
             return Err(Error::from(Failure::JobNameTaken(name.clone())).into());
         }
+        // The earlier run may have died, or met an error, between its rename and the sync of that.
+        lazyjoin_storage::sync_upwards(Path::new(into))
+            .map_err(|cause| Error::PublishedInDoubt { path: into.into(), cause })?;
         let Receipt { rows, files_and_bytes: (files, bytes), .. } = *receipt;
         let warnings =
             vec!["an earlier run of this job had committed, so nothing was added".into()];

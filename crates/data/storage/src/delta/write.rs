@@ -192,6 +192,7 @@ pub(crate) async fn publish(
     let Some(committed) = committed_version(bucket, write, version).await? else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
+    sync_log(bucket, table).await?;
     if is_written_now && version > 0 && version % CHECKPOINT_INTERVAL == 0 {
         checkpoint(bucket.clone(), table.clone(), version).await;
     }
@@ -265,12 +266,24 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
 pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
     let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
     let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
-    let (bucket, write) = (bucket.clone(), write.clone());
-    blocking(move || {
-        let log = Log::in_bucket(&bucket, &write.table, latest, action_bytes)?;
-        Ok(log.receipt(&write.job_name)?.and_then(|it| it.commit_of(write.job)))
-    })
-    .await
+    let (own_bucket, own) = (bucket.clone(), write.clone());
+    let commit = blocking(move || {
+        let log = Log::in_bucket(&own_bucket, &own.table, latest, action_bytes)?;
+        Ok(log.receipt(&own.job_name)?.and_then(|it| it.commit_of(own.job)))
+    });
+    synced(commit.await?, bucket, &write.table).await
+}
+
+async fn sync_log(bucket: &Bucket, table: &Url) -> Result<()> {
+    bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await
+}
+
+/// Returns a commit that was found in the log, once it is sure to be durable.
+async fn synced(commit: Option<Commit>, bucket: &Bucket, table: &Url) -> Result<Option<Commit>> {
+    if commit.is_some() {
+        sync_log(bucket, table).await?;
+    }
+    Ok(commit)
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
@@ -279,12 +292,12 @@ async fn earlier_run(
     write: &Arc<TableWrite>,
     latest: Option<u64>,
 ) -> Result<Option<Commit>> {
-    read(bucket, write, latest, |write, log| {
+    let commit = read(bucket, write, latest, |write, log| {
         let Some(log) = log else { return Ok(None) };
         let receipt = log.receipt(&write.job_name)?;
         receipt.map(|it| it.repeated_by(write, log.identity(&write.table))).transpose()
-    })
-    .await
+    });
+    synced(commit.await?, bucket, &write.table).await
 }
 
 /// Release 0.1 wrote a job's name only in the first line of its entry, which a clean-up removes. So the

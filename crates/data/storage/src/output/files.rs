@@ -90,7 +90,8 @@ pub(super) async fn publish(
     let (store, list) = (&folder.bucket.store, path(&folder.url.join(FILE_LIST_NAME))?);
     match store.head(&list).await {
         Err(Error::NotFound { .. }) => {}
-        outcome => return outcome.map(drop).map_err(fault),
+        Err(error) => return Err(fault(error)),
+        Ok(_) => return folder.bucket.sync_folder(&folder.url).await,
     }
     let (leaves, mut text) =
         (ResolvedLayout::new(&output.layout).map_err(unfit)?.leaves(), Vec::new());

@@ -13,7 +13,7 @@ use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Deref;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::{fmt, mem};
@@ -134,6 +134,10 @@ pub(crate) struct SharedFolders {
 impl SharedFolders {
     pub fn new(allowed: &[PathBuf]) -> SharedFolders {
         SharedFolders { allowed: allowed.into(), files: LocalFileSystem::new() }
+    }
+
+    pub async fn sync_upwards(&self, folder: &Path) -> Result<()> {
+        self.at(folder, |real| sync_upwards(&real)).await
     }
 
     /// The real path of `location`, which need not exist, if it is allowed. Blocks.
@@ -420,6 +424,18 @@ fn create_folder(real: &std::path::Path) -> io::Result<File> {
         folder.set_permissions(Permissions::from_mode(mode)).ok();
     }
     parent.sync_all().map(|()| folder)
+}
+
+/// Syncs a folder, and those above it on its file system that can be opened. That a name can be seen
+/// does not show that it is synced, since its writer may have died or met an error. Blocks.
+pub fn sync_upwards(folder: &std::path::Path) -> io::Result<()> {
+    let real = folder.canonicalize()?;
+    let own = File::open(&real)?;
+    let device = own.metadata()?.dev();
+    own.sync_all()?;
+    let is_near = |it: &&std::path::Path| it.metadata().is_ok_and(|it| it.dev() == device);
+    let above = real.ancestors().skip(1).take_while(is_near);
+    above.flat_map(File::open).try_for_each(|it| it.sync_all())
 }
 
 /// Unlike `Path::is_dir`, it does not take a folder that cannot be looked at for one that is absent.

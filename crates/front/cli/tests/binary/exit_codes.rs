@@ -112,3 +112,48 @@ fn a_folder_that_was_replaced_but_not_synced_is_no_failure() {
     assert_eq!(shell.fails(replace, 3, &["box/out"])["error_kind"], "outcome_unknown");
     shell.check_folder("box/out", "left");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_repeat_reports_a_folder_as_committed_only_once_it_is_synced() {
+    let mut shell = crate::harness::Shell::new();
+    let join = "join scans parcels --on id --into box/out --job-id night";
+    let unsyncable = shell.preload(include_str!("unsyncable.c"), "UNSYNCABLE");
+    let sound = std::mem::replace(&mut shell.env, unsyncable);
+    for _ in 0..2 {
+        assert_eq!(shell.fails(join, 3, &["box/out"])["error_kind"], "outcome_unknown");
+    }
+    shell.env = sound;
+    shell.ok(join);
+    shell.check_folder("box/out", "inner");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_commit_that_shows_in_a_local_table_is_reported_only_once_it_is_synced() {
+    for (format, log, commit) in [
+        ("delta", "out/_delta_log", "box/00000000000000000000.json"),
+        ("iceberg", "out/metadata", "box/v1.metadata.json"),
+    ] {
+        let mut shell = crate::harness::Shell::new();
+        std::os::unix::fs::symlink(log, shell.path("box")).unwrap();
+        std::os::unix::fs::symlink(commit, shell.path("trigger")).unwrap();
+        let join =
+            format!("join scans parcels --on id --into out --format {format} --job-id night");
+        let unsyncable = shell.preload(include_str!("unsyncable.c"), "UNSYNCABLE");
+        let sound = std::mem::replace(&mut shell.env, unsyncable);
+        let succeeds = || {
+            let mut join = shell.command(&format!("{join} --stall-timeout 3s"));
+            join.output().unwrap().status.success()
+        };
+        // A machine that stalls can end a run before its commit.
+        crate::harness::wait_until(|| {
+            assert!(!succeeds(), "{format}");
+            shell.path(commit).exists()
+        });
+        assert!(!succeeds(), "a repeat into {format}");
+        shell.env = sound;
+        let plain = shell.json("join scans parcels --on id --into plain");
+        assert_eq!(shell.json(&join)["rows"], plain["rows"]);
+    }
+}

@@ -22,10 +22,12 @@ const TRIES_MAX: usize = 5;
 
 /// Writes the hint until it is seen to be right, since other programs write it with no condition.
 ///
-/// Whoever reports a commit must call this first, since its writer may have stopped short of it.
+/// Whoever reports a commit must call this first, since its writer may have stopped short of it,
+/// or of the sync of the commit.
 pub(super) async fn update_hint(buckets: &Buckets, table: &Table) -> Result<()> {
     let Table::InFolder(folder) = table else { return Ok(()) };
     let (bucket, url) = (buckets.of(folder)?, folder.join(VERSION_HINT));
+    bucket.sync_folder(&folder.join("metadata")).await?;
     let mut wanted = None;
     for _ in 0..TRIES_MAX {
         let latest = latest_version(buckets, folder).await?;
