@@ -24,8 +24,15 @@ While a join runs, the leader dismisses no silent worker. It takes the others fo
 ## What it cost
 
 A worker that drains during a join, just as the last of those that could take over has died, stops up to 11 s later, and still within `--drain-time`. No format or message has changed.
-A draining worker that has had no leader for 3 s still stops, as before.
+A draining worker with an open join and no leader waits for up to `--drain-time`, unless its calls to every coordinator end in errors. It used to stop after 3 s.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review gave SIGTERM to the only holder of a join's input, among three workers and three coordinators in processes of their own, and then added one fault.
+The worker stayed and the join committed with the right count of rows in eight runs: both other workers paused for 5 s, the draining one for 7 s, the leader for 5 s, every node for 5 s,
+a worker restarted, the leader killed, and the leader killed while the draining worker or another was paused.
+
+Two runs broke the promise by another route. With the leader killed and a second coordinator paused for 4 s, or with the draining worker paused for 4 s just after the leader's death,
+the worker stopped by itself, since it had had no leader for 3 s, and the join failed. It now stops so only if its latest call to every coordinator has ended in an error, as when the whole cluster is stopped
+(`worker/src/session/search.rs`). The tests are `a_worker_stays_for_its_only_copy_through_a_slow_election` and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`.
+A draining worker still stops if all coordinators are down for over 3 s, which the restart of a lone one can take. No existing test was changed.

@@ -53,7 +53,7 @@ use spawner::{Done, Spawned};
 const HEARTBEAT_INTERVAL_DEFAULT: Duration = Duration::from_millis(500);
 const HEARTBEAT_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const HEARTBEAT_INTERVAL_MAX: Duration = Duration::from_secs(60);
-/// A draining worker that has had no leader for this long has nobody to hand its work to, and stops.
+/// A draining worker that has had no leader for this long stops if every coordinator is gone too.
 const LEADERLESS_MAX: Duration = Duration::from_secs(3);
 
 pub struct Dispatcher {
@@ -152,7 +152,8 @@ impl Dispatcher {
 
     /// Readers and repairs are not waited for, since they move on to the other copy.
     fn has_drained(&self) -> bool {
-        let is_leaderless = self.context.outbox.disconnected_for() > LEADERLESS_MAX;
+        let is_leaderless = self.context.outbox.disconnected_for() > LEADERLESS_MAX
+            && self.context.node.coordinators.are_gone();
         (self.jobs.is_empty() && self.resolving.is_none())
             || self.is_drain_complete
             || is_leaderless

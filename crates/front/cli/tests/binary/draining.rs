@@ -34,6 +34,30 @@ fn a_worker_stays_while_a_join_needs_a_file_that_only_it_has() {
 }
 
 #[test]
+fn a_worker_stays_for_its_only_copy_through_a_slow_election() {
+    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
+    let join = busy.begin_join("out");
+    let leader = busy.cluster.leader().unwrap();
+    let follower = busy.cluster.coordinators().find(|&it| it != leader).unwrap();
+    busy.cluster.pause(follower);
+    busy.cluster.kill(leader);
+    busy.cluster.terminate(DEPARTING);
+    // This is the fault's length. A worker used to give up after 3 s.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    busy.cluster.resume(follower);
+    busy.cluster.start_node(leader).unwrap();
+    assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
+    busy.finish(join, "out");
+}
+
+#[test]
+fn a_worker_in_a_join_stops_once_every_coordinator_has_stopped() {
+    let busy = endless_drain(NO_LIMIT);
+    busy.cluster.coordinators().for_each(|node| busy.cluster.kill(node));
+    assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
+}
+
+#[test]
 fn an_idle_worker_stops_without_a_coordinator() {
     let (cluster, _shell) =
         cluster_from(ClusterSpec { worker_args: vec![NO_LIMIT.into()], ..spec(2) });

@@ -1,0 +1,40 @@
+# A cluster deleted the table that its restored copy had committed
+
+This bug has no number. It is a sibling of [L3](bug-l3-forgotten-commits-deleted.md), and an independent review found it.
+
+## How it showed
+
+Every node was paused in the middle of a join into a Delta or Iceberg table. Copies of their disks were started on another network, where the join went on and committed, with exit code 0.
+The original cluster then woke. Its join failed, because the copy had cleaned up its staged files, and its own clean-up deleted every data file of the committed table.
+
+## What caused it
+
+Both clusters have the same job, and so the same folder in the store. The copy knows that its log may be incomplete, and asks the table. The original has never restarted, and took its own record of a failure for proof that no table names those files.
+
+## The fix
+
+Before a worker deletes a data file of a failed job, it looks in the table for that job's commit, or for the list that a job with `--layout` publishes. If there is one, only staged files go (`storage/src/output/job_folder.rs`).
+A job that has committed keeps every data file if its folder has the lists of another cluster's merge, since the commit may be of those.
+
+## The tests
+
+`a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_committed`, in `cli/tests/binary/restoring.rs`, writes the copy's commit by hand.
+`the_files_that_a_restored_cluster_has_committed_outlast_the_cleanup_of_the_original` has each of the three rules.
+The two cases in `testing/cases/cases_restoring.py` run both clusters. They were broken before the fix, and hold after it.
+
+## What it cost
+
+The request to clean up has one more field, and no stored type has changed. The clean-up of a failed job that wrote data files reads the table's metadata once.
+It waits while the table or its catalog does not answer, and leaves the job's files if the table cannot be read.
+
+## What is still open
+
+The original can find no commit just before the copy makes one, and delete the files just after the copy has checked them. `the_files_that_a_restored_cluster_is_committing_outlast_the_cleanup_of_the_original` is expected to fail for that.
+It takes both clusters running at once, and was not seen on real processes.
+The two could agree through an object in the job's folder that only one can create, but it would have to stay there after every failed job, since a paused worker may delete at any later time. That was not built.
+
+The original also still reports its job as failed, although the table has the copy's commit.
+
+## The attempt to break it
+
+Not yet made.
