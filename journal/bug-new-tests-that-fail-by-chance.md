@@ -57,3 +57,5 @@ exited after 13 to 17 of them, in 43 to 68 s. Python runs the client in a proces
 **A load whose client was stopped** said that its copies lack workers on two machines when one of two workers was dead or paused, and did not say so when all were back.
 
 Reading the draining tests showed [a fault of the system](bug-new-a-drain-ends-on-silence.md), which is fixed.
+
+A second review found the test of the flapping follower still a little weaker than on 07827db: each round chose its leader afresh, so an election between two rounds went unseen. A leader that is kept must now last into the next round.

@@ -64,11 +64,15 @@ fn a_deposed_leader_that_wakes_confirms_nothing() {
 #[test]
 fn a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader() {
     let mut cluster = Cluster::formed(3, 0);
+    // A leader that is kept must also last from one round into the next.
+    let mut kept = None;
     let rounds = (0..40).map(|_| {
-        // The commit shows that no earlier stall is still about to depose this leader.
-        let stalls = cluster.stalls();
-        cluster.recovers();
-        let leader = cluster.leader();
+        let (stalls, leader) = kept.unwrap_or_else(|| {
+            // The commit shows that no earlier stall is still about to depose this leader.
+            let stalls = cluster.stalls();
+            cluster.recovers();
+            (stalls, cluster.leader())
+        });
         let follower = (leader.0 + 1) % 3;
         // A leader that the machine has held up is rightly replaced. Nothing else excuses that.
         let is_kept = |cluster: &Cluster| {
@@ -85,7 +89,8 @@ fn a_follower_that_hears_nothing_or_flaps_does_not_depose_the_leader() {
         cluster.kill(follower);
         cluster.start(follower);
         cluster.recovers();
-        is_kept(&cluster)
+        kept = is_kept(&cluster).then_some((stalls, leader));
+        kept.is_some()
     });
     // An excused round shows nothing, and a coordinator could be causing its own stalls.
     assert_eq!(rounds.filter(|&is_kept| is_kept).take(2).count(), 2, "every leader stalls");

@@ -164,6 +164,17 @@ impl JobFolder {
         self.read_back(in_doubt).await.map(|()| files)
     }
 
+    /// A file is synced with its own folder. That folder may have been made by a write which failed, or
+    /// whose worker died, before it had synced the one above.
+    pub(super) async fn sync_folders_of(&self, files: &[DataFile]) -> Result<()> {
+        let above = files.iter().map(|it| it.path.rsplitn(3, '/').nth(2));
+        for folder in HashSet::<_>::from_iter(above) {
+            let url = folder.map_or_else(|| self.parent.clone(), |it| self.parent.join(it));
+            self.bucket.sync_folder(&url).await?;
+        }
+        Ok(())
+    }
+
     /// Reads files as they are stored, fails unless each has its checksum, and notes their ETags.
     pub async fn read_back(&self, files: Vec<&mut DataFile>) -> Result<()> {
         let reads = Vec::from_iter(files.into_iter().map(|file| self.read_one_back(file)));

@@ -67,6 +67,7 @@ impl Buckets {
         let Publication { write, output, lists } = publication;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         let files = Arc::new(folder.stored_files(*lists).await?);
+        folder.sync_folders_of(&files).await?;
         let mut warnings = Vec::new();
         let found = match write.format {
             OutputFormat::Delta => {

@@ -157,3 +157,17 @@ fn a_commit_that_shows_in_a_local_table_is_reported_only_once_it_is_synced() {
         assert_eq!(shell.json(&join)["rows"], plain["rows"]);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn files_are_not_committed_while_the_name_of_their_folder_cannot_be_synced() {
+    let mut shell = crate::harness::Shell::new();
+    std::os::unix::fs::symlink("out/data", shell.path("box")).unwrap();
+    let join = "join scans parcels --on id --into out --format iceberg";
+    let unsyncable = shell.preload(include_str!("unsyncable.c"), "UNSYNCABLE");
+    let sound = std::mem::replace(&mut shell.env, unsyncable);
+    let output = shell.command(&format!("{join} --stall-timeout 5s")).output().unwrap();
+    assert!(!output.status.success() && !shell.path("out/metadata/v1.metadata.json").exists());
+    shell.env = sound;
+    shell.ok(join);
+}
