@@ -34,5 +34,5 @@ a worker restarted, the leader killed, and the leader killed while the draining 
 
 Two runs broke the promise by another route. With the leader killed and a second coordinator paused for 4 s, or with the draining worker paused for 4 s just after the leader's death,
 the worker stopped by itself, since it had had no leader for 3 s, and the join failed. It now stops so only if its latest call to every coordinator has ended in an error, as when the whole cluster is stopped
-(`worker/src/session/search.rs`). The tests are `a_worker_stays_for_its_only_copy_through_a_slow_election` and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`.
+(`worker/src/session/search.rs`). Both runs then committed. The tests are `a_worker_stays_for_its_only_copy_through_a_slow_election` and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`.
 A draining worker still stops if all coordinators are down for over 3 s, which the restart of a lone one can take. No existing test was changed.

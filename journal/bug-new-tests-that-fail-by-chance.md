@@ -59,3 +59,4 @@ exited after 13 to 17 of them, in 43 to 68 s. Python runs the client in a proces
 Reading the draining tests showed [a fault of the system](bug-new-a-drain-ends-on-silence.md), which is fixed.
 
 A second review found the test of the flapping follower still a little weaker than on 07827db: each round chose its leader afresh, so an election between two rounds went unseen. A leader that is kept must now last into the next round.
+With the process tree stopped for up to 2.5 s about every 8 s, it passed 10 times of 10. The same review found the shared check in `restoring.rs` as strict as the lines that it replaced, and its four tests passed once under such stalls.
