@@ -36,13 +36,23 @@ The simulator's oracle takes a table as gone once `DropsConfirmed` covers its dr
 It costs availability. While no disk has room for a manifest, that job and later ones exit with 3 after their stall timeouts, and so does a `cancel`, although it frees its room. If a majority of the coordinators restarts in that time,
 the new leader cannot tell what the waiting commit replaced, so `tables` and that one name wait too. An attach, which used to succeed on full disks, now waits like the others. The log has one new command.
 
-## What is still open
+A cluster that lives for one job does not wait, since it is never recovered.
 
-A disk may refuse even the empty file that records a drop, as when it has no inode left. The drop is confirmed all the same, since it is what frees the disk. The worker keeps the record in memory, and tries again after each
-deletion of a job and every second. If every witness restarts before that succeeds, and the coordinators are lost too, a manifest that was not yet deleted brings the table back. No data is lost.
-`a_record_that_the_disk_has_refused_outlasts_a_restart` is expected to fail. To hold the client's answer back until a record is stored would close this, and has not been tried.
+## A drop that no disk can record
 
-A cluster that lives for one job does not wait either, since it is never recovered.
+A disk may refuse even the empty file that records a drop, as when it has no inode left. The drop used to be confirmed all the same, with its record in memory. If every witness then restarted, and the coordinators
+were lost too, a manifest that was not yet deleted brought the table back.
+
+A worker now counts as a witness only if it has synced every record (`store/records.rs`). That alone would keep a drop from freeing the disk. So it keeps 64 empty files in `spare-records/`, and renames one for each record
+that is refused. A drop takes two. At a later witnessing with room, the record is written and the file becomes a spare again. A store that was already full under an earlier release has no spares,
+so it may put eight such files in `--data` itself, as hard links if it has no inode. The records in memory and their retries are gone.
+
+`a_table_that_was_dropped_on_full_disks_is_not_recovered` now kills every node before any disk has room, and fails without the fix. `a_drop_that_no_worker_can_record_is_not_confirmed` fails if a refused record is ignored.
+`a_record_that_the_disk_has_refused_outlasts_a_restart` used to be an expected failure.
+
+It costs 64 inodes and one sync when a worker first witnesses, and availability. Once the spares of too many workers are used up by drops that freed nothing, drops and commits exit with 3 until an operator makes room.
+That takes 32 drops, or four in a store without spares. With no free block on an ext4 disk whose blocks are 1 KiB, it took three, since the folder could not grow. An earlier release ignores a record that is still in a spare.
+This fix has had no independent review.
 
 ## The tests
 
@@ -79,11 +89,11 @@ A fourth review, of the fix for full disks, broke it in three ways. Each has a t
   covered the new leader's log. The tests are `a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted` and `other_tables_are_read_and_dropped_when_the_coordinators_restart_while_every_disk_is_full`.
 - **A dropped table came back.** A full ext4 disk takes an empty file but no new folder, so a worker's first record of a drop failed, and was not tried again until the next change. With one keeper away, a drop exited with 0,
   every node was killed three seconds later, and `recover` exited with 0 and showed the table. Workers now make those folders when they first witness, and retry a refused record by themselves. The same experiment now leaves the table out, even with no pause before the kill.
-  The test is `a_table_that_was_dropped_on_full_disks_is_not_recovered`. It costs four empty folders in `--data`. What remains is under "What is still open".
+  The test is `a_table_that_was_dropped_on_full_disks_is_not_recovered`. It costs four empty folders in `--data`. What remained is [fixed above](#a-drop-that-no-disk-can-record).
 
 6,000 ordinary seeds of the simulator passed, but none of them made room for a manifest. So 6,000 scripts were drawn that fill every disk during attaches and loads, with drops, reads, failovers, power losses and workers' old disks.
 Room was made in 4,790 of them, and none broke a promise. `a-drop-overtakes-an-attach-on-full-disks.txt` is a script of that kind. The simulator has no recovery, so it says nothing of that.
 
 The oracle's new rule is right: it takes a table as gone only if the version that was last confirmed is the one whose drop was. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` demands more than it did, and fails without the fix, as the scripted test does.
 Two checks demanded that an attach be confirmed while every disk is full, which was the bug: `a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks` and the chaos fault `FullThenOldDisks`.
-In both, one worker now has room for the manifest, and stays down while the old coordinators start. So it is still only full disks that can expose them.
+In both, one worker was given room for the manifest, and stayed down while the old coordinators started.

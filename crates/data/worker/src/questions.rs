@@ -12,7 +12,7 @@ use lazyjoin_rows::{cancellable, describe_with, merge_schema_into};
 
 use crate::compute::isolation::{Input, Work, try_isolated};
 use crate::compute::{Steps, file_fault, for_question, page_spiller, sample, size_estimate};
-use crate::disk::read_fault;
+use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
 use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
@@ -67,8 +67,9 @@ pub async fn answer(
         }
         Question::Witness(position, dropped) => {
             let witness = move || {
-                shared.store.drop_records.record(dropped);
-                shared.witness.sync(position)
+                let recorded = shared.store.drop_records.record(&dropped).map_err(write_fault);
+                // The position exposes old coordinators even if this worker does not count as a witness.
+                shared.witness.sync(position).and(recorded)
             };
             file_ops.run(witness).await.map(synced)
         }

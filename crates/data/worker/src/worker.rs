@@ -124,7 +124,6 @@ impl Worker {
             error = data_lock::watch(&node.disk) => Err(error),
             never = serve::serve(&node, &mut listener) => never,
             never = crate::deleter::retry(&node.disk) => never,
-            never = store::retry_records(&node.store) => never,
             never = crate::mount::watch(&node) => never,
             never = store::scrub(node.clone(), scrub) => never,
         };

@@ -83,7 +83,7 @@ fn load(harness: &Harness) -> Result<String> {
 }
 
 /// The file whose name is the position in the log that the worker has witnessed.
-fn position(harness: &Harness, worker: Node) -> Result<Option<PathBuf>> {
+pub(super) fn position(harness: &Harness, worker: Node) -> Result<Option<PathBuf>> {
     let mut files = fs::read_dir(harness.cluster.data_dir(worker))?.flatten();
     Ok(files.find(|it| it.file_name().to_string_lossy().starts_with("mark-")).map(|it| it.path()))
 }

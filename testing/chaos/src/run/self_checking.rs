@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use super::disk::{Health, contents_under, files_under, hash_file};
 use super::harness::{CallOption, Harness};
 use super::schedule::is_worker;
-use super::{clients, inject, round};
+use super::{clients, inject, rollbacks, round};
 use crate::check::answers;
 use crate::history::{Entry, Goal, Request, Wait};
 
@@ -22,8 +22,9 @@ use crate::history::{Entry, Goal, Request, Wait};
 pub const FOUNDING_TIME: Duration = Duration::from_secs(6);
 
 /// Attaches a table while only one worker's disk has room for its manifest. Then every node is killed,
-/// and the two followers return from disks that are older than the commit, with the leader and that
-/// worker still down. They must not answer without the table.
+/// and the two followers return from disks that are older than the commit, with the leader still down.
+/// That worker returns with its earlier position, so only full disks can expose them. They must not
+/// answer without the table.
 pub fn commit_on_full_disks(harness: &Harness) -> Result<String> {
     let (mut workers, coordinators): (Vec<_>, Vec<_>) =
         harness.nodes().into_iter().partition(is_worker);
@@ -37,8 +38,10 @@ pub fn commit_on_full_disks(harness: &Harness) -> Result<String> {
     make.table = harness.new_name("full");
     let table = make.table.clone();
 
-    followers.iter().try_for_each(|&node| inject::back_up(harness, node))?;
+    // These come first, or a position from a disk with room could expose the backups.
+    let keepers_first = rollbacks::position(harness, keeper)?;
     set_disks(Health::Full)?;
+    followers.iter().try_for_each(|&node| inject::back_up(harness, node))?;
     let attach = harness.call(Request::PublishingJob(make))?;
     let unmet = (!attach.succeeded()).then(|| format!("an attach ended with {}", attach.answer));
     harness.record(Entry::Wait(Wait { span: attach.span, goal: Goal::Witnessed, unmet }));
@@ -50,9 +53,14 @@ pub fn commit_on_full_disks(harness: &Harness) -> Result<String> {
         harness.disk(node).forget_unsynced()?;
         harness.disk(node).restore()?;
     }
-    workers.iter().chain(&followers).try_for_each(|&node| harness.cluster.start_node(node))?;
+    if let Some((last, first)) = rollbacks::position(harness, keeper)?.zip(keepers_first) {
+        fs::rename(last, first)?;
+    }
+    // In a small cluster it takes every worker to vouch for a log.
+    let mut returning = workers.iter().chain([&keeper]).chain(&followers);
+    returning.try_for_each(|&node| harness.cluster.start_node(node))?;
     harness.call_with(Request::Tables, CallOption::KillAfter(FOUNDING_TIME))?;
-    [leader, keeper].into_iter().try_for_each(|node| harness.cluster.start_node(node))?;
+    harness.cluster.start_node(leader)?;
     harness.call(Request::Tables)?;
     harness.call(Request::Drop { table })?;
     let hits = workers.iter().map(|&node| harness.disk(node).take_hits());

@@ -39,8 +39,10 @@ impl Authorization {
                     let mut named = cluster.visible().all_named();
                     named.any(|(_, version)| version.file_at(&location).is_some_and(is_it))
                 } else {
-                    let named = catalog.tables().files_at(&location).find(|it| is_it(it.1));
-                    if let Some((version, _)) = named {
+                    // Several attaches may list the file, and one of them may be waiting for room.
+                    let named = catalog.tables().files_at(&location).filter(|it| is_it(it.1));
+                    let waits = |&it: &JobId| !cluster.log.is_clear_of_waiting_commits(it);
+                    if let Some(version) = named.map(|it| it.0).min_by_key(waits) {
                         self.allow_reads(version, cluster);
                         return cluster.when_version_readable(version, order(true));
                     }

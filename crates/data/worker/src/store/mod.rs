@@ -5,6 +5,7 @@
 //! store/JOB/SERIAL-BYTES-CHECKSUM.damaged    one that failed its checksum
 //! store/JOB/manifest.json                    the table's manifest, on a few workers
 //! dropped/JOB                                a record that this version was dropped
+//! spare-records/NUMBER                       a spare file, to be renamed into such a record
 //! ```
 //!
 //! The folder is the only record, so it may be wiped or replaced at any time. A file gets its name
@@ -17,6 +18,7 @@ mod draft;
 mod inventory;
 mod manifests;
 mod names;
+mod records;
 mod scrub;
 mod unlistable;
 
@@ -33,7 +35,6 @@ use tokio::sync::{Notify, mpsc};
 pub use confirmation::{confirm, has, verify};
 pub use draft::Draft;
 pub use lazyjoin_protocol::session::StoredCopy;
-pub use manifests::retry_records;
 pub use names::{make_private, segment_path};
 pub use scrub::{ScrubConfig, scrub};
 
@@ -41,7 +42,8 @@ use crate::disk::{Disk, write_fault};
 use crate::node::Notice;
 use crate::pool::lock;
 use inventory::Inventory;
-use manifests::{DropRecords, Manifests};
+use manifests::Manifests;
+use records::DropRecords;
 use unlistable::Unlistable;
 
 /// A write that is still under way after so many later deletions leaves an orphan to be collected.
@@ -174,11 +176,7 @@ impl Store {
             deleted_jobs.truncate(DELETED_JOBS_MAX);
         }
         let store = self.clone();
-        self.disk.file_ops.detach(move || {
-            store.sweep_if_deleted(job).ok();
-            // The record of this very drop may have been waiting for the room.
-            store.drop_records.record(Vec::new());
-        });
+        self.disk.file_ops.detach(move || drop(store.sweep_if_deleted(job)));
     }
 
     /// Does not block, but takes effect before anything that is asked of the store later.

@@ -66,24 +66,40 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
 
 /// The facts that are on record in one of [`FACT_FOLDERS`].
 pub fn facts(data: &Path, folder: &str) -> io::Result<Vec<Fact>> {
-    list(&data.join(folder), |path| {
-        let fact = match Vec::from_iter(path.file_name()?.to_str()?.split('-'))[..] {
-            [job] => Fact::Dropped(JobId(hex(job)?)),
-            [task, number] => {
-                let task = u128::from_str_radix(task, 16).ok()?;
-                let name = (task.to_le_bytes(), number.parse().ok()?);
-                let kinds = [Fact::Spent(name), Fact::SpentGenerated(name)];
-                kinds.into_iter().find(|&it| of_fact(it).0 == folder)?
-            }
-            [id, role, expires_at] => Fact::Revoked {
-                id: KeyId(hex(id)?),
-                role: Role::ALL.into_iter().find(|it| it.name() == role)?,
-                expires_at: Timestamp(expires_at.parse().ok()?),
-            },
-            _ => return None,
-        };
-        (of_fact(fact).0 == folder).then_some(fact)
+    list(&data.join(folder), |path| parse_fact(folder, path.file_name()?.to_str()?))
+}
+
+/// The name of a file that stands in for a fact's record, outside its folder.
+pub fn of_stand_in(fact: Fact) -> String {
+    let (folder, name) = of_fact(fact);
+    format!("{folder}.{name}")
+}
+
+pub fn stand_ins(folder: &Path) -> io::Result<Vec<(Fact, PathBuf)>> {
+    list(folder, |path| {
+        let name = path.file_name()?.to_str()?;
+        let fact = name.split_once('.').and_then(|(kind, name)| parse_fact(kind, name))?;
+        (of_stand_in(fact) == name).then_some((fact, path))
     })
+}
+
+fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
+    let fact = match Vec::from_iter(name.split('-'))[..] {
+        [job] => Fact::Dropped(JobId(hex(job)?)),
+        [task, number] => {
+            let task = u128::from_str_radix(task, 16).ok()?;
+            let name = (task.to_le_bytes(), number.parse().ok()?);
+            let kinds = [Fact::Spent(name), Fact::SpentGenerated(name)];
+            kinds.into_iter().find(|&it| of_fact(it).0 == folder)?
+        }
+        [id, role, expires_at] => Fact::Revoked {
+            id: KeyId(hex(id)?),
+            role: Role::ALL.into_iter().find(|it| it.name() == role)?,
+            expires_at: Timestamp(expires_at.parse().ok()?),
+        },
+        _ => return None,
+    };
+    (of_fact(fact).0 == folder).then_some(fact)
 }
 
 pub fn files(data: &Path, job: JobId) -> io::Result<Vec<StoredFile>> {

@@ -6,6 +6,7 @@ use lazyjoin_testbed::data::{Keys, Nightly};
 use lazyjoin_testbed::{Cluster, ClusterSpec, NaiveJoin, Node};
 
 use crate::harness::{Shell, spec, wait_until};
+use crate::returning::position_of;
 use crate::samples;
 
 pub fn start(spec: ClusterSpec) -> (Cluster, Shell) {
@@ -28,38 +29,71 @@ pub fn set_health(cluster: &Cluster, nodes: impl IntoIterator<Item = Node>, heal
     nodes.into_iter().for_each(|node| disk(cluster, node).set_health(health).unwrap());
 }
 
+/// Waits until every worker has the spare files with which a full disk records a drop.
+pub fn wait_for_reserves(cluster: &Cluster) {
+    let has_all = |node| cluster.data_dir(node).join("spare-records/63").exists();
+    wait_until(|| cluster.workers().all(has_all));
+}
+
+#[test]
+fn a_drop_that_no_worker_can_record_is_not_confirmed() {
+    let (cluster, shell) = start(spec(2));
+    shell.ok("load t parcels");
+    wait_for_reserves(&cluster);
+    set_health(&cluster, cluster.workers(), Health::Full);
+    for node in cluster.workers() {
+        std::fs::remove_dir_all(cluster.data_dir(node).join("spare-records")).unwrap();
+    }
+    let _dropping = shell.spawn("drop t");
+    wait_until(|| {
+        assert_eq!(shell.tables(), ["t"], "it was confirmed with no record");
+        shell.json("status")["warnings"].to_string().contains("have recorded it on their disks")
+    });
+    set_health(&cluster, cluster.workers(), Health::Sound);
+    wait_until(|| shell.tables().is_empty());
+}
+
 #[test]
 fn a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks() {
     let (cluster, shell) = start(spec(3));
     samples::write_tables(&cluster.input_dir(0));
     let leader = cluster.leader().unwrap();
     let followers = Vec::from_iter(cluster.coordinators().filter(|&node| node != leader));
+    let keeper = Node::Worker(2);
+    let keepers_first = position_of(&cluster, keeper);
+    // This comes first, or a position from before the disks were full could expose the backups.
+    set_health(&cluster, cluster.workers(), Health::Full);
     for &node in &followers {
         cluster.kill(node);
         disk(&cluster, node).back_up().unwrap();
         cluster.start_node(node).unwrap();
         wait_until(|| !shell.json("status")["coordinators"].to_string().contains("false"));
     }
-    set_health(&cluster, cluster.workers(), Health::Full);
+    let positions = || [0, 1].map(|it| position_of(&cluster, Node::Worker(it)));
+    let before = positions();
     let attaching = shell.spawn("attach scans scans --stall-timeout 10m");
     // That is said only once the full disks have witnessed the commit.
     wait_until(|| crate::recovering::waits_for_manifest(&shell, "scans"));
-    let keeper = Node::Worker(2);
     set_health(&cluster, [keeper], Health::Sound);
     attaching.exits(0);
 
     cluster.nodes().for_each(|node| cluster.kill(node));
+    assert_ne!(positions(), before, "no full disk has recorded the commit");
     for &node in &followers {
         cluster.wipe(node).unwrap();
         disk(&cluster, node).restore().unwrap();
     }
-    let full = cluster.workers().filter(|&node| node != keeper);
-    full.chain(followers.clone()).for_each(|node| cluster.start_node(node).unwrap());
+    // It takes all three workers to vouch for a log, so the one that had room returns too, but knows nothing.
+    if let Some((last, first)) = position_of(&cluster, keeper).zip(keepers_first) {
+        let data = cluster.data_dir(keeper);
+        std::fs::rename(data.join(last), data.join(first)).unwrap();
+    }
+    cluster.workers().chain(followers.clone()).for_each(|node| cluster.start_node(node).unwrap());
     wait_until(|| {
         assert_eq!(cluster.status().unwrap(), None, "the old disks have formed a quorum");
         cluster.log(followers[0]).contains("has seen a newer state")
     });
-    [leader, keeper].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    cluster.start_node(leader).unwrap();
     wait_until(|| cluster.status().unwrap().is_some());
     assert_eq!(shell.tables(), ["scans"]);
 }

@@ -5,9 +5,13 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+#[cfg(target_os = "linux")]
+use lazyjoin_chaos::run::disk::Health;
 use lazyjoin_testbed::{Cluster, Node};
 use serde_json::{Value, json};
 
+#[cfg(target_os = "linux")]
+use crate::disks::set_health;
 use crate::harness::{
     JOIN, Shell, cluster, cluster_with_tables, contents, copy_folder, entries, parquet_files, spec,
     wait_until,
@@ -419,34 +423,42 @@ fn other_tables_are_read_and_dropped_when_the_coordinators_restart_while_every_d
     assert_eq!(shell.tables(), ["new"]);
 }
 
-/// One keeper is away, and so keeps its manifest.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_attached_table_is_read_after_a_restart_while_a_second_attach_of_its_files_waits_for_room() {
+    let (cluster, shell) = refusing_manifests(1);
+    fs::remove_file(shell.path("refuse")).unwrap();
+    samples::write_tables(&cluster.input_dir(0));
+    shell.ok("attach scans scans");
+    fs::write(shell.path("refuse"), "").unwrap();
+    let _attaching = shell.spawn("attach again scans --stall-timeout 10m");
+    wait_until(|| waits_for_manifest(&shell, "again"));
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    start(&cluster, cluster.coordinators());
+
+    shell.ok("export scans out --stall-timeout 10m");
+    assert!(contents(&shell.path("out")) == contents(&shell.path("scans")));
+}
+
+/// One keeper is away, and so keeps its manifest. The disks take no new file or folder until every node is dead.
 #[test]
 #[cfg(target_os = "linux")]
 fn a_table_that_was_dropped_on_full_disks_is_not_recovered() {
-    for lack in ["no-folders", "no-records"] {
-        let shell = Shell::new();
-        let env = shell.preload(include_str!("no_manifests.c"), "NO_MANIFESTS");
-        let cluster = Cluster::start(lazyjoin_testbed::ClusterSpec { env, ..spec(3) }).unwrap();
-        let shell = shell.on(&cluster);
-        shell.ok("load t parcels");
-        let dropped = version(&shell, "t");
-        wait_until(|| manifest_holders(&cluster, &dropped).len() == 3);
-        cluster.wait_until_up().unwrap();
-        cluster.kill(Node::Worker(2));
-        fs::write(shell.path(lack), "").unwrap();
-        shell.ok("drop t");
-        if lack == "no-records" {
-            fs::remove_file(shell.path(lack)).unwrap();
-            let record = |it| cluster.data_dir(it).join("dropped").join(&dropped);
-            wait_until(|| cluster.workers().any(|it| record(it).exists()));
-        }
-        cluster.nodes().for_each(|node| cluster.kill(node));
-        fs::remove_file(shell.path(lack)).ok();
-        lose_coordinators(&cluster);
-        start(&cluster, cluster.workers());
-        shell.ok("recover");
-        assert_eq!(shell.tables(), [""; 0]);
-    }
+    let (cluster, shell) = crate::disks::start(spec(3));
+    shell.ok("load t parcels");
+    let dropped = version(&shell, "t");
+    wait_until(|| manifest_holders(&cluster, &dropped).len() == 3);
+    cluster.wait_until_up().unwrap();
+    crate::disks::wait_for_reserves(&cluster);
+    cluster.kill(Node::Worker(2));
+    set_health(&cluster, cluster.workers(), Health::Full);
+    shell.ok("drop t");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    set_health(&cluster, cluster.workers(), Health::Sound);
+    cluster.coordinators().for_each(|node| cluster.wipe(node).unwrap());
+    start(&cluster, cluster.nodes());
+    shell.ok("recover");
+    assert_eq!(shell.tables(), [""; 0]);
 }
 
 #[test]

@@ -178,7 +178,7 @@ fn every_process_restarts_and_one_worker_stays_away() {
     });
 }
 
-fn position_of(cluster: &Cluster, worker: Node) -> Option<String> {
+pub fn position_of(cluster: &Cluster, worker: Node) -> Option<String> {
     let names = entries(&cluster.data_dir(worker)).into_iter();
     let mut names = names.map(|it| it.file_name().unwrap().to_str().unwrap().to_owned());
     names.find(|name| name.starts_with("mark-"))

@@ -1,0 +1,258 @@
+//! A record of every drop, replacement or revocation that this worker has witnessed, which a recovery
+//! would otherwise undo. Calls block.
+//!
+//! A record is an empty file such as `dropped/JOB`, which has no contents to be damaged. Dropping a table
+//! is how a full disk is freed, and such a disk may refuse even that file. So the worker keeps spare files,
+//! and renames one into a *stand-in* such as `spare-records/dropped.JOB`. Once the record itself is
+//! written, the stand-in becomes a spare again.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lazyjoin_model::{Fact, WORKER_STAMP};
+
+use super::names;
+use crate::disk::Disk;
+use crate::pool::lock;
+
+/// As many as the catalog remembers. Each kind of fact has this limit.
+const DROPPED_MAX: usize = 20_000;
+/// A drop takes two. All their names fit in a folder's first block of 4 KiB, so no rename needs room.
+const SPARES: usize = 64;
+/// A disk that was full before it had a reserve may take an empty file but no folder, so stand-ins then
+/// lie in `--data` itself. Many would leave that folder no room to rename the worker's mark.
+const LOOSE_STAND_INS_MAX: usize = 8;
+
+pub struct DropRecords {
+    disk: Arc<Disk>,
+    reserve: PathBuf,
+    /// Whether every folder and every spare was there when last seen.
+    is_stocked: AtomicBool,
+    /// A listing could miss a record that is being moved.
+    moving: Mutex<()>,
+}
+
+impl DropRecords {
+    pub(super) fn new(disk: Arc<Disk>) -> DropRecords {
+        let reserve = disk.data.join("spare-records");
+        DropRecords { disk, reserve, is_stocked: AtomicBool::new(false), moving: Mutex::default() }
+    }
+
+    /// It succeeds only if every fact would survive a power cut. Call it with none too, which fills the reserve.
+    pub fn record(&self, facts: &[Fact]) -> io::Result<()> {
+        if facts.is_empty() && self.is_stocked.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let _moving = lock(&self.moving);
+        self.is_stocked.store(self.restock().unwrap_or(false), Ordering::Relaxed);
+        let (refused, Err(error)) = self.write(facts) else { return Ok(()) };
+        self.is_stocked.store(false, Ordering::Relaxed);
+        if self.disk.watch(|| self.place_stand_ins(&refused))? {
+            let folder = if self.reserve.is_dir() { &self.reserve } else { &self.disk.data };
+            return self.disk.sync_upwards(folder);
+        }
+        Err(error)
+    }
+
+    pub fn list(&self) -> io::Result<Vec<Fact>> {
+        let _moving = lock(&self.moving);
+        let mut facts = Vec::from_iter(self.stand_ins()?.into_iter().map(|it| it.0));
+        for kind in names::FACT_FOLDERS {
+            facts.extend(names::facts(&self.disk.data, kind)?);
+        }
+        Ok(facts)
+    }
+
+    fn stand_ins(&self) -> io::Result<Vec<(Fact, PathBuf)>> {
+        Ok([names::stand_ins(&self.reserve)?, names::stand_ins(&self.disk.data)?].concat())
+    }
+
+    fn spares(&self) -> impl Iterator<Item = PathBuf> {
+        (0..SPARES).map(|number| self.reserve.join(number.to_string()))
+    }
+
+    /// Returns whether each fact has one now.
+    fn place_stand_ins(&self, facts: &[Fact]) -> io::Result<bool> {
+        let present = HashSet::<_>::from_iter(self.stand_ins()?.into_iter().map(|it| it.0));
+        let mut loose = names::stand_ins(&self.disk.data)?.len();
+        let mut spares = self.spares().filter(|it| it.exists());
+        for &fact in facts.iter().filter(|it| !present.contains(it)) {
+            let name = names::of_stand_in(fact);
+            if spares.next().is_some_and(|it| fs::rename(it, self.reserve.join(&name)).is_ok()) {
+                continue;
+            }
+            loose += 1;
+            // A second name for an empty file needs no inode.
+            let (stamp, path) = (self.disk.data.join(WORKER_STAMP), self.disk.data.join(name));
+            let place = || File::create(&path).is_ok() || fs::hard_link(stamp, &path).is_ok();
+            if loose > LOOSE_STAND_INS_MAX || !place() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Writes the records that have stand-ins, and makes the missing spares. Returns whether it did all that.
+    fn restock(&self) -> io::Result<bool> {
+        let folders = names::FACT_FOLDERS.map(|kind| self.disk.data.join(kind));
+        let is_made = |path: &PathBuf| fs::create_dir(path).is_ok() || path.is_dir();
+        let has_folders = self.disk.watch(|| is_made(&self.reserve) & folders.iter().all(is_made));
+        let stand_ins = self.disk.watch(|| self.stand_ins())?;
+        let (refused, _) = self.write(&Vec::from_iter(stand_ins.iter().map(|it| it.0)));
+        let has_changed = self.disk.watch(|| {
+            let missing = Vec::from_iter(self.spares().filter(|it| !it.exists()));
+            let mut missing = missing.into_iter().skip(refused.len()).peekable();
+            let has_changed = missing.peek().is_some();
+            for (_, path) in stand_ins.iter().filter(|it| !refused.contains(&it.0)) {
+                match missing.next_if(|_| path.starts_with(&self.reserve)) {
+                    Some(spare) => fs::rename(path, spare)?,
+                    None => fs::remove_file(path)?,
+                }
+            }
+            missing.try_for_each(|spare| File::create(spare).map(drop)).map(|()| has_changed)
+        })?;
+        if has_changed {
+            self.disk.sync(&self.reserve)?;
+        }
+        Ok(has_folders && refused.is_empty())
+    }
+
+    /// Returns the facts whose records it could not write and sync, and an error if there are any.
+    fn write(&self, facts: &[Fact]) -> (Vec<Fact>, io::Result<()>) {
+        let (mut refused, mut outcome) = (Vec::new(), Ok(()));
+        let mut refuse = |facts: &[Fact], error| {
+            refused.extend(facts);
+            outcome = Err(error);
+        };
+        for kind in names::FACT_FOLDERS {
+            let (folder, mut written) = (self.disk.data.join(kind), Vec::new());
+            for &fact in facts.iter().filter(|&&it| names::of_fact(it).0 == kind) {
+                let path = folder.join(names::of_fact(fact).1);
+                let create = || fs::create_dir_all(&folder).and_then(|()| File::create(path));
+                match self.disk.watch(create) {
+                    Ok(_) => written.push(fact),
+                    Err(error) => refuse(&[fact], error),
+                }
+            }
+            if written.is_empty() {
+                continue;
+            }
+            if let Err(error) = self.disk.sync_upwards(&folder) {
+                refuse(&written, error);
+            } else if let Err(error) = self.forget_oldest(kind, &written) {
+                tracing::warn!(%error, kind, "cannot remove the oldest records");
+            }
+        }
+        (refused, outcome)
+    }
+
+    fn forget_oldest(&self, kind: &str, new: &[Fact]) -> io::Result<()> {
+        let folder = self.disk.data.join(kind);
+        let path_of = |&fact: &Fact| folder.join(names::of_fact(fact).1);
+        let recorded = names::facts(&self.disk.data, kind)?;
+        if let Some(excess) = recorded.len().checked_sub(DROPPED_MAX + 1) {
+            let dated = |path: PathBuf| (path.metadata().and_then(|it| it.modified()).ok(), path);
+            let mut all = Vec::from_iter(recorded.iter().map(path_of).map(dated));
+            // The new records must count as the newest, even if the clock has gone back.
+            let newest =
+                all.iter().filter_map(|it| it.0).max().map(|it| it + Duration::from_secs(1));
+            let new = HashSet::<_>::from_iter(new.iter().map(path_of));
+            for (written_at, path) in all.iter_mut().filter(|it| new.contains(&it.1)) {
+                *written_at = newest;
+                newest.map_or(Ok(()), |at| File::open(&path)?.set_modified(at))?;
+            }
+            all.sort();
+            all.drain(..=excess).for_each(|(_, path)| self.disk.deleter.remove(path));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::time::SystemTime;
+
+    use lazyjoin_model::JobId;
+
+    use super::*;
+
+    fn start(data: &Path) -> DropRecords {
+        DropRecords::new(Arc::new(Disk::new(data.into())))
+    }
+
+    fn dropped(job: usize) -> Fact {
+        Fact::Dropped(JobId(job as u64))
+    }
+
+    fn listed(data: &Path) -> Vec<Fact> {
+        let mut facts = start(data).list().unwrap();
+        facts.sort();
+        facts
+    }
+
+    /// A link to nowhere is no folder, and none can be made in its place.
+    fn obstruct(path: &Path) {
+        fs::remove_dir_all(path).ok();
+        std::os::unix::fs::symlink("nowhere", path).unwrap();
+    }
+
+    #[test]
+    fn a_record_that_the_disk_has_refused_outlasts_a_restart() {
+        for has_reserve in [true, false] {
+            let data = tempfile::tempdir().unwrap();
+            let (data, kinds) = (data.path(), ["dropped", "spent"]);
+            let facts = vec![dropped(1), Fact::Spent(([7; 16], 3))];
+            start(data).record(&[]).unwrap();
+            let obstacles = kinds.into_iter().chain((!has_reserve).then_some("spare-records"));
+            obstacles.clone().for_each(|it| obstruct(&data.join(it)));
+            for _ in 0..SPARES {
+                start(data).record(&facts).unwrap();
+            }
+            assert_eq!(listed(data), facts);
+
+            obstacles.for_each(|it| fs::remove_file(data.join(it)).unwrap());
+            let records = start(data);
+            records.record(&[]).unwrap();
+            assert!(records.stand_ins().unwrap().is_empty());
+            assert!(records.spares().all(|it| it.exists()));
+            assert_eq!(listed(data), facts);
+        }
+    }
+
+    #[test]
+    fn a_fact_is_refused_once_no_stand_in_is_left() {
+        let data = tempfile::tempdir().unwrap();
+        let (records, room) = (start(data.path()), SPARES + LOOSE_STAND_INS_MAX);
+        obstruct(&data.path().join("dropped"));
+        (0..room).for_each(|job| records.record(&[dropped(job)]).unwrap());
+        assert!(records.record(&[dropped(room)]).is_err());
+        records.record(&[dropped(0)]).unwrap();
+        assert_eq!(listed(data.path()), Vec::from_iter((0..room).map(dropped)));
+
+        fs::remove_file(data.path().join("dropped")).unwrap();
+        records.record(&[dropped(room)]).unwrap();
+        assert_eq!(listed(data.path()), Vec::from_iter((0..=room).map(dropped)));
+        assert_eq!(fs::read_dir(&records.reserve).unwrap().count(), SPARES);
+    }
+
+    #[test]
+    fn a_new_record_outlasts_those_from_before_the_clock_went_back() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        records.record(&Vec::from_iter((0..DROPPED_MAX).map(dropped))).unwrap();
+        let next_year = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
+        for entry in fs::read_dir(data.path().join("dropped")).unwrap() {
+            File::open(entry.unwrap().path()).unwrap().set_modified(next_year).unwrap();
+        }
+        let new = [DROPPED_MAX, DROPPED_MAX + 1].map(dropped);
+        new.iter().for_each(|&fact| records.record(&[fact]).unwrap());
+        let kept = records.list().unwrap();
+        assert!(kept.len() == DROPPED_MAX && new.iter().all(|it| kept.contains(it)));
+    }
+}
