@@ -47,3 +47,6 @@ The simulator's seed 7103115 showed this bug in another form, also on earlier bu
 The leader sees just what it would if the first worker did not exist, and the second had all the missing copies, so the argument above holds. With `--min-workers` both count, and the attach waits. The guide now asks for both flags.
 The oracle already excused a file that lay only on unknown workers. It now also excuses one that has fewer than the stated copies on known workers and a further copy on an unknown one, if a warning names each known holder.
 The script is `attach-with-a-copy-on-an-unknown-worker.txt`.
+
+A further review read that change to the oracle. It excuses a file only while one holder is still off the roster, the known holders are fewer than stated, and a warning names each of them. That is the case which the leader cannot decide, and one more:
+the oracle does not ask whether the unknown worker had reached a coordinator. It never did, so the tests above are what guards that wait.

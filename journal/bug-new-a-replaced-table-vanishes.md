@@ -97,3 +97,14 @@ Room was made in 4,790 of them, and none broke a promise. `a-drop-overtakes-an-a
 The oracle's new rule is right: it takes a table as gone only if the version that was last confirmed is the one whose drop was. `a_new_table_that_commits_while_every_disk_is_full_is_recovered` demands more than it did, and fails without the fix, as the scripted test does.
 Two checks demanded that an attach be confirmed while every disk is full, which was the bug: `a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks` and the chaos fault `FullThenOldDisks`.
 In both, one worker was given room for the manifest, and stayed down while the old coordinators started.
+
+A fifth review took those three mends. On stores of this build and of an earlier one, it made every `store/` read-only during an `attach --replace`, restarted the coordinator, read and dropped other tables, and then gave the coordinator
+an old disk or a worker an empty one. No read showed the waiting commit or the dropped table, and `recover` was right in all four runs. It found two things.
+
+- **After a restart of the quorum, an attached table could not be read** while a second attach of the same files waited for room, if that one's name sorted first. The leader now looks for a version that does not wait.
+  The test is `an_attached_table_is_read_after_a_restart_while_a_second_attach_of_its_files_waits_for_room`.
+- **The two replaced checks passed on a build whose full disks claimed to witness and wrote nothing.** With up to five workers it takes all of them to vouch for a log, so with one down the old coordinators could never form a quorum.
+  In the process test, the backups were also older than what the workers had witnessed before their disks filled. Both checks now fill the disks first, and bring the worker that had room back with its earlier position. Both now fail on that build.
+
+It also made the fix for [a drop that no disk can record](#a-drop-that-no-disk-can-record), and tried it on real disks with one keeper away. On ext4 and tmpfs with no block and no inode left, six drops succeeded and none came back.
+On full stores from the earlier build, four succeeded and the fifth exited with 3, and no confirmed one came back. The eight process tests of full disks passed ten times each while all their processes were stopped now and then for up to 2.5 seconds.
