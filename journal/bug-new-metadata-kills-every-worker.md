@@ -65,7 +65,7 @@ A folder or a store that hangs delays the tables elsewhere by 2 s, and each tabl
 Delta tables just within the new limits were attached, joined with a filter and appended to, in seven shapes, at `--memory 16MiB`. A worker peaked at 76 MiB or less, but for one at 82, after which the limit on properties was lowered.
 Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
 
-Only read: inspecting, publishing and looking for a lost commit take no turn, and each new key of an Iceberg table's equality deletes is looked up in all its schemas, on a thread of the runtime.
+Only read: looking for a lost commit or for its files takes no turn, and each new key of an Iceberg table's equality deletes is looked up in all its schemas, on a thread of the runtime.
 
 Only read: a log that turns fatal while a join into its table runs is not tried in a child process before the commit. And eight manifests are open at once, each with its own limit.
 
@@ -122,7 +122,11 @@ The cost is a [lower limit](../docs/limits.md) on workers of less than about 80 
 
 **Tables that hung held up sound ones for long.** With 24 attaches of twelve Iceberg tables in a dead folder, a sound attach waited for 47 s, and so did a join of plain files, whose output needlessly took a turn. The next turn now goes to the table whose URL is
 farthest from the silent ones, and such an output takes none. The same two then took 1.0 and 1.3 s. By reading, a pause of the worker also counted as the silence of a store, and let a second table in. The tests are `so_do_any_number_of_tables_in_a_folder_that_hangs` and
-`a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store`. No test shows the output that takes no turn. A table that is slow but not silent still makes the others on a small worker wait for its whole listing.
+`a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store`. A table that is slow but not silent still makes the others on a small worker wait for its whole listing.
+
+**Commits took no turn.** Eight joins at once, each into its own table, took a worker of 16 MiB to 189 MiB with Iceberg tables of 5,800 snapshots, and to 81 with Delta tables of 1,500 columns. Inspecting and publishing now take turns too,
+and the same runs peaked at 65 and 62. The test is `every_step_of_a_write_takes_a_turn_unless_it_writes_plain_files`. The cost is that a commit waits for the listings and commits ahead of it on its worker, and they for it.
+A store that pauses for over 2 s still lets a second table in, and the two together can pass the bound. That follows from the rule, and was not measured.
 
 **The streamed dictionaries gave no wrong row.** Thirty-five checkpoints had dictionaries of up to 30 MB, of statistics or of partition values, with repeats and nulls, in six codecs and both versions of pages. Thirty-one filtered joins matched `deltalake`.
 The other four, which were of the largest size and repeated three values in ten, were refused as documented. Tables of 1,700 to 20,000 columns, from `deltalake` and pyiceberg, were joined or refused just as before these limits.

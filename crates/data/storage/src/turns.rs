@@ -122,10 +122,12 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-    use futures::future::{join, join_all, pending, select};
+    use futures::future::{join, join_all, join3, pending, select};
+    use lazyjoin_model::{FileLists, Intent, JobId, Layout, Output, OutputFormat, WriteMode};
+    use lazyjoin_protocol::objects::{Publication, TableWrite};
 
     use super::*;
-    use crate::counting_steps;
+    use crate::{Buckets, counting_steps};
 
     fn table(name: &str) -> Url {
         Url::parse(&format!("s3://lake/{name}")).unwrap()
@@ -159,6 +161,42 @@ mod tests {
         for _ in 0..3 {
             assert!(futures::poll!(&mut waiting).is_pending());
             tokio::time::advance(Duration::from_secs(60)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_step_of_a_write_takes_a_turn_unless_it_writes_plain_files() {
+        let (buckets, others) = (Buckets::new(&[]), ["a", "b"].map(table));
+        let _turns = join_all(others.iter().map(|it| buckets.turns.take(it))).await;
+        let (table, intent) = (Url::parse("file:///nowhere").unwrap(), Intent::default());
+        for (format, waiting) in
+            [(OutputFormat::Delta, 3), (OutputFormat::Iceberg, 3), (OutputFormat::Files(None), 0)]
+        {
+            let write = Arc::new(TableWrite {
+                job: JobId(1),
+                job_name: "j".into(),
+                is_name_generated: false,
+                arguments: 0,
+                inputs: Default::default(),
+                result: Default::default(),
+                table: table.clone(),
+                format,
+                mode: WriteMode::Create,
+                partition_by: Vec::new(),
+                is_dry_run: false,
+            });
+            let (schema, partition_by, base, warnings) = Default::default();
+            let layout = Layout { schema, partition_by, stores_partition_columns: false };
+            let output = Output { folder: table.clone(), layout, base, warnings }.into();
+            let it = Publication { write, output, lists: FileLists { run: 0, count: 0 } };
+            let steps = join3(
+                buckets.prepare(&it.write),
+                buckets.inspect(&it),
+                buckets.publish(&it, &intent),
+            );
+            let mut steps = Box::pin(steps);
+            drop(futures::poll!(&mut steps));
+            assert_eq!(buckets.turns.askers().len(), others.len() + waiting);
         }
     }
 

@@ -28,6 +28,7 @@ pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
 pub use self::slice::{PlannedFile, SourcePiece};
 pub(crate) use self::unnamed::Named;
 use crate::bucket::path;
+use crate::turns::Turn;
 use crate::{Bucket, Buckets, Result, delta, iceberg};
 
 /// What an adapter has found in a table that the job may write.
@@ -40,10 +41,7 @@ pub(crate) enum Found<T> {
 impl Buckets {
     /// Changes nothing that a reader can see, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
-        let turn = match write.format {
-            OutputFormat::Files(_) => None,
-            _ => Some(self.turns.take(&write.table).await),
-        };
+        let turn = self.turn_for(write, &write.table).await;
         let found = match &write.format {
             OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await?,
             OutputFormat::Iceberg => iceberg::prepare(self, write).await?,
@@ -65,6 +63,7 @@ impl Buckets {
     /// Checks that the job's files are all there and can be committed, and returns the next intent.
     pub async fn inspect(&self, publication: &Publication) -> Result<StorageResponse> {
         let Publication { write, output, lists } = publication;
+        let _turn = self.turn_for(write, &write.table.folder_of(write.job)).await;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         let files = Arc::new(folder.stored_files(*lists).await?);
         folder.sync_folders_of(&files).await?;
@@ -94,6 +93,7 @@ impl Buckets {
         intent: &Intent,
     ) -> Result<StorageResponse> {
         let Publication { write, output, lists } = publication;
+        let _turn = self.turn_for(write, &write.table.folder_of(write.job)).await;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // An adapter looks for its commit before it awaits the files, since their lists are deleted
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
@@ -106,6 +106,15 @@ impl Buckets {
             OutputFormat::Files(_) => {
                 files::publish(&folder, output, files).await.map(|()| StorageResponse::Published(0))
             }
+        }
+    }
+
+    /// Plain files have no metadata, and need none. A commit takes it in the `name` of its job, since
+    /// one that hangs says little of the table's other requests.
+    async fn turn_for(&self, write: &TableWrite, name: &Url) -> Option<Turn<'_>> {
+        match write.format {
+            OutputFormat::Files(_) => None,
+            _ => Some(self.turns.take(name).await),
         }
     }
 }
