@@ -33,6 +33,11 @@ no status meanwhile. In that gap the two old coordinators forgot its objection, 
 Now a process says what it has applied even while it has no node or no usable disk, and those that wait remember what it said until it says otherwise. With that, the test passes with the stretched gap.
 The new test is `a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_falls_silent`. It costs one more request in the coordinators' protocol, and a wait for that coordinator if it then dies.
 
+A later review saw that test lose its commit in 6 runs of 120. A coordinator that restarts has applied nothing, and says so while it still reads its disk. The two old ones then forgot its objection,
+and founded an era a moment before it could offer its log. The same happened every time if it restarted and died again. They now forget what it had applied only once it reports a log that lacks it.
+`a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_has_restarted` fails without that, and both tests passed 240 runs of 240 with it.
+The cost is that a majority on old disks also waits for a coordinator that has restarted and cannot read its disk, as it does for one that is dead.
+
 The changed test of a backup is stricter than the old one,
 and the old one's check of a late worker lives on in `a_backup_from_before_the_first_worker_is_exposed_by_a_worker_that_arrives_late`.
 It failed once by chance, when its `cancel` exited with 3 because a retry was on its way as the time ran out. A client now hears such attempts out, for up to 2 s.

@@ -102,7 +102,7 @@ struct ProcessMemory {
     witnessed: BTreeMap<Address, WorkerReport>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
-    /// What each peer last said that it had applied.
+    /// What each peer last said that it had applied, unless it has since shown that it has lost that.
     applied: BTreeMap<Address, WitnessedPosition>,
     /// For how long workers could have been heard. A slow start or a pause does not count.
     listened: Duration,
@@ -418,7 +418,7 @@ impl<M: StateMachine> Supervisor<M> {
             }
             warned = fault.is_some();
             if matches!(status, Ok(_) | Err(CallError::Absent)) && self.raft_node().is_none() {
-                self.ask_applied(peer).await;
+                self.ask_applied(peer, status.as_ref().ok().and_then(Status::report)).await;
             }
             peer.record_status(asked_at, status.ok());
             if let Some(invitation) = self.invitation_for(peer, membership) {
@@ -429,12 +429,17 @@ impl<M: StateMachine> Supervisor<M> {
         }
     }
 
-    async fn ask_applied(&self, peer: &Peer) {
-        if let Ok(Reply::Applied(position)) = peer.call(&Request::Applied, &[]).await {
-            let applied = &mut self.memory.lock().applied;
-            applied.remove(&peer.address);
-            applied.extend(position.map(|it| (peer.address.clone(), it)));
-        }
+    /// A peer that has restarted has applied nothing, but its disk may still have what it applied before.
+    /// So that is forgotten only once the peer reports a log without it.
+    async fn ask_applied(&self, peer: &Peer, report: Option<&LogReport>) {
+        let Ok(Reply::Applied(position)) = peer.call(&Request::Applied, &[]).await else { return };
+        let applied = &mut self.memory.lock().applied;
+        let may_have = |it: &WitnessedPosition| {
+            let has = |log: &LogHistory| log.cluster == it.cluster && log.contains((*it).into());
+            report.is_none_or(|report| report.history.as_ref().is_some_and(has))
+        };
+        let earlier = applied.remove(&peer.address).filter(may_have);
+        applied.extend(position.or(earlier).map(|it| (peer.address.clone(), it)));
     }
 
     /// Opens connections for a peer that cannot open its own, and answers its calls on them.

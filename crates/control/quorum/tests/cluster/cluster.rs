@@ -13,7 +13,7 @@ use bytes::Bytes;
 use lazyjoin_model::{Address, ClusterId, Place, WitnessSets, WitnessedPosition};
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_quorum::{
-    Config, ConfirmLeadershipError, MemberState, ProposeError, Quorum, StateMachine,
+    Config, ConfirmLeadershipError, InitError, MemberState, ProposeError, Quorum, StateMachine,
 };
 use lazyjoin_wire::{Listener, Security};
 use redb::{DatabaseError, ReadOnlyDatabase};
@@ -126,7 +126,13 @@ impl Cluster {
 
     pub fn form(&mut self, workers: usize) {
         (0..self.addresses.len()).for_each(|member| self.start(member));
-        self.call(0, async |quorum| quorum.init(false).await).unwrap();
+        // A call that the machine holds up times out, and a client then asks again.
+        let (began, init) =
+            (Instant::now(), || self.call(0, async |quorum| quorum.init(false).await));
+        while let Err(error) = init() {
+            let is_timeout = matches!(error, InitError::PeersDown(_) | InitError::Unsettled);
+            assert!(is_timeout && self.stalls() > 0 && began.elapsed() < WAIT_MAX, "{error:?}");
+        }
         self.workers = (0..workers).map(|at| (Address(format!("worker{at}:1")), None)).collect();
         self.write(Write::Roster(self.workers.keys().cloned().collect()));
         self.commit();

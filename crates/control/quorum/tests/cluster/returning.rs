@@ -207,6 +207,16 @@ fn old_coordinators_and_old_workers_do_not_outvote_a_leader_that_still_runs() {
 /// A leader also falls silent for a moment when it leaves its epoch, and reads its disk again.
 #[test]
 fn a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_falls_silent() {
+    is_not_outvoted_after(0);
+}
+
+/// The new process has applied nothing, but its disk has what the old one applied.
+#[test]
+fn a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_has_restarted() {
+    is_not_outvoted_after(1);
+}
+
+fn is_not_outvoted_after(restarts: usize) {
     let mut cluster = Cluster::formed(3, 3);
     let [leader, a, b] = cluster.roles();
     let (backups, workers) = ([a, b].map(|it| (it, cluster.back_up(it))), cluster.workers.clone());
@@ -219,6 +229,11 @@ fn a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_falls_sile
     cluster.start(a);
     cluster.start(b);
     cluster.until("all three wait for the workers", || cluster.quorum(a).loss());
+    for _ in 0..restarts {
+        cluster.kill(leader);
+        cluster.start(leader);
+        cluster.until("it has listened as long again", || cluster.quorum(leader).loss());
+    }
     cluster.kill(leader);
     cluster.workers = workers;
     cluster.until_true("the two know that their logs are old", || {
