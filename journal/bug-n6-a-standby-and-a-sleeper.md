@@ -87,6 +87,7 @@ The lease takes a short silence for proof that no era was founded in it. So old 
 - **A lone coordinator** that wakes while the workers are away. It could be made to wait for them, but then any stall of 4 s would stop a cluster that has lost two fifths of its workers. Its case is expected to fail.
 - **A majority that is cut off together,** and so stays in touch, while the other side gives the address of one to a standby. This is the pair of histories above. It was not run, and the lone coordinator's case stands for it.
 - **A machine whose monotonic clock stands still while it is paused,** as that of a virtual machine may. One such sleeper is enough. This was not run.
+- **A bare majority that falls asleep in the moment of founding an era,** after the decision and before the last of it has entered. A node that enters an era begins a new lease. This was found by reading, and was not run.
 
 By reading, workers that never saw the later era could also confirm commits for the old one in those cases, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
 
@@ -121,7 +122,7 @@ The simulator's workers always restart in their places.
 
 ## The attempt to break it
 
-An independent review read the rules against the argument above, and found no loss in the workers' half. It closed the part of the coordinators' half that [the lease](#coordinators-that-were-out-of-touch) covers. **The lease has had no review but its author's.**
+An independent review read the rules against the argument above, and found no loss in the workers' half. It closed the part of the coordinators' half that [the lease](#coordinators-that-were-out-of-touch) covers. [A second review](#the-review-of-the-lease) tried the lease.
 
 - **Sleeping coordinators.** Two cases lost a table before the lease and hold with it: the sleepers of a running era, and those of a founding. The audit's case of a follower's standby already held.
   The lone coordinator answered from the old state even with the workers up, and now listens first. The audit once saw leaders hand over every 4 s without end, on a build from before any of these fixes. That was not reproduced.
@@ -134,3 +135,17 @@ An independent review read the rules against the argument above, and found no lo
 - **The changed checks.** The first case may now wait, but a build that confirms the load still meets the old check, and the second case demands the load. `races.rs` strips both fields because the snapshots that it stands for have neither, and `moves.rs` covers those with one.
   The model counts a sleeper as an old disk, so it shows safety for one sleeper, and not for a sleeper beside a second old witness. That is what the guarantees say.
   The review itself changed `one_coordinator_votes_again_whatever_its_disk_holds_even_without_workers`, which now lets the workers return if the machine has held up a coordinator for over 2 s, since the majority has then not kept running.
+
+### The review of the lease
+
+Reading found no way in which the lease loses or serves anything that the code before it did not. It only adds conditions, and leaving an era is safe. The review added the sleep in the moment of a founding to [what is still open](#what-is-still-open).
+
+- **Real processes.** Of 39 runs with one, three or five coordinators, 37 came back by themselves, and each of their joins committed with the right number of rows. Bare majorities were paused or cut for 3 to 30 s while the rest was dead, and so was the whole machine.
+  There were links that healed one at a time or only to one hub, one-way cuts, flapping, a dead worker, no workers, a worker with a new boot id, and a `replace-coordinator`. The last two were not shown to be under way at the pause. Tables were listed within 2.3 s, or 5.2 s if it took a founding.
+  A bare majority that restarted on disks that take 1 to 5 s to sync needed 3 s more than with 07827db.
+- **The other two runs show the cost.** One coordinator of three and two workers of five died together, and the other two coordinators were paused for 6 s. They named the two workers and waited, even when the third coordinator was restarted.
+  07827db went on at once. With a pause of 3 s, or one dead worker, or all five coordinators of five alive, nothing waited.
+- **Stalls.** A join without a cluster was paused for 5 to 30 s in six runs, and each had the right number of rows. The 34 cases of the bugs L, 78 of the binary's tests, 17 of Python's and over 30 runs of the quorum's cluster tests ran while all of their processes were stopped for up to 6 s at a time.
+  Two of the quorum's tests failed, and neither for the lease. One showed [a hole in the fix of L2](bug-l2-silence-taken-for-proof.md#the-attempt-to-break-it). In the other, `init` timed out during a stall, so the harness now asks again after one.
+  By reading, two tests in the binary's `returning.rs` that kill a coordinator and two fifths of the workers together would wait for ever after a stall of over 4 s in the next second or two. Both passed 18 runs of 18 with stalls.
+- **The changed test** is as strict as before unless a coordinator's thread is held up for over 2 s. After that, its remaining rounds have the workers and show less. The old one demanded what the lease must refuse after a stall.
