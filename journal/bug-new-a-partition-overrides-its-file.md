@@ -26,7 +26,7 @@ Now the file's counts decide. If it has none, the null bucket is trusted only if
 A name mapping does not tell the two apart: `add_files` always adds one, but so does SeaweedFS's catalog, and the trial failed with that rule too.
 
 `--replace-partitions` is refused, in a table with a name mapping, if it would delete or keep a file whose counts leave it open that it was imported with rows of other partitions (`write/conflicts.rs`).
-It cannot see a NaN that is listed under a number, since pyiceberg counts none, and replaces such a file whole.
+pyiceberg counts no NaN, so a file that is listed under a float is in doubt too, unless it lies in a partition's folder of the table itself. It is refused only if that partition or the one of NaN is replaced.
 
 ## The test
 
@@ -38,7 +38,7 @@ The review added `a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_w
 
 The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression.
 A filter for nulls opens every manifest, and any filter opens those that have a null partition of its column.
-In a table with a name mapping, `--replace-partitions` reads those manifests too, and every one if it replaces a null partition. A file with no metrics that is in a null partition, and not in its folder, is not pruned by that column, and can have such a replacement refused. None of this was measured.
+In a table with a name mapping, `--replace-partitions` reads those manifests too, and every one if it replaces a null partition. A file with no metrics that is in a null partition, and not in its folder, is not pruned by that column, and can have such a replacement refused. So can an imported file in a partition of a float, although it has no NaN. None of this was measured.
 On such a table the command now differs from Spark. The Spark plugin's lists of files are unchanged. No format or message changed.
 
 ## The attempt to break it

@@ -2,6 +2,8 @@
 
 import re
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyspark.errors import ArithmeticException
 
@@ -187,6 +189,19 @@ def test_files_may_lack_columns_and_have_odd_names(spark, tmp_path):
     spark.read.schema(schema).parquet(str(folder)).createOrReplaceTempView("evolved")
     query = "SELECT * FROM evolved JOIN parcels ON `parcel id` = parcel_id"
     assert compare(spark, query) == Joins(completed=1)
+
+
+def test_nanoseconds_are_not_cut_to_fit_a_declared_timestamp(spark, tmp_path):
+    times = pa.array([1000, 1001], pa.timestamp("ns", "UTC"))
+    pq.write_table(pa.table({"at": times}), tmp_path / "fine.parquet")
+    spark.read.schema("at timestamp").parquet(str(tmp_path)).createOrReplaceTempView("fine")
+    with (
+        setting(spark, **{"spark.lazyjoin.fallback": True}),
+        counting(spark) as joins,
+        pytest.raises(Exception, match="FAILED_READ_FILE"),
+    ):
+        rows(spark.sql("SELECT * FROM fine a JOIN fine b USING (at)"))
+    assert joins == Joins(given_back=1)
 
 
 def test_a_filter_on_a_variant_keeps_its_rows(spark):

@@ -117,5 +117,13 @@ def test_a_null_is_refused_where_spark_enforces_not_null(spark):
     assert spark.table("required").count() == 0
 
 
+def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
+    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
+    spark.sql(f"CREATE TABLE zeros USING parquet AS {zeros}")
+    select = "SELECT /*+ MERGE(a) */ b.id, a.z FROM zeros a JOIN zeros b USING (k)"
+    statement = f"CREATE TABLE {{}} USING parquet PARTITIONED BY (z) AS {select}"
+    assert check_write(spark, lambda it: spark.sql(statement.format(it)), "signed") == Joins()
+
+
 def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")

@@ -7,6 +7,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.datasources.{SaveIntoDataSourceCommand, WriteFiles}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.types.{DataType, DoubleType, FloatType}
 
 /**
  * Plans a write that takes its rows straight from an eligible join, so that lazyjoin's workers write
@@ -16,8 +17,18 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  * Delta and Iceberg are recognised by name, since their classes may be absent.
  */
 class WriteStrategy(session: SparkSession) extends SparkStrategy {
+  private val Floats = Set[DataType](FloatType, DoubleType)
+  private val ByFloat = "its rows are written to files that are partitioned by a float"
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case write: WriteFiles if isEnabled && write.partitionColumns.map(_.dataType).exists(Floats) =>
+      // Spark's writer sorts 0.0 and -0.0 as one value, and then fails if they alternate. Whether
+      // they do depends on the order of the rows, which must therefore remain Spark's own.
+      write.foreach {
+        case join: Join => join.setTagValue(StaysInSpark.Reason, ByFloat)
+        case _ =>
+      }
+      Nil
     case write: WriteFiles => handOver(write, write.child)(ParquetWrite.plan(write, session))
     case write: V2WriteCommand if write.productIterator.exists(isIcebergWrite) =>
       handOver(write, write.query)(planLater(IcebergWrite.plan(write, session)))
@@ -31,11 +42,12 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
     case _ => Nil
   }
 
+  private def isEnabled = new Settings(session.sessionState.conf).isEnabled
+
   private def handOver(
       write: LogicalPlan,
       query: LogicalPlan)(plan: => SparkPlan): Seq[SparkPlan] = {
-    val applies =
-      new Settings(session.sessionState.conf).isEnabled && query.exists(_.isInstanceOf[Join])
+    val applies = isEnabled && query.exists(_.isInstanceOf[Join])
     if (applies) StaysInSpark.unless(write)(plan).toSeq else Nil
   }
 

@@ -206,12 +206,20 @@ impl Metadata {
         self.field(id)?.field_type.as_primitive_type().cloned()
     }
 
-    /// How to find the fields in files that were added to the table without field ids.
     /// Whether files may have been imported, since `add_files` gives a table a name mapping. So do some catalogs.
     pub fn has_imports(&self) -> bool {
         self.table.properties().contains_key(NAME_MAPPING)
     }
 
+    /// Whether the file lies where the table's writers put theirs. An imported one stays where it was.
+    pub fn is_in_own_folder(&self, path: &str) -> bool {
+        let other = self.table.properties().get("write.data.path").map(String::as_str);
+        [self.table.location()].into_iter().chain(other).any(|folder| {
+            path.strip_prefix(folder.trim_end_matches('/')).is_some_and(|it| it.starts_with('/'))
+        })
+    }
+
+    /// How to find the fields in files that were added to the table without field ids.
     pub fn name_mapping(&self) -> Result<Option<NameMapping>> {
         let text = self.table.properties().get(NAME_MAPPING);
         text.map(|it| serde_json::from_str(it)).transpose().map_err(unreadable)

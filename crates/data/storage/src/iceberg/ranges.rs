@@ -45,8 +45,13 @@ impl Column {
             may_be_present: nulls != Some(&file.record_count()),
         };
         let partition = file.partition().iter().map(Range::exactly);
-        let is_vouched_for =
-            |it: &PartitionField| it.source_id == *id && is_in_null_folder(file, it);
+        // The text `null` has the same folder.
+        let is_vouched_for = |it: &PartitionField| {
+            it.source_id == *id
+                && (self.kind != PrimitiveType::String
+                    || matches!(it.transform, Transform::Bucket(_)))
+                && is_in_null_folder(file, it)
+        };
         stated.and(match is_stored(file, *id) && !spec.fields().iter().any(is_vouched_for) {
             true => self.stored_range_by(spec, partition),
             false => self.range_by(spec, partition),

@@ -110,6 +110,28 @@ pq.write_table(timed, "t.parquet", use_deprecated_int96_timestamps=True)
 }
 
 #[test]
+fn a_data_file_is_not_read_without_its_nanoseconds() {
+    let lake = Lake::alone();
+    let write = r#"
+import glob
+from deltalake import write_deltalake
+for name, last in [("whole", 2000), ("fine", 1001)]:
+    write_deltalake(name, pa.table({"id": [1, 2], "at": pa.array([1, 2], pa.timestamp("us", "UTC"))}))
+    [path] = glob.glob(f"{name}/*.parquet")
+    size = os.path.getsize(path)
+    pq.write_table(pa.table({"id": [1, 2], "at": pa.array([1000, last], pa.timestamp("ns", "UTC"))}), path)
+    [log] = glob.glob(f"{name}/_delta_log/*.json")
+    text = open(log).read().replace(f'"size":{size}', f'"size":{os.path.getsize(path)}')
+    open(log, "w").write(text)
+"#;
+    python(&lake, &format!("import os{write}"));
+    lake.shell.ok("join whole whole --on id --how semi --into out");
+    assert_eq!(lake.shell.sql("SELECT sum(epoch_us(\"at\")) FROM 'out/*.parquet'"), [["3"]]);
+    let line = "join fine whole --on id --how semi --into more";
+    lake.shell.fails(line, 2, &["column `at`", "precision"]);
+}
+
+#[test]
 fn an_empty_string_does_not_become_a_null_in_a_partition_column_that_is_not_null() {
     let lake = Lake::alone();
     let write = r#"

@@ -449,6 +449,63 @@ for depot in ["OSL", "TRD", None]:
 }
 
 #[test]
+fn a_partition_is_not_replaced_if_an_imported_file_may_have_nan_among_its_numbers() {
+    let lake = Lake::alone();
+    let code = r#"
+def rows(*rates):
+    return pa.table({"id": [1] * len(rates), "rate": rates})
+table = catalog.create_table("n.t", rows(0.0).schema)
+table.update_spec().add_identity("rate").commit()
+for name, rates in [("both", [1.5, float("nan")]), ("same", [1.5]), ("nan", [float("nan")]), ("other", [2.5])]:
+    pq.write_table(rows(*rates), f"{name}.parquet")
+table.add_files([f"{here}/both.parquet"])
+table.append(rows(2.5, 2.5))
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let (shell, into) = (&lake.shell, "ids.parquet --on id --into warehouse/n/t --format iceberg");
+    let replace = |name: &str| format!("join {name}.parquet {into} --replace-partitions");
+    let check = |expected: &str| {
+        shell.ok("join warehouse/n/t ids.parquet --on id --into out --replace");
+        shell.check_sql("out", expected);
+    };
+    for name in ["same", "nan"] {
+        shell.fails(&replace(name), 2, &["was imported"]);
+    }
+    shell.ok(&replace("other"));
+    check("FROM read_parquet(['both.parquet', 'other.parquet'])");
+    shell.ok(&format!("join warehouse/n/t {into} --replace"));
+    shell.ok(&replace("same"));
+    check("FROM read_parquet(['same.parquet', 'nan.parquet', 'other.parquet'])");
+}
+
+#[test]
+fn an_imported_file_in_a_folder_for_null_may_have_that_word_as_text() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1], "depot": ["null"]})
+os.mkdir("depot=null")
+pq.write_table(rows, "depot=null/a.parquet")
+pq.write_table(rows, "text.parquet")
+pq.write_table(rows.set_column(1, "depot", pa.nulls(1, pa.string())), "null.parquet")
+table = catalog.create_table("n.t", rows.schema, properties={"write.metadata.metrics.default": "none"})
+table.update_spec().add_identity("depot").commit()
+table.add_files([f"{here}/depot=null/a.parquet"])
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    lake.shell
+        .ok("join warehouse/n/t ids.parquet --on id --into out --left-where `depot = 'null'`");
+    lake.shell.check_sql("out", "FROM 'text.parquet'");
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    lake.shell.fails(
+        &format!("join null.parquet ids.parquet --on id {into}"),
+        2,
+        &["was imported"],
+    );
+}
+
+#[test]
 fn a_file_that_lacks_its_partition_column_gets_it_although_its_entry_counts_the_values() {
     let lake = Lake::alone();
     let code = r#"

@@ -78,7 +78,7 @@ impl<'a> Replaced<'a> {
             {
                 let may_have = |it: &Struct| {
                     it.iter().zip(&ranges).all(|(value, range)| {
-                        (metadata.has_imports() && (value.is_none() || range.may_be_null))
+                        (metadata.has_imports() && (value.is_none_or(is_nan) || range.may_be_null))
                             || Range::exactly(value).before_rounding().may_overlap(range)
                     })
                 };
@@ -96,7 +96,14 @@ impl<'a> Replaced<'a> {
             Replaced::Partitions { spec: ours, values, sources } => {
                 if ours.spec_id() == spec.spec_id() {
                     let is_listed = values.contains(&written_partition(file, spec));
-                    match (is_listed, metadata.has_imports() && may_be_misfiled(file, spec)) {
+                    let is_nan_replaced =
+                        || values.iter().flat_map(Struct::iter).flatten().any(is_nan);
+                    let is_in_doubt = metadata.has_imports()
+                        && file.content_type() == DataContentType::Data
+                        && (may_be_misfiled(file, spec, metadata)
+                            || may_hide_nan(file, spec, metadata)
+                                && (is_listed || is_nan_replaced()));
+                    match (is_listed, is_in_doubt) {
                         (true, false) => return Overlap::Whole,
                         (false, false) => return Overlap::None,
                         (true, true) => return Overlap::Possible,
@@ -201,18 +208,43 @@ impl<'a> Replaced<'a> {
 
 /// Whether the counts of a data file leave it open that `add_files` has [misstated](Column::stored_range_by)
 /// its partition.
-fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec) -> bool {
+fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
     let may_differ = |(field, stated): (&PartitionField, Option<&Literal>)| {
         let nulls = file.null_value_counts().get(&field.source_id);
         field.transform != Transform::Void
             && is_stored(file, field.source_id)
             && match stated {
                 Some(_) => nulls.is_some_and(|&it| it > 0),
-                None => nulls != Some(&file.record_count()) && !is_in_null_folder(file, field),
+                None => {
+                    nulls != Some(&file.record_count())
+                        && !(is_in_null_folder(file, field)
+                            && metadata.is_in_own_folder(file.file_path()))
+                }
             }
     };
-    file.content_type() == DataContentType::Data
-        && spec.fields().iter().zip(file.partition().iter()).any(may_differ)
+    spec.fields().iter().zip(file.partition().iter()).any(may_differ)
+}
+
+/// Whether a data file may have NaN although it is listed under a number. pyiceberg counts no NaN, so only
+/// their folders tell the files that it has written from those that it has imported.
+fn may_hide_nan(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
+    let may_hide = |(field, stated): (&PartitionField, Option<&Literal>)| {
+        let (id, path) = (field.source_id, file.file_path());
+        let is_float = matches!(
+            stated,
+            Some(Literal::Primitive(PrimitiveLiteral::Float(_) | PrimitiveLiteral::Double(_)))
+        );
+        is_float
+            && !stated.is_some_and(is_nan)
+            && is_stored(file, id)
+            && file.nan_value_counts().get(&id) != Some(&0)
+            && !(metadata.is_in_own_folder(path) && path.contains(&format!("/{}=", field.name)))
+    };
+    spec.fields().iter().zip(file.partition().iter()).any(may_hide)
+}
+
+fn is_nan(value: &Literal) -> bool {
+    matches!(value, Literal::Primitive(it) if it.is_nan())
 }
 
 /// A file's partition, with each double that its manifest [may have rounded](Range::before_rounding)

@@ -217,7 +217,8 @@ async fn carry_over(
                         write,
                         format!(
                             "`{path}` is from an earlier partitioning or was imported, and may have rows of the \
-                         partitions to replace beside others; rewrite it first, as Spark's rewrite_data_files does"
+                         partitions to replace beside others; rewrite it first, as Spark's rewrite_data_files does, \
+                         but rewrite an imported one by joining the table into itself with --replace"
                         ),
                     ));
                 }
