@@ -52,3 +52,12 @@ It broke the fix in three ways, which are mended above:
 - **`--replace-partitions`** deleted an imported file's rows of other partitions, or kept its old rows beside the new ones.
 
 In Delta the log's value is the column's by the protocol. A plain file that stores a folder's column keeps its own values, and the plugin gives the folder's, as Spark does. The one changed test only gained filters.
+
+A second independent review replaced 16 partitions of tables that Spark had imported from Hive, and 69 of tables that Spark had written, with or without a name mapping, under four modes of metrics and with deletes. None was refused, and the rows were right.
+In pyiceberg's tables of imported and appended files, only those with an import were refused: 53 of 78 in all, since that call puts every file in the null partition if the table keeps no bounds. It mended two faults:
+
+- **A NaN that was listed under a number** was deleted with that number's partition, or stayed beside the new rows of its own. See `a_partition_is_not_replaced_if_an_imported_file_may_have_nan_among_its_numbers`.
+- **The trust in the null folder brought a new wrong answer.** The text `null` has that folder too, so a filter missed such a file if it was imported into a table with no metrics. The folder now proves nothing to a filter on text,
+  unless it is a bucket's, and nothing to a replacement unless it is inside the table. See `an_imported_file_in_a_folder_for_null_may_have_that_word_as_text`.
+
+Both tests fail without their fixes. The test of the null bucket, which had been expected to fail, demands more than it did.

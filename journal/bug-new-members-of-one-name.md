@@ -25,3 +25,4 @@ A folder in which such a struct differs between files is refused. No format or m
 An independent review joined folders whose files have such a struct and differ in another column, or have members `a` and `A` in either order. Each member kept its values.
 Delta and Iceberg refuse to hold such a struct, and `deltalake` refuses to write one. A filter on `s.a` means the first member.
 It found that `--partition-by` refused the struct, and said that the table lacked a member. A result's member now fills the one in its own place if their names agree (`rows/schema/target.rs`), and the test demands that.
+A second review wrote 15 such columns with `--partition-by`, with up to four members, in both cases, in lists and in structs of one name. Each member kept its values.

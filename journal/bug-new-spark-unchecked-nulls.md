@@ -23,4 +23,5 @@ Those rows go through Spark's tasks. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review ran 14 inserts and overwrites on Spark 4.3, with and without the plugin: a null in a column, in a partition column, in a struct's member and as a constant, and rows with no null.
+Each was refused or written alike, and lazyjoin still wrote the files of a table that has no `NOT NULL`. It found no fault, and the fix changed no test.

@@ -92,3 +92,21 @@ Five joins in which an executor, a worker or a reader was killed gave Spark's ro
 - The plugin reads some files that Spark refuses: one with both `a` and `A`, unsigned integers that fit their declared type, and nanoseconds under a declared timestamp, which it cuts to microseconds.
 - Spark's own writer can fail on a partition column that has both 0.0 and -0.0, depending on the order of the rows. It does so with and without the plugin, though not on the same queries.
 - In the command's filters, a float equals `0.1` as it does in DuckDB, whereas Spark compares them as doubles.
+
+## A fifth review, of imports and equality deletes
+
+It mended [two more faults with imported files](bug-new-a-partition-overrides-its-file.md#the-attempt-to-break-it), and two of the differences above: [the nanoseconds that were cut](bug-new-spark-cut-nanoseconds.md),
+and [the write of both zeros](bug-new-spark-both-zeros.md), which could fail only with the plugin. It did not run the others again. By their descriptions, the plugin gives the value that is stored, and the command's filters are DuckDB's by design.
+After the fixes to the engine it made this pass on new seeds, with no faults, and with no cluster but the plugin's:
+
+| What | Against | Comparisons |
+|---|---|--:|
+| Iceberg histories with 115 equality deletes, for a partition or the table, and with position deletes, replaced partitions and filters | a model, and Spark 4.1 | 720 |
+| Iceberg tables that came from Hive, with replaced partitions | Spark 4.1 | 104 |
+| Iceberg tables of imported and appended files, also with NaN | a model | 468 |
+| Histories in which lazyjoin and `deltalake` or pyiceberg write a table in turn | a model, through both programs | 1,061 |
+| Files that were imported into Delta or Iceberg, and shapes of joins | DuckDB | 1,306 |
+| Deep columns, and keys and values of mixed types and writers | a model, through three readers | 2,511 |
+| The plugin's writes | Spark 4.1 without it | 30 |
+
+None of lazyjoin's values was wrong. Two comparisons differed, because DuckDB reads a key of over 38 digits as a double. pyarrow read both results rightly.
