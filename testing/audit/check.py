@@ -286,7 +286,7 @@ def orphans(history, judged):
         lacked = hardship(history, Event(end=job.outcome.end), first.begin, versions)
         if lacked == "too much" or job.outcome.request.error_kind == "table_exists" or any(other.command == "cancel" and other.job == name for other in history.events["ask"]):
             continue
-        if job.outcome.request.error_kind == "forestalled" and lost_to_an_append(history, first, first.begin, job.outcome.end):
+        if job.outcome.request.error_kind == "forestalled" and first.table in LAKE_TABLES and lost_to_an_append(history, first, first.begin, job.outcome.end):
             continue
         judged["joins that had to go on without their client"] += 1
         if not job.commit:
@@ -457,11 +457,16 @@ def given_up(history, time):
     return {version.request.table for version in history.attached(time, time) for holders in version.request.holders if set(holders) & forced(version) and set(holders) <= history.unlisted(version, time)}
 
 
+def may_stop_a_node(fault):
+    """The round `rot` is on record as a pulled disk with a `how`. A worker must outlive damage to single files."""
+    return fault.kind in ("full disk", "unmounted input", "foreign disk") or (fault.kind == "pulled disk" and not fault.how)
+
+
 def nodes(history, judged):
     settings, reported = history.settings, set()
     for exit in history.events["exit"]:
         judged["lives of nodes"] += 1
-        own_disk = any(exit.node in fault.nodes and fault.kind in ("full disk", "unmounted input", "foreign disk", "pulled disk") for fault in history.faults_during(exit.time - 2, exit.time))
+        own_disk = any(exit.node in fault.nodes and may_stop_a_node(fault) for fault in history.faults_during(exit.time - 2, exit.time))
         if exit.node in settings["racks"] and exit.peak_kib > (settings["memory_mib"] + 64) * 1024:
             yield Violation("P44", f"A worker with --memory {settings['memory_mib']}MiB reached {exit.peak_kib // 1024} MiB.", [exit])
         if exit.sent == "SIGTERM" and exit.age > 5 and (exit.code != 0 or exit.seconds > 35):

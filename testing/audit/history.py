@@ -82,7 +82,8 @@ class History:
         if not job.commit or not any(submission.table in LAKE_TABLES for submission in job.submissions):
             return None
         first = next((sighting for sighting in job.sightings if sighting.state == "unknown" and sighting.begin < job.commit.end), None)
-        return first if first and any(repeat.end > first.begin and repeat.begin < job.commit.end for repeat in job.submissions[1:]) else None
+        repeats = [submission for submission in job.submissions[1:] if submission.error_kind != "job_name_taken"]
+        return first if first and any(repeat.end > first.begin and repeat.begin < job.commit.end for repeat in repeats) else None
 
     def loss_before(self, request):
         """The loss of every coordinator's disk that lets a job be unknown, as any may be that did not make a recovered table."""
