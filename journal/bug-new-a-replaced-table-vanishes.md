@@ -52,7 +52,7 @@ so it may put eight such files in `--data` itself, as hard links if it has no in
 
 It costs 64 inodes and one sync when a worker first witnesses, and availability. Once the spares of too many workers are used up by drops that freed nothing, drops and commits exit with 3 until an operator makes room.
 That takes 32 drops, or four in a store without spares. With no free block on an ext4 disk whose blocks are 1 KiB, it took three, since the folder could not grow. An earlier release ignores a record that is still in a spare.
-This fix has had no independent review.
+The sixth review below took this fix.
 
 ## The tests
 
@@ -108,3 +108,15 @@ an old disk or a worker an empty one. No read showed the waiting commit or the d
 
 It also made the fix for [a drop that no disk can record](#a-drop-that-no-disk-can-record), and tried it on real disks with one keeper away. On ext4 and tmpfs with no block and no inode left, six drops succeeded and none came back.
 On full stores from the earlier build, four succeeded and the fifth exited with 3, and no confirmed one came back. The eight process tests of full disks passed ten times each while all their processes were stopped now and then for up to 2.5 seconds.
+
+A sixth review tried to break that fix, on tmpfs disks with one coordinator, and could not.
+
+- With one keeper away and no inode left before each drop, 32 drops succeeded, and the next exited with 3 and named the full disks. `recover --delete-leftovers` brought back none of the 32, and kept the other ten tables.
+  Once there was room, all 64 spares came back, and a second recovery agreed. So the cost above is real: from the 33rd such drop on, only an operator can make room.
+- A worker had no inode from its first start, and later got room and witnessed a drop. In another cluster no worker had a block from its first start. `recover` was right in both.
+- A new worker and a wiped one joined a cluster with 90 revoked keys, whose workers had been given 19,999 records of drops each. Both recorded every revocation. Three drops with no inode left then succeeded,
+  and after a retirement and a recovery none was back, and a revoked key was still refused.
+- By reading, the scrub and `--delete-leftovers` never look at spares, and no spare's name parses as a record. A stand-in is given up only after its record is synced, and a repeated question syncs a stand-in again. No power cut was tried.
+
+The three changed checks are at least as strict as those that they replace, and reading found no way for a stall of the whole machine to fail them. The two process tests and `a_drop_that_no_worker_can_record_is_not_confirmed`
+passed eleven times each on a loaded machine, and the chaos fault once. The outside audit [found nothing](../docs/audit.md#commit-64fe49b) in 15 rounds of full disks.
