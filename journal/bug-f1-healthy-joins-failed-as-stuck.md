@@ -253,7 +253,7 @@ An independent review read these three fixes, and ran no seed of its own. They c
 
 ## The seeds that were left
 
-Each script is in `testing/simulator/tests/regressions`, and fails on the engine from before its fix. No format or message changes, and these fixes have had no independent review.
+Each script is in `testing/simulator/tests/regressions`, and fails on the engine from before its fix. No format or message changes. These fixes were [reviewed later](#the-attempt-to-break-the-fixes-for-the-last-seeds).
 
 | Seed | The cause | The fix | The test |
 |---|---|---|---|
@@ -272,8 +272,8 @@ Seed 826001552 stays open, as an expected failure under A8. One of its two worke
 Before the last of these fixes, 42,000 fresh seeds ran, from 29,000,000 past the first of each family. Four more failed, as they do without these fixes, and were not traced. In 829000652 and 829001791 jobs on slow disks reach the cap,
 and in 629000388 a job lacks its second witness. In 829000415 a retirement beside a join is late, which it was not before the fixes for slow disks and cuts.
 
-**One correction of the oracle,** which has had no independent review. In seed 526005878 the last copy of a file of 112 MB was behind a link that needs 236 s for it. The repair ran at that link's full rate, and was allowed 180 s.
-The limit on repairs and deletions is now 180 s or, if that is longer, the time that the largest stored file needs on the slowest link and 5 s more.
+**One correction of the oracle,** which that review narrowed. In seed 526005878 the last copy of a file of 112 MB was behind a link that needs 236 s for it. The repair ran at that link's full rate, and was allowed 180 s.
+The limit on repairs and deletions became 180 s or, if that is longer, the time that the largest stored file needs on the slowest link and 5 s more.
 
 ## The attempt to break the fixes for slow disks and cuts
 
@@ -284,10 +284,37 @@ An independent review broke the wait of 5 s for a manifest's keepers in two ways
 - A table could be confirmed with one manifest and stay so, since no keeper of any table was replaced while one owed an answer. That wait now ends after 30 s.
   The test is `a_table_that_is_confirmed_with_one_manifest_gets_more_while_its_other_keepers_hear_nothing`.
 
-The cost is that a manifest may be sent to more than three workers. By reading, the 5 s do not let a table be confirmed with no manifest, unless every worker is retiring, and do not touch the record of a drop.
+The cost is that a manifest may be sent to more than three workers. By reading, the 5 s do not let a table be confirmed with no manifest, unless every worker is retiring, which is fixed below, and do not touch the record of a drop.
 
 A copy on a worker that serves nobody is still read by that worker before a commit or a retirement, so it is safe, but no reader can fetch it until the worker is mended. That too was only read, as were the changes to the worker and to `retire`.
 
 Slow links cost what they did. With 40 modelled workers and 200 GB, the scenarios `slow-in`, `slow-out`, `slow-both`, `wander`, `tight`, `late` and `uneven` took the same seconds and moves before and after. The 17 cases of F1 to F6 hold on real processes.
 
 The changed limit on a run with a retirement and no job is sound. The old one ended the run before the modelled operator could call the retirement off. A retirement with no obstacle must still end in 50 s, as in every other run, where the old limit happened to give it 30 s.
+
+## The attempt to break the fixes for the last seeds
+
+An independent review read the fixes of [the seeds that were left](#the-seeds-that-were-left) and the two for a manifest's keepers. It played 4,000 random scripts in the simulator, with three loads, a join,
+and up to four wiped, full or hung disks, slow links, cuts or crashes. None broke a promise. The 17 cases of F1 to F6 hold on real processes.
+With 40 modelled workers and 200 GB, the seven scenarios of slow links took the same seconds and moves as before all of these fixes.
+
+By reading, a worker that is told of a failed load deletes nothing new. Only jobs with a tombstone are named, never a doubtful one, and the order waits for the log as every other deletion does.
+
+It found three more faults. Each showed before its fix, and no format or message changes.
+
+| How it showed | The cause | The fix | The test |
+|---|---|---|---|
+| Seed 1030002588: a load was failed as stuck while a lost copy was being made again over a slow link. | Only the end of that copy counted as progress. | Its bytes count, up to four times over. | The seed, and `a_load_waits_for_a_new_copy_that_advances_unless_that_keeps_breaking` |
+| A table was confirmed with no manifest. It committed while every worker was retiring, its keepers' disks were full, and the retirements were then called off. | The manifest was given up when no worker stayed. | It is never given up for that reason while a commit is unconfirmed. Such a commit had to wait for a worker that stays in any case. | `a_table_that_commits_while_every_worker_is_retiring_is_not_confirmed_without_a_manifest` |
+| No table got another keeper while a worker that sent heartbeats never listed its manifests. | The wait of 30 s covered only the storing of a manifest. | It covers the lists too. | `a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests` |
+
+The cost is that a load whose copy keeps breaking fails up to four attempts later, and that four manifests may be sent for nothing in every 30 s while a list is owed. These three fixes have had no independent review.
+
+**The changed limit on repairs was too loose.** A large file anywhere and a slow link anywhere gave more time to every repair and every deletion, even if that file was never short of copies.
+The limit is 180 s again. It is put off only while a file is short of copies, and its fastest holder and the fastest target need longer than that for it. It then ends 5 s after that time, or after the repair.
+
+**Two seeds stay open,** each as an expected failure.
+
+- In 629000388, one of two workers is off for 13 s, and a commit waits for it. A load with a stall timeout of 10 s is never told to begin, and fails with an error that names the worker. That is N4.
+- In 829000415, only one worker is in a rack that can take the retiring worker's files, and a join uses its slow disk too. Two of the three copies arrive within the 50 s. That is the known issue of late retirements.
+  Why it passed before the fixes for slow disks and cuts was not established.

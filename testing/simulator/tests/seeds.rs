@@ -122,6 +122,12 @@ fn an_upload_that_lands_after_its_load_has_failed_is_deleted() {
     assert_eq!(run(526_007_720, false).violation, None);
 }
 
+/// A holder is wiped after the upload, and the new copy needs 40 s on a slow link. The stall timeout is 11 s.
+#[test]
+fn a_load_goes_on_while_a_lost_copy_is_slowly_made_again() {
+    assert_eq!(run(1_030_002_588, false).violation, None);
+}
+
 #[track_caller]
 fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
     lazyjoin_testbed::known_issue(number, reason, || assert_eq!(run(seed, false).violation, None));
@@ -130,6 +136,12 @@ fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
 #[test]
 fn a_retirement_is_not_held_up_by_joins_and_repairs_on_slow_disks_or_uplinks() {
     is_known_to_fail("Late retirements", "never retires", 816_002_814);
+}
+
+/// Only one worker is in a rack that can take the copies, and a join uses its slow disk too.
+#[test]
+fn a_retirement_is_not_held_up_by_a_join_on_the_only_worker_that_can_take_its_files() {
+    is_known_to_fail("Late retirements", "never retires", 829_000_415);
 }
 
 #[test]
@@ -184,4 +196,11 @@ fn a_load_that_waited_for_witnesses_names_them_and_does_not_blame_its_client() {
 #[test]
 fn a_load_is_not_held_up_by_a_commit_that_lacks_its_second_witness() {
     is_known_to_fail("N4", "cannot be confirmed", LOAD_BEHIND_A_COMMIT);
+}
+
+/// One of two workers is off for 13 s, and the stall timeout is 10 s. The load was submitted before the
+/// commit, but the leader died before it told the client to begin.
+#[test]
+fn a_load_is_not_held_up_by_a_commit_whose_second_witness_is_briefly_down() {
+    is_known_to_fail("N4", "cannot be confirmed", 629_000_388);
 }

@@ -63,6 +63,8 @@ pub struct History {
     pub healed_at: Duration,
     pub(super) workload: deadline::Workload,
     pub leader_acted_at: Duration,
+    /// When a repair that cannot meet the usual limit was last within its own time.
+    pub slow_repair_at: Duration,
     /// How many row checksums of each job were made wrong by faults.
     pub corruptions: BTreeMap<JobId, u32>,
     pub(super) retired: BTreeSet<Address>,

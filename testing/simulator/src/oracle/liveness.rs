@@ -9,7 +9,7 @@ use lazyjoin_model::TableFile;
 use super::copies::survives;
 use super::{Promise, Violation, deadline, endings, retirements, shortages};
 use crate::fault;
-use crate::host::{Host, address};
+use crate::host::{Hardware, Host, address};
 use crate::world::World;
 
 /// How far a job may outlast its stall timeout with no change to its ledger, since transfers in
@@ -63,7 +63,11 @@ pub fn check(world: &mut World) -> bool {
         let Some(pending) = pending_cleanup(world) else {
             return world.quorum.is_steady();
         };
-        (idle > SETTLING_MAX && idle > time_for_largest_file(world)).then_some(pending)
+        if has_slow_repair(world, idle) {
+            world.env.history.slow_repair_at = now;
+        }
+        let is_excused = now <= world.env.history.slow_repair_at + 2 * REST_MIN;
+        (idle > SETTLING_MAX && !is_excused).then_some(pending)
     };
     if let Some(Violation { promise, detail }) = overdue {
         world.env.violate(promise, detail);
@@ -71,12 +75,31 @@ pub fn check(world: &mut World) -> bool {
     false
 }
 
-/// No repair of the largest stored file could be quicker, if it had to use the slowest link.
-fn time_for_largest_file(world: &World) -> Duration {
-    let versions = world.quorum.catalog.tables().versions().filter(|it| it.is_stored());
-    let bytes = versions.flat_map(|it| &it.table.files).map(|it| it.stats.bytes).max();
-    let seconds = bytes.unwrap_or(0) as f64 / deadline::slowest_link_bytes_per_second(world);
-    Duration::from_secs_f64(seconds) + 2 * REST_MIN
+/// Whether a file is short of copies that even its fastest holder and the fastest target could not
+/// make within [`SETTLING_MAX`], nor within `idle`.
+fn has_slow_repair(world: &World, idle: Duration) -> bool {
+    let catalog = &world.quorum.catalog;
+    let is_slow = |redundancy, file: &TableFile| {
+        let (mut outbound, mut inbound, mut sites) = (0.0_f64, 0.0_f64, Vec::new());
+        for host in world.hosts.iter().filter(|host| !host.hardware.is_lost) {
+            let Hardware { spec, condition, .. } = &host.hardware;
+            let link = if host.is_healthy() { spec.link_bytes_per_second } else { 0.0 };
+            let worker = catalog.roster().find(&address(spec.number));
+            if worker.is_some_and(|it| file.holders.contains(&it)) {
+                outbound = outbound.max(link * (1.0 - condition.outbound_loss));
+                sites.push(&spec.site);
+            } else {
+                inbound = inbound.max(link * (1.0 - condition.inbound_loss));
+            }
+        }
+        let least = Duration::try_from_secs_f64(file.stats.bytes as f64 / outbound.min(inbound));
+        least.is_ok_and(|it| it > SETTLING_MAX.max(idle))
+            && !survives(redundancy, sites.into_iter())
+    };
+    let is_due = |it: &Version| {
+        it.redundancy.is_some_and(|rule| it.table.files.iter().any(|file| is_slow(rule, file)))
+    };
+    idle + 2 * REST_MIN > SETTLING_MAX && catalog.tables().versions().any(is_due)
 }
 
 /// A commit or an intent is logged, and fewer than two sound workers are left to witness it. Clients are told

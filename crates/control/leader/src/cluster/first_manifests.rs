@@ -85,12 +85,15 @@ impl FirstManifests {
         self.had_turns.retain(|_| !have_all_had_turns);
         self.retry_at = fleet.now() + RETRY_PAUSE;
         let failing = &self.had_turns.clone();
+        // A commit waits for a worker that stays in any case, and a retirement may be called off.
+        let is_owed =
+            catalog.unwitnessed_commit().is_some() || catalog.roster().staying().count() > 0;
         self.unkept.retain(|&job| {
             let asked = ask_keepers(job, self.cluster, Vec::new(), failing, catalog, fleet, outbox);
             self.keepers.extend(asked.iter().flatten());
             self.had_turns.extend(asked.iter().flatten());
             // A recovery has read its manifests from the workers, who may not be in session yet.
-            asked.is_some() && !catalog.needs_recovery() && catalog.roster().staying().count() > 0
+            asked.is_some() && !catalog.needs_recovery() && is_owed
         });
     }
 

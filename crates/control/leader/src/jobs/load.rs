@@ -16,6 +16,7 @@ use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::jobs::attach::evolution_warning;
 use crate::jobs::stall_timer::StallTimer;
+use crate::join::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::tables::verification::CommitVerification;
 
 /// A running load. The client sends files straight to workers, and then tells the leader where they
@@ -32,13 +33,14 @@ pub(crate) struct Load {
     verification: CommitVerification,
     /// Makes new copies of the files that have lost a holder since they were uploaded.
     copies: Copies,
+    watermarks: BTreeMap<SegmentId, Watermark>,
 }
 
 impl Load {
     pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Load {
         let unwitnessed = cluster.log.witnessed_to()..cluster.log.to_witness();
-        let (confirmed, verification, copies) = Default::default();
-        Load { job, timer, unwitnessed, table: None, confirmed, verification, copies }
+        let (confirmed, verification, copies, watermarks) = Default::default();
+        Load { job, timer, unwitnessed, table: None, confirmed, verification, copies, watermarks }
     }
 
     /// The leader cannot see an upload, so until it ends, word from the client that makes it counts
@@ -148,6 +150,14 @@ impl Load {
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
         self.copies.hear(worker, heartbeat, cluster.fleet.now());
+        // A copy may take longer than the stall timeout, but must not keep breaking for ever.
+        for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
+            let watermark = self.watermarks.entry(copy.id).or_default();
+            let rise = watermark.note(copy.bytes, cluster.fleet.now());
+            if rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX) {
+                self.timer.advance(cluster);
+            }
+        }
         if self.verification.is_advanced_by(worker, heartbeat, self.job, &cluster.outbox) {
             self.timer.advance(cluster);
         }

@@ -151,14 +151,11 @@ impl Keepers {
     /// Finds the tables that have too few keepers, and asks more workers.
     pub fn review(&mut self, cluster: &mut Cluster) {
         let now = cluster.fleet.now();
-        // A keeper that hears nothing never answers, and must not leave every table short of keepers.
+        // A worker that hears nothing never answers, and must not leave every table short of keepers.
         let is_patient = now < self.reviewed_at + RETRY_GAP;
-        let is_ours = |topic: &Topic| match topic {
-            Topic::Keep(_) => is_patient,
-            _ => *topic == Topic::Manifests,
-        };
+        let is_ours = |topic: &Topic| matches!(topic, Topic::Manifests | Topic::Keep(_));
         let is_due = now >= self.reviewed_at + REVIEW_GAP && !cluster.is_awaiting_workers();
-        if !is_due || is_awaiting(cluster, is_ours) {
+        if !is_due || (is_patient && is_awaiting(cluster, is_ours)) {
             return;
         }
         self.reviewed_at = now;

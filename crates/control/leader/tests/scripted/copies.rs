@@ -261,3 +261,62 @@ fn a_worker_that_missed_the_end_of_a_load_is_told_of_it_though_its_upload_has_ye
     script.witness_and_confirm();
     assert!(script.deleted.contains(&job));
 }
+
+#[test]
+fn a_table_that_commits_while_every_worker_is_retiring_is_not_confirmed_without_a_manifest() {
+    let retire = |script: &mut Script, worker, losses| {
+        script.feed([ask(Request::Retire(Address(format!("m{worker}:1")), losses))]);
+    };
+    let is_confirmed =
+        |script: &Script| script.commands().any(|it| matches!(it, Command::ManifestStored(_)));
+    let (mut script, _) = uploaded();
+    (0..2).for_each(|worker| retire(&mut script, worker, Some(DataLoss::Refused)));
+    script.answer_all(confirms, SOUND);
+    script.witness_and_confirm();
+    assert!(script.commands().any(|it| matches!(it, Command::Publish { .. })));
+    assert!(script.asked_of(keeps).is_some());
+    script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
+
+    (0..2).for_each(|worker| retire(&mut script, worker, None));
+    script.witness_and_confirm();
+    assert!(!is_confirmed(&script));
+    wait(&mut script);
+    script.answer_all(keeps, Answer::Synced);
+    script.witness_and_confirm();
+    assert!(is_confirmed(&script));
+}
+
+#[test]
+fn a_load_waits_for_a_new_copy_that_advances_unless_that_keeps_breaking() {
+    let fails = |bytes_at: fn(u64) -> u64| {
+        let (mut script, id) = uploaded();
+        script.answer(0, confirms, SOUND);
+        script.answer(1, confirms, Answer::MissingCopies(vec![id]));
+        for second in 1..200 {
+            script.read_slowly(1, 1);
+            let progress = vec![Arrival { id, fraction: 0.5, bytes: bytes_at(second) }];
+            let beat = Heartbeat { progress, ..Heartbeat::default() };
+            script.feed([Input::Event(WorkerId(1), Event::Heartbeat(beat))]);
+        }
+        script.commands().any(|it| matches!(it, Command::Fail(..)))
+    };
+    assert!(!fails(|second| second));
+    assert!(fails(|second| second % 5));
+    assert!(fails(|_| 1));
+}
+
+#[test]
+fn a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests() {
+    let (mut script, _) = uploaded();
+    script.answer_all(confirms, SOUND);
+    script.witness_and_confirm();
+    script.answer_all(keeps, Answer::Synced);
+    script.witness_and_confirm();
+    script.connect(2, RetainedWork::default());
+    script.answer(2, |it| *it == Question::Manifests, Answer::Manifests(Vec::new()));
+    script.witness_and_confirm();
+    script.read_slowly(3, 20);
+    assert_eq!(script.asked_of(keeps), None);
+    script.read_slowly(3, 20);
+    assert_eq!(script.asked_of(keeps), Some(2));
+}
