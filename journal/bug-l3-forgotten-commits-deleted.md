@@ -38,6 +38,17 @@ The log and the catalog have new commands and fields. The other costs fall only 
 The files of one that fails stay while any worker is away and not retired. One that writes to object storage cannot be cancelled until
 its table answers, and it leaves its unpublished data files there, for the table's own vacuum.
 
+## What is still open
+
+A later review found two gaps. Both need a rollback that no node can tell, and neither has been fixed.
+
+A worker lists only the manifests that it can read and that are intact, so the leader takes an unreadable one for absent. If that is so of every copy, the doubtful tombstone is acted on.
+`the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read` is expected to fail for that. The fix is for the worker's answer to name those manifests too, which changes the protocol.
+
+A job that commits again can get an earlier `CommitOrder` than its forgotten commit had. A worker that is not sent the new manifest keeps the old one, and `recover` believes the one with the later order.
+`a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit` is expected to fail for the order. The rest was read, and not run on real processes.
+Putting every epoch into the order would mend it, but epochs are numbered by clocks, so a clock that had jumped could then put any two commits in the wrong order.
+
 ## The attempt to break it
 
 An independent review read every order that deletes stored data, under the new rule for forming the quorum. It followed a job that resumes and commits again, one whose inputs are gone, and copies that had moved since the backup, and found no

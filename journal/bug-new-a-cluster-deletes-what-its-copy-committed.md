@@ -37,4 +37,7 @@ The original also still reports its job as failed, although the table has the co
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the clean-up, and did not run the two clusters again. If the table cannot be asked, no file is deleted. A table that is unreadable or refuses three workers ends the clean-up, which then leaves the staged files too.
+Other errors are tried again for at most an hour under each leader. Each job's clean-up is a request of its own, for which no later job waits.
+
+Besides the race above, one route is left: the table is not asked if the failed job has left the catalog's history before its clean-up, which is due 2 s after its end. No existing check was weakened.

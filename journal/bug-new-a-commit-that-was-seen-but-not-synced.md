@@ -28,4 +28,7 @@ A commit to a table in a folder makes a few more syncs for each level of its pat
 
 ## The attempt to break it
 
-Not yet made.
+An independent review ran joins into a plain folder, a Delta table and an Iceberg table below a folder that can be entered but not opened. All three committed.
+On a read-only mount all three were read as inputs, and a repeat of the `--job-id` succeeded for Delta and Iceberg. For the plain folder it exited with 1, as it does on 07827db.
+
+No network file system was tried. By reading, a first write already had to sync folders on the same file system, and the new syncs stop at its edge. No existing check was weakened.

@@ -36,3 +36,6 @@ Two runs broke the promise by another route. With the leader killed and a second
 the worker stopped by itself, since it had had no leader for 3 s, and the join failed. It now stops so only if its latest call to every coordinator has ended in an error, as when the whole cluster is stopped
 (`worker/src/session/search.rs`). Both runs then committed. The tests are `a_worker_stays_for_its_only_copy_through_a_slow_election` and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`.
 A draining worker still stops if all coordinators are down for over 3 s, which the restart of a lone one can take. No existing test was changed.
+
+A second review read that change. A coordinator that is silent or does not lead keeps the worker, and `--drain-time` still bounds the wait. A network cut that refuses connections, rather than dropping them,
+looks like a stopped cluster, so a draining worker still stops after 3 s of it.

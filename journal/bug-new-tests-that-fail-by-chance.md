@@ -60,3 +60,4 @@ Reading the draining tests showed [a fault of the system](bug-new-a-drain-ends-o
 
 A second review found the test of the flapping follower still a little weaker than on 07827db: each round chose its leader afresh, so an election between two rounds went unseen. A leader that is kept must now last into the next round.
 With the process tree stopped for up to 2.5 s about every 8 s, it passed 10 times of 10. The same review found the shared check in `restoring.rs` as strict as the lines that it replaced, and its four tests passed once under such stalls.
+A third review read that change, and accepted it. The count of stalls is carried over with the leader, so the change adds no failure by chance. A stall in one round now also excuses an election in the next, but that round then does not count towards the two that must pass.

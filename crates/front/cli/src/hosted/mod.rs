@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lazyjoin_model::Address;
+use lazyjoin_worker::WorkerError;
 use serde::{Deserialize, Serialize};
 
 use crate::args::{NodeArgs, WorkerArgs};
@@ -40,6 +41,9 @@ Example, for a scheduler that gives its processes no pipe:
 
 /// Holds a [`Launch`] as JSON. Its presence tells the node from its supervisor.
 const LAUNCH_VARIABLE: &str = "LAZYJOIN_HOSTED_NODE";
+/// The exit code by which a node tells its supervisor that a leader has called it retired. Nothing
+/// else shows that its data is of no further use.
+const RETIRED_CODE: i32 = 75;
 
 #[derive(clap::Subcommand)]
 pub enum HostedCommand {
@@ -129,7 +133,13 @@ pub fn run(command: HostedCommand, cluster: &Cluster) -> CliResult {
             node::coordinator(args.node.for_node(&launch), kind, &cluster)
         }
         (HostedCommand::Worker { node, worker }, Some(launch)) => {
-            node::worker(node.for_node(&launch), worker, &cluster.with_keys(&launch.keys()))
+            let cluster = cluster.with_keys(&launch.keys());
+            match node::worker(node.for_node(&launch), worker, &cluster) {
+                Err(error) if error.message == WorkerError::Retired.to_string() => {
+                    std::process::exit(RETIRED_CODE)
+                }
+                outcome => outcome,
+            }
         }
     }
 }

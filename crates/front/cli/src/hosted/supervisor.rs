@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::Level;
 
 use super::janitor::TemporaryFolder;
-use super::{HostedCoordinatorArgs, HostedNodeArgs, LAUNCH_VARIABLE, Launch};
+use super::{HostedCoordinatorArgs, HostedNodeArgs, LAUNCH_VARIABLE, Launch, RETIRED_CODE};
 use crate::outcome::{CliError, CliResult, Exit, Report};
 use crate::{children, console, process};
 
@@ -227,7 +227,7 @@ impl Node<'_> {
             let status = self.child.wait().await.expect("a child can be waited for");
             tracing::warn!("starting the node again, since it has ended ({status})");
             // A worker that was retired while it was paused or cut off can return only as a new one.
-            if status.code() == Some(Exit::BadInput as i32) {
+            if status.code() == Some(RETIRED_CODE) {
                 fs::remove_dir_all(self.supervisor.launch.data()).ok();
             }
             pause = if began.elapsed() > PAUSE_MAX { PAUSE_MIN } else { PAUSE_MAX.min(2 * pause) };

@@ -207,6 +207,22 @@ fn a_worker_returns_after_it_was_retired_and_after_its_coordinator_was_replaced(
 }
 
 #[test]
+fn a_node_keeps_its_data_while_it_cannot_read_its_keys() {
+    let mut shell = Shell::new();
+    let coordinator = Hosted::coordinator(&mut shell, "");
+    let worker = Hosted::start(&shell, WORKER);
+    for node in [&worker, &coordinator] {
+        let keys = Path::new(node.ready["keys"].as_str().unwrap());
+        fs::rename(keys, keys.with_extension("away")).unwrap();
+        signal(node.node_id(), libc::SIGKILL);
+        // By the second failure, the supervisor has dealt with the first.
+        let log = || fs::read_to_string(node.work_dir.with_extension("log")).unwrap();
+        wait_until(|| log().matches("exit status: 2").count() >= 2);
+        assert!(keys.with_file_name("data").exists());
+    }
+}
+
+#[test]
 fn a_coordinator_runs_a_command_and_ends_with_its_exit_code() {
     let mut lake = Lake::alone();
     let address = unused_address();

@@ -47,8 +47,8 @@ fn stopped_load(cluster: &Cluster, shell: &Shell) -> Running {
     load
 }
 
-#[test]
-fn the_files_of_a_forgotten_commit_outlast_the_failure_of_its_job() {
+/// Leaves the nodes stopped. The job `late` has committed, but their logs say that it is running.
+fn with_a_forgotten_commit() -> (Cluster, Shell) {
     let (cluster, shell) = cluster(2);
     let load = stopped_load(&cluster, &shell);
     back_up(&cluster, &shell);
@@ -62,6 +62,30 @@ fn the_files_of_a_forgotten_commit_outlast_the_failure_of_its_job() {
         copy_folder(&cluster.data_dir(node).join("store"), &backup);
     }
     restore(&cluster, &shell);
+    (cluster, shell)
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read() {
+    let (cluster, shell) = with_a_forgotten_commit();
+    let files =
+        Vec::from_iter(cluster.workers().flat_map(|it| parquet_files(&cluster.data_dir(it))));
+    for manifest in files.iter().map(|file| file.with_file_name("manifest.json")) {
+        // A link to itself can be opened by nobody.
+        std::fs::remove_file(&manifest).ok();
+        std::os::unix::fs::symlink(&manifest, &manifest).unwrap();
+    }
+    start(&cluster);
+    shell.ok("cancel late");
+    let is_whole = || files.iter().all(|file| file.exists());
+    wait_until(|| !is_whole() || shell.json("status")["unknown_tables"] == 1);
+    let check = || assert!(is_whole(), "files are gone");
+    lazyjoin_testbed::known_issue("Unreadable manifests", "files are gone", check);
+}
+
+#[test]
+fn the_files_of_a_forgotten_commit_outlast_the_failure_of_its_job() {
+    let (cluster, shell) = with_a_forgotten_commit();
     start(&cluster);
     shell.ok("cancel late");
     wait_until(|| shell.json("status")["unknown_tables"] == 1);
