@@ -318,3 +318,12 @@ The limit is 180 s again. It is put off only while a file is short of copies, an
 - In 629000388, one of two workers is off for 13 s, and a commit waits for it. A load with a stall timeout of 10 s is never told to begin, and fails with an error that names the worker. That is N4.
 - In 829000415, only one worker is in a rack that can take the retiring worker's files, and a join uses its slow disk too. Two of the three copies arrive within the 50 s. That is the known issue of late retirements.
   Why it passed before the fixes for slow disks and cuts was not established.
+
+On the last code, 42,000 fresh seeds ran, from 31,000,000 past the first of each family. Four failed, as they did before these fixes, and none broke a promise of safety.
+
+| Seed | What happens |
+|---|---|
+| 631003903 | A load waits behind a commit while one of two workers has a hung disk. That is N4. |
+| 831002579 | A join with a stall timeout of 13 s is failed beside workers that deliver no data. That is the open part of F1. |
+| 1031003805 | With no fault, a join with `--placement weighted` on very slow processors is still advancing after 3,352 s. It was not traced, and is an expected failure under A8. |
+| 1031004421 | A join with that placement logs nothing for too long, after the threads of two of four workers have hung. It was not traced, and is an expected failure under A8. |

@@ -204,3 +204,13 @@ fn a_load_is_not_held_up_by_a_commit_that_lacks_its_second_witness() {
 fn a_load_is_not_held_up_by_a_commit_whose_second_witness_is_briefly_down() {
     is_known_to_fail("N4", "cannot be confirmed", 629_000_388);
 }
+
+#[test]
+fn a_weighted_join_on_very_slow_processors_ends_in_time() {
+    is_known_to_fail("A8", "too slow", 1_031_003_805);
+}
+
+#[test]
+fn a_weighted_join_beside_hung_threads_ends_in_time() {
+    is_known_to_fail("A8", "hangs", 1_031_004_421);
+}
