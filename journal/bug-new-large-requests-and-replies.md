@@ -50,3 +50,6 @@ charged 128 because each may now take more of a smaller budget, and the one asse
 
 The tests that hold a connection to the leader could fail with `NotLeader` if a stall of the machine caused an election. They now have one coordinator, and ask again while it waits for its witnesses. No assertion changed, apart from there being
 one coordinator to measure. They passed ten times while all their processes were stopped for up to 5 s about every 4 s. The leader grew by at most 18 MiB, where they allow 96 and 150.
+
+A second review read that change, and found the tests as strict as before. They ask again only after the two refusals that tell any client to, and one that never ends still fails the test. The leader was the only coordinator to get the measured request.
+The six tests with one coordinator passed four more runs, in each of which all their processes were stopped four times for 6 s. A lone coordinator that was stopped for 15 s kept its lead.

@@ -62,6 +62,8 @@ A folder or a store that hangs delays the tables elsewhere by 2 s, and each tabl
 
 ## What is still open
 
+Tables in a slow store [are held at once, or hold up others](#the-attack-on-rewritten-metadata-and-on-commits-in-turn). That is the known issue "Slow stores".
+
 Delta tables just within the new limits were attached, joined with a filter and appended to, in seven shapes, at `--memory 16MiB`. A worker peaked at 76 MiB or less, but for one at 82, after which the limit on properties was lowered.
 Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
 
@@ -126,7 +128,7 @@ farthest from the silent ones, and such an output takes none. The same two then 
 
 **Commits took no turn.** Eight joins at once, each into its own table, took a worker of 16 MiB to 189 MiB with Iceberg tables of 5,800 snapshots, and to 81 with Delta tables of 1,500 columns. Inspecting and publishing now take turns too,
 and the same runs peaked at 65 and 62. The test is `every_step_of_a_write_takes_a_turn_unless_it_writes_plain_files`. The cost is that a commit waits for the listings and commits ahead of it on its worker, and they for it.
-A store that pauses for over 2 s still lets a second table in, and the two together can pass the bound. That follows from the rule, and was not measured.
+A store that pauses for over 2 s still lets a second table in, and the two together can pass the bound. [A later review](#the-attack-on-rewritten-metadata-and-on-commits-in-turn) measured it.
 
 **The streamed dictionaries gave no wrong row.** Thirty-five checkpoints had dictionaries of up to 30 MB, of statistics or of partition values, with repeats and nulls, in six codecs and both versions of pages. Thirty-one filtered joins matched `deltalake`.
 The other four, which were of the largest size and repeated three values in ten, were refused as documented. Tables of 1,700 to 20,000 columns, from `deltalake` and pyiceberg, were joined or refused just as before these limits.
@@ -134,3 +136,24 @@ Twenty-two hand-made Iceberg files, with deep nesting, repeated keys and the wro
 
 The tests of memory were run ten times on a machine with a load of about 90, and ten times while all their processes were stopped for up to 2.5 s about every 8 s. No worker passed 61 MiB of the 80 that they allow, and that of
 `a_large_checkpoint_and_long_commits_give_each_live_file_once_within_memory` did not pass 58. The former expected failure now demands both the refusal and the bound, so it is stricter.
+
+### The attack on rewritten metadata and on commits in turn
+
+**A commit lost nothing that Iceberg defines.** An independent review appended to four tables of pyiceberg in folders and replaced four, of versions 1 and 2, with and without gzip. They had tags, branches with retention, statistics, partition statistics,
+several schemas, specs and sort orders, integers up to 2^63 - 1, and quotes, control characters and emoji in names and values. Every such value was kept exactly, no key was written twice, and pyiceberg read the right rows, and the right count from each earlier snapshot.
+Keys that the format does not define are dropped, as are nulls and an empty `identifier-field-ids`, and the list of snapshots is written in no particular order. The binary from before the change gave the same differences. Version 3 and catalogs were not tried.
+
+**No deadlock or wrong report was found.** By reading, no request takes a turn while it holds one. With no cluster, a Delta and an Iceberg table were each joined with themselves and replaced. On one worker of 16 MiB, ten appends to two tables that they also read ran
+beside sixteen attaches, and each committed once. Two joins with a stall timeout of 3 s ran beside six loops of attaches from a store that took 1.2 s to answer. Both committed and said so, after 23 s, of which the commit took 8.
+Only read: while one table is silent, its neighbours are passed over for as long as tables that are farther from it keep waiting.
+
+**A store that answers late takes a worker past its bound.** Eight Iceberg tables of 5,000 snapshots were attached at once on one worker of 16 MiB, whose bound is 80. All were attached in each run.
+
+| The store sends a manifest list after | Peak, in MiB |
+|---|--:|
+| 0 s | 57 |
+| 3 s | 65 |
+| 15 s | 146 |
+
+A table keeps its parsed metadata while it waits, and every 2 s another begins. This is not fixed, and no fix was tried. To keep the turn would let one dead store hold up every table again, so a fix has to count the bytes that silent tables hold, or make them let go.
+The expected failures are `tables_whose_store_answers_late_are_not_all_held_at_once` and `a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing`, in `storage/turns.rs`. They show the rule and not the memory, on a simulated clock.

@@ -125,6 +125,7 @@ mod tests {
     use futures::future::{join, join_all, join3, pending, select};
     use lazyjoin_model::{FileLists, Intent, JobId, Layout, Output, OutputFormat, WriteMode};
     use lazyjoin_protocol::objects::{Publication, TableWrite};
+    use lazyjoin_testbed::known_issue;
 
     use super::*;
     use crate::{Buckets, counting_steps};
@@ -151,6 +152,41 @@ mod tests {
         let (ended_at, began_at) = join(reading, waiting).await;
         assert!(began_at >= ended_at && second.load(Relaxed) > 50);
         assert!(turns.askers().is_empty());
+    }
+
+    /// Each table would keep its parsed metadata while it waits for its store.
+    #[tokio::test(start_paused = true)]
+    async fn tables_whose_store_answers_late_are_not_all_held_at_once() {
+        let (turns, held) = (Turns::default(), AtomicU64::new(0));
+        let read = async |number: u32| {
+            let _turn = turns.take_one_of(1, &table(&number.to_string())).await;
+            let others = held.fetch_add(1, Relaxed);
+            sleep(10 * SILENCE_MAX).await;
+            held.fetch_sub(1, Relaxed);
+            others
+        };
+        let others = join_all((0..8).map(read)).await;
+        known_issue("Slow stores", "held at once", || assert_eq!(others, [0; 8], "held at once"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing() {
+        let (turns, steps, began_at) = (Turns::default(), Arc::default(), Instant::now());
+        let slow = counting_steps(&steps, async {
+            let _turn = turns.take_one_of(1, &table("slow")).await;
+            for _ in 0..600 {
+                sleep(SILENCE_MAX / 2).await;
+                crate::steps::step();
+            }
+        });
+        let sound = async {
+            let _turn = turns.take_one_of(1, &table("sound")).await;
+            began_at.elapsed()
+        };
+        let ((), waited) = join(slow, sound).await;
+        known_issue("Slow stores", "it waited", || {
+            assert!(waited < 100 * SILENCE_MAX, "it waited")
+        });
     }
 
     #[tokio::test(start_paused = true)]
