@@ -61,3 +61,9 @@ In pyiceberg's tables of imported and appended files, only those with an import 
   unless it is a bucket's, and nothing to a replacement unless it is inside the table. See `an_imported_file_in_a_folder_for_null_may_have_that_word_as_text`.
 
 Both tests fail without their fixes. The test of the null bucket, which had been expected to fail, demands more than it did.
+
+A third independent review filtered small tables of imported and appended files, and replaced their partitions. They had NaN, nulls and the text `null`, three modes of metrics, and files inside and outside the table's folder.
+Two of 384 comparisons with a model were wrong: **a filter still trusted a folder such as `rate=null` outside the table,** and missed the numbers of a file that was imported from it with no metrics.
+In a table with a name mapping, that folder now counts only inside the table, for filters and equality deletes as for replacements. See `a_filter_finds_the_numbers_of_a_file_that_was_imported_from_a_folder_for_null`.
+Then all of 396 comparisons were right. 58 replacements were made, and 140 were refused, none of them in a table without an import.
+A file that is put by hand into a partition's folder inside the table, and then imported, is still taken for one that the table's writers made. That was not run.

@@ -22,4 +22,5 @@ Those joins run at Spark's speed. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review only read the change and its test, and ran neither. Every join under the write gets the tag, and `JoinStrategy` hands over no join that has it. It found no fault, and the fix changed no existing test.
+The rule looks for `WriteFiles`, so it would not see a write for which Spark plans no such node. That was not tried.

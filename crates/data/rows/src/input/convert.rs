@@ -121,7 +121,11 @@ impl Exact {
                     number = number.checked_mul(factor).ok_or(Unfit::Range)?
                 }
                 Widening::Truncate(unit) => {
-                    number = i256::from_i128(number.as_i128().div_euclid(unit))
+                    // Spark cuts an INT96's time of day towards zero, and some writers make it negative.
+                    let is_negative =
+                        self.from == Number::Int96 && (load(values.bytes(word), 0) as i64) < 0;
+                    let up = if is_negative { unit - 1 } else { 0 };
+                    number = i256::from_i128((number.as_i128() + up).div_euclid(unit))
                 }
                 Widening::Divide(unit) => {
                     (number.as_i128() % unit == 0).then_some(()).ok_or(Unfit::Range)?;

@@ -183,8 +183,8 @@ fn map_node(
     }
     if table.is_primitive() && stored.is_primitive() {
         let widening = Widening::for_reading(stored, table).ok_or(Unmappable::Unlike)?;
-        // Digits do not count where the table's own readers drop them: Spark of an INT96, and Iceberg's.
-        let is_cut = stored_as.is_some_and(|it| it.field_id.is_some() || leaf::is_int96(stored));
+        // Under a declared type, Spark drops the further digits of an INT96, and of nothing else.
+        let is_cut = stored_as.is_some() && leaf::is_int96(stored);
         let widening = if is_cut { widening } else { widening.exact() };
         leaves.push(LeafMapping { leaf: first_leaf, source: ValueSource::Stored(widening) });
         return Ok(());

@@ -120,11 +120,13 @@ impl<'a> DeleteIndex<'a> {
                 self.list(ids.ok_or_else(|| unreadable("an equality delete has no columns"))?)?;
             scope = if spec.is_unpartitioned() { Scope::Table } else { partition };
             let columns = self.key_columns[list as usize].iter();
-            (newest, ranges) =
-                (sequence_number - 1, columns.map(|it| stated_range(it, file)).collect());
+            (newest, ranges) = (
+                sequence_number - 1,
+                columns.map(|it| stated_range(it, file, self.metadata)).collect(),
+            );
         } else {
             let path = Column { id: PATH_FIELD_ID, kind: PrimitiveType::String, is_nested: false };
-            let paths = stated_range(&path, file);
+            let paths = stated_range(&path, file, self.metadata);
             let sole_path = match (&paths.least, &paths.greatest) {
                 (Some(PrimitiveLiteral::String(a)), Some(PrimitiveLiteral::String(b)))
                     if a == b =>
@@ -165,7 +167,9 @@ impl<'a> DeleteIndex<'a> {
         let path = Range::exactly(Some(&iceberg::spec::Literal::string(file.file_path())));
         let ranges =
             self.key_columns.iter().zip(&self.lists).map(|(columns, list)| match list.key {
-                Some(_) => Vec::from_iter(columns.iter().map(|it| it.range_in(file, spec))),
+                Some(_) => {
+                    Vec::from_iter(columns.iter().map(|it| it.range_in(file, spec, self.metadata)))
+                }
                 None => vec![path.clone()],
             });
         let (ranges, mut applying) = (Vec::from_iter(ranges), Vec::new());
@@ -262,8 +266,8 @@ impl<'a> DeleteIndex<'a> {
 
 /// From the statistics alone, since a delete file's partition says nothing of the paths that it names,
 /// and has been matched already.
-fn stated_range(column: &Column, file: &DataFile) -> Range {
-    column.range_in(file, &PartitionSpec::unpartition_spec())
+fn stated_range(column: &Column, file: &DataFile, metadata: &Metadata) -> Range {
+    column.range_in(file, &PartitionSpec::unpartition_spec(), metadata)
 }
 
 /// The field with only the members that lead to the primitive field `id`, if that is in it.

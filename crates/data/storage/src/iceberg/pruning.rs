@@ -78,9 +78,9 @@ impl Pruning {
             && self.may_hold(|column| column.stored_range_by(spec, partition.iter().cloned()))
     }
 
-    pub fn keeps_file(&self, file: &DataFile, spec: &PartitionSpec) -> bool {
+    pub fn keeps_file(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
         self.keeps_buckets(spec, file.partition().iter().map(Range::exactly))
-            && self.may_hold(|column| column.range_in(file, spec))
+            && self.may_hold(|column| column.range_in(file, spec, metadata))
     }
 
     fn keeps_buckets(&self, spec: &PartitionSpec, partition: impl Iterator<Item = Range>) -> bool {

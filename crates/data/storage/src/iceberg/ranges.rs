@@ -12,6 +12,8 @@ use iceberg::spec::{
     PrimitiveType, Transform,
 };
 
+use super::metadata::Metadata;
+
 const DAY_SECONDS: i64 = 86_400;
 
 /// A primitive column of a table, or a member of its structs.
@@ -33,7 +35,7 @@ pub(super) struct Range {
 
 impl Column {
     /// From the file's statistics and its partition.
-    pub fn range_in(&self, file: &DataFile, spec: &PartitionSpec) -> Range {
+    pub fn range_in(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> Range {
         let id = &self.id;
         // Writers disagree on whether a member of a null struct counts as a null.
         let nulls = file.null_value_counts().get(id).filter(|_| !self.is_nested);
@@ -50,7 +52,7 @@ impl Column {
             it.source_id == *id
                 && (self.kind != PrimitiveType::String
                     || matches!(it.transform, Transform::Bucket(_)))
-                && is_in_null_folder(file, it)
+                && is_in_null_folder(file, it, metadata)
         };
         stated.and(match is_stored(file, *id) && !spec.fields().iter().any(is_vouched_for) {
             true => self.stored_range_by(spec, partition),
@@ -229,11 +231,17 @@ pub(super) fn is_stored(file: &DataFile, id: i32) -> bool {
 }
 
 /// Whether a file that has no counts for a partition field's column lies in that field's folder for null.
-/// A writer that has looked at the rows puts it there, whereas an imported file stays where it was.
-pub(super) fn is_in_null_folder(file: &DataFile, field: &PartitionField) -> bool {
+/// A writer that has looked at the rows puts it there, whereas an imported file stays where it was,
+/// which may be a folder of the same name outside the table.
+pub(super) fn is_in_null_folder(
+    file: &DataFile,
+    field: &PartitionField,
+    metadata: &Metadata,
+) -> bool {
     field.transform != Transform::Void
         && !file.value_counts().contains_key(&field.source_id)
         && file.file_path().contains(&format!("/{}=null/", field.name))
+        && (!metadata.has_imports() || metadata.is_in_own_folder(file.file_path()))
 }
 
 fn may_have_wrapped(value: &PrimitiveLiteral, width: u32) -> bool {

@@ -132,6 +132,45 @@ for name, last in [("whole", 2000), ("fine", 1001)]:
 }
 
 #[test]
+fn only_an_int96_is_cut_in_a_table_with_field_ids_and_it_is_cut_as_in_spark() {
+    let lake = Lake::alone();
+    let write = r#"
+import json, os, struct
+ids = {"id": 1, "at": 2}
+types = {"id": pa.int64(), "at": pa.timestamp("ns", "UTC")}
+schema = pa.schema(pa.field(it, types[it], metadata={"PARQUET:field_id": str(ids[it])}) for it in ids)
+rows = pa.table([[1, 2, 3, 4], [1001, -1001, -2001, -3000]], schema=schema)
+fields = [{"name": it, "type": kind, "nullable": True,
+           "metadata": {"delta.columnMapping.id": ids[it], "delta.columnMapping.physicalName": it}}
+          for it, kind in [("id", "long"), ("at", "timestamp")]]
+for name in ["int64", "int96"]:
+    os.makedirs(f"{name}/_delta_log")
+    path = f"{name}/a.parquet"
+    pq.write_table(rows, path, use_deprecated_int96_timestamps=name == "int96", compression="none")
+    data = open(path, "rb").read()
+    for nanos in [-2001, -3000] if name == "int96" else []:
+        usual = struct.pack("<qi", 86400 * 10**9 + nanos, 2440587)
+        assert usual in data
+        data = data.replace(usual, struct.pack("<qi", nanos, 2440588))
+    open(path, "wb").write(data)
+    actions = [
+        {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+        {"metaData": {"id": name, "format": {"provider": "parquet", "options": {}}, "partitionColumns": [],
+                      "schemaString": json.dumps({"type": "struct", "fields": fields}),
+                      "configuration": {"delta.columnMapping.mode": "id", "delta.columnMapping.maxColumnId": "2"}}},
+        {"add": {"path": "a.parquet", "partitionValues": {}, "size": len(data), "modificationTime": 1, "dataChange": True}},
+    ]
+    open(f"{name}/_delta_log/{0:020}.json", "w").write("\n".join(map(json.dumps, actions)))
+"#;
+    python(&lake, write);
+    lake.shell.ok("join int96 int96 --on id --how semi --into out");
+    let micros = lake.shell.sql("SELECT epoch_us(\"at\") FROM 'out/*.parquet' ORDER BY id");
+    assert_eq!(micros, [["1"], ["-2"], ["-2"], ["-3"]]);
+    let line = "join int64 int96 --on id --how semi --into more";
+    lake.shell.fails(line, 2, &["column `at`", "precision"]);
+}
+
+#[test]
 fn an_empty_string_does_not_become_a_null_in_a_partition_column_that_is_not_null() {
     let lake = Lake::alone();
     let write = r#"

@@ -506,6 +506,24 @@ add_hint(table)
 }
 
 #[test]
+fn a_filter_finds_the_numbers_of_a_file_that_was_imported_from_a_folder_for_null() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1, 1], "rate": [None, 2.5]})
+os.mkdir("rate=null")
+pq.write_table(rows, "rate=null/a.parquet")
+pq.write_table(rows.slice(1), "number.parquet")
+table = catalog.create_table("n.t", rows.schema, properties={"write.metadata.metrics.default": "none"})
+table.update_spec().add_identity("rate").commit()
+table.add_files([f"{here}/rate=null/a.parquet"])
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
+    lake.shell.check_sql("out", "FROM 'number.parquet'");
+}
+
+#[test]
 fn a_file_that_lacks_its_partition_column_gets_it_although_its_entry_counts_the_values() {
     let lake = Lake::alone();
     let code = r#"

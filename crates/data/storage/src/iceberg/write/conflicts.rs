@@ -110,7 +110,8 @@ impl<'a> Replaced<'a> {
                         (false, true) => {}
                     }
                 }
-                let stored = Vec::from_iter(sources.iter().map(|it| it.range_in(file, spec)));
+                let stored =
+                    Vec::from_iter(sources.iter().map(|it| it.range_in(file, spec, metadata)));
                 let may_have = |partition: &Struct| {
                     sources.iter().zip(&stored).all(|(column, stored)| {
                         column
@@ -216,9 +217,7 @@ fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -
             && match stated {
                 Some(_) => nulls.is_some_and(|&it| it > 0),
                 None => {
-                    nulls != Some(&file.record_count())
-                        && !(is_in_null_folder(file, field)
-                            && metadata.is_in_own_folder(file.file_path()))
+                    nulls != Some(&file.record_count()) && !is_in_null_folder(file, field, metadata)
                 }
             }
     };
