@@ -38,12 +38,15 @@ The log and the catalog have new commands and fields. The other costs fall only 
 The files of one that fails stay while any worker is away and not retired. One that writes to object storage cannot be cancelled until
 its table answers, and it leaves its unpublished data files there, for the table's own vacuum.
 
+## Manifests that cannot be read
+
+A later review found that a worker listed only the manifests that were intact, so the leader took a damaged or unreadable one for absent. If that was so of every copy, the doubtful tombstone was acted on.
+That deleted a forgotten commit's files in ten runs of ten. A worker now lists those manifests too, and they withdraw the tombstone as an intact one does. The leader logs that the files are kept.
+`the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read` shows it. The cost is one more field in the worker's answer, and that a failed job's files stay if its folder could not be read just then.
+
 ## What is still open
 
-A later review found two gaps. Both need a rollback that no node can tell, and neither has been fixed.
-
-A worker lists only the manifests that it can read and that are intact, so the leader takes an unreadable one for absent. If that is so of every copy, the doubtful tombstone is acted on.
-`the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read` is expected to fail for that. The fix is for the worker's answer to name those manifests too, which changes the protocol.
+The same review found one more gap. It needs a rollback that no node can tell, and no fix has been built.
 
 A job that commits again can get an earlier `CommitOrder` than its forgotten commit had. A worker that is not sent the new manifest keeps the old one, and `recover` believes the one with the later order.
 `a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit` is expected to fail for the order. The rest was read, and not run on real processes.

@@ -14,9 +14,12 @@ In three runs every process was stopped for up to 2.5 s about every 15 s. In the
 
 `a_replacement_keeps_the_commits_that_came_after_it_read_the_table_under_any_name` had the first fault too, though it was not seen to fail. It now accepts a join that has read the appended row, and demands that the row is still there.
 
+A fifth run, with stalls, on the code with those fixes had one failure in 503 tests. In `a_retirement_that_cannot_end_says_so_and_can_be_called_off`, `retire --stall-timeout 1s` gave up on the leader after one second.
+It now looks for a leader for at least 5 s, as a job does. `a_short_stall_timeout_still_leaves_time_for_an_election` shows it.
+
 ## What it cost
 
-Nothing in speed, formats or the protocol.
+Without a leader, `retire` with a stall timeout of under 5 s fails later. No format or message changed.
 
 ## The attempt to break it
 

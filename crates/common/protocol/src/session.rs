@@ -448,7 +448,7 @@ pub enum Question {
     Witness(WitnessedPosition, Vec<Fact>),
     /// Syncs a committed job's manifest, as JSON, beside its segments.
     StoreManifest { job: JobId, manifest: PackedText },
-    /// Reads the manifests that are kept here, and lists the jobs of those that are intact.
+    /// Reads the manifests that are kept here, and lists their jobs.
     Manifests,
     /// Something to do in object storage.
     StorageRequest(StorageRequest),
@@ -480,7 +480,8 @@ pub enum Answer {
     MissingCopies(Vec<SegmentId>),
     /// For each file that was asked about, whether it could be read and has its checksum.
     InputsVerified(Vec<bool>),
-    Manifests(Vec<JobId>),
+    /// The jobs whose manifests are intact, and those whose manifests are damaged or cannot be read.
+    Manifests(Vec<JobId>, Vec<JobId>),
     Synced,
     Storage(StorageResponse),
     Probed {

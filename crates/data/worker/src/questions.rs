@@ -74,8 +74,10 @@ pub async fn answer(
             file_ops.run(witness).await.map(synced)
         }
         Question::Manifests => {
-            let manifests = file_ops.run(move || shared.store.manifests.list_intact()).await;
-            manifests.map(Answer::Manifests).map_err(read_fault)
+            let manifests = file_ops.run(move || shared.store.manifests.list_checked()).await;
+            manifests
+                .map(|(intact, damaged)| Answer::Manifests(intact, damaged))
+                .map_err(read_fault)
         }
         Question::StorageRequest(request) => {
             let response =

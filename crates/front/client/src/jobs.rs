@@ -18,7 +18,7 @@ use crate::{Client, Error};
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// The client waits at least this long for a leader, so that a short stall timeout does not turn an
 /// election into an error.
-const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(5);
+pub(crate) const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Starts a job, or finds the one that was submitted under the same name.

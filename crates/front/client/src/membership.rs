@@ -5,6 +5,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, DataLoss};
 use lazyjoin_protocol::client::{Request, Response, Retirement};
 
+use crate::jobs::STALL_TIMEOUT_MIN;
 use crate::leader::{Timeouts, expect_response};
 use crate::{Client, Error};
 
@@ -27,7 +28,7 @@ impl Client {
         stall_timeout: Duration,
     ) -> Result<Retirement, Error> {
         // The status names the coordinators, all of which may be replaced during a long wait.
-        self.ask(Request::Status, Timeouts::with_total(stall_timeout)).await?;
+        self.ask(Request::Status, retirement_timeouts(stall_timeout)).await?;
         self.ask_retirement(Request::Retirement(worker.clone()), stall_timeout).await
     }
 
@@ -36,7 +37,7 @@ impl Client {
         request: Request,
         stall_timeout: Duration,
     ) -> Result<Retirement, Error> {
-        let response = self.ask(request, Timeouts::with_total(stall_timeout)).await?;
+        let response = self.ask(request, retirement_timeouts(stall_timeout)).await?;
         expect_response!(response, Response::Retirement(retirement) => retirement)
     }
 
@@ -56,5 +57,19 @@ impl Client {
         let request = Request::ReplaceCoordinator { old: old.clone(), new: new.clone() };
         let response = self.ask(request, Timeouts::with_total(stall_timeout)).await?;
         expect_response!(response, Response::Coordinators(coordinators) => coordinators)
+    }
+}
+
+fn retirement_timeouts(stall_timeout: Duration) -> Timeouts {
+    Timeouts::with_total(stall_timeout.max(STALL_TIMEOUT_MIN))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_stall_timeout_still_leaves_time_for_an_election() {
+        assert_eq!(retirement_timeouts(Duration::from_secs(1)).total, STALL_TIMEOUT_MIN);
     }
 }

@@ -81,7 +81,7 @@ pub fn answer(
             Answer::Synced
         }),
         Question::Manifests => {
-            Ok(Answer::Manifests(hardware.disk.manifests.iter().copied().collect()))
+            Ok(Answer::Manifests(hardware.disk.manifests.iter().copied().collect(), Vec::new()))
         }
     };
     answer.unwrap_or_else(|fault| Answer::Failed { file: None, fault })

@@ -32,6 +32,9 @@ const REPLACEMENTS_AT_ONCE_MAX: usize = 4;
 pub(crate) struct Keepers {
     /// The manifests on each worker, as far as this leader has heard.
     kept: BTreeMap<WorkerId, BTreeSet<JobId>>,
+    /// The manifests that each worker last listed as damaged or unreadable. They keep no table, but
+    /// show that their jobs may have committed.
+    damaged: BTreeMap<WorkerId, BTreeSet<JobId>>,
     /// The workers that have listed their manifests in their latest sessions, each with the jobs
     /// with doubtful tombstones that it has since been told to delete.
     listed: BTreeMap<WorkerId, BTreeSet<JobId>>,
@@ -57,7 +60,10 @@ impl Keepers {
     /// Takes a worker's list of manifests, and deletes those with tombstones. A keeper may have no
     /// other file of the table, so the listing of its store would not reveal them.
     pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
-        let Answer::Manifests(jobs) = answer else { return drop(self.kept.remove(&worker)) };
+        let Answer::Manifests(jobs, damaged) = answer else {
+            return drop(self.kept.remove(&worker));
+        };
+        self.damaged.insert(worker, BTreeSet::from_iter(damaged));
         let jobs = BTreeSet::from_iter(jobs);
         let tombstoned = cluster.catalog().tables().tombstones().filter(|job| jobs.contains(job));
         for job in Vec::from_iter(tombstoned) {
@@ -82,7 +88,8 @@ impl Keepers {
     }
 
     /// Only a job that has committed has a manifest. So a doubtful tombstone is withdrawn if any
-    /// worker has one, and is acted on only once every worker of the roster has listed its own.
+    /// worker has one, even a damaged one, and is acted on only once every worker of the roster has
+    /// listed its own.
     fn review_doubtful(&mut self, cluster: &mut Cluster) {
         let doubtful = Vec::from_iter(cluster.catalog().tables().doubtful_tombstones());
         for worker in cluster.outbox.sessions() {
@@ -95,7 +102,8 @@ impl Keepers {
         let have_all_listed = cluster.catalog().roster().iter().all(|(it, _)| has_listed(it));
         self.listed.values_mut().for_each(|told| told.retain(|job| doubtful.contains(job)));
         for job in doubtful {
-            if self.kept.values().any(|jobs| jobs.contains(&job)) {
+            if self.kept.values().chain(self.damaged.values()).any(|jobs| jobs.contains(&job)) {
+                tracing::warn!(%job, "a failed job has a manifest, so its files are kept");
                 cluster.log.must_apply(Command::MayHaveCommitted(job));
             } else if have_all_listed {
                 for (&worker, told) in &mut self.listed {

@@ -29,7 +29,8 @@ fn settle(script: &mut Script) {
         wait(script);
         script.witness_and_confirm();
         script.answer_all(keeps, Answer::Synced);
-        script.answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![job]));
+        script
+            .answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![job], Vec::new()));
     }
 }
 
@@ -104,7 +105,10 @@ fn a_retirement_ends_though_the_manifests_take_long_to_read_every_time() {
             script.answer_all(verifies, SOUND);
             wait(&mut script);
         }
-        script.answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![segment.job]));
+        script.answer_all(
+            |it| *it == Question::Manifests,
+            Answer::Manifests(vec![segment.job], Vec::new()),
+        );
         wait(&mut script);
         script.commands().any(|it| matches!(it, Command::Retire(_)))
     });
@@ -313,7 +317,7 @@ fn a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests() {
     script.answer_all(keeps, Answer::Synced);
     script.witness_and_confirm();
     script.connect(2, RetainedWork::default());
-    script.answer(2, |it| *it == Question::Manifests, Answer::Manifests(Vec::new()));
+    script.answer(2, |it| *it == Question::Manifests, Answer::Manifests(Vec::new(), Vec::new()));
     script.witness_and_confirm();
     script.read_slowly(3, 20);
     assert_eq!(script.asked_of(keeps), None);

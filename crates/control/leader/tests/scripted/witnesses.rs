@@ -397,8 +397,10 @@ fn a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that
         pass_on_full_disks(&mut script, 5);
         if changes_leader {
             script = script.with_next_leader();
-            script
-                .answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![first, other]));
+            script.answer_all(
+                |it| *it == Question::Manifests,
+                Answer::Manifests(vec![first, other], Vec::new()),
+            );
             pass_on_full_disks(&mut script, 5);
         }
         assert_eq!(tables(&mut script), [("t".into(), first), ("u".into(), other)]);
@@ -449,7 +451,10 @@ fn a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted() {
     pass_on_full_disks(&mut script, 5);
     let mut script = script.with_next_leader();
     script.leader.begin_in_epoch(1);
-    script.answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![first, other]));
+    script.answer_all(
+        |it| *it == Question::Manifests,
+        Answer::Manifests(vec![first, other], Vec::new()),
+    );
     let look_up = |script: &mut Script, name: &str| match script
         .reply_without_witnesses(Request::Table(name.into()))
     {

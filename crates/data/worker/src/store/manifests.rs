@@ -59,10 +59,10 @@ impl Manifests {
         Ok(jobs)
     }
 
-    /// Reads every manifest, and returns the jobs of those that are intact and synced. The scrub
-    /// watches them from now on.
-    pub fn list_intact(&self) -> io::Result<Vec<JobId>> {
-        let mut intact = Vec::new();
+    /// Reads every manifest, and returns the jobs of those that are intact and synced, and those of
+    /// the others. The scrub watches them from now on.
+    pub fn list_checked(&self) -> io::Result<(Vec<JobId>, Vec<JobId>)> {
+        let (mut intact, mut damaged) = (Vec::new(), Vec::new());
         for job in names::jobs(&self.disk.data)? {
             let is_intact = match unless_absent(self.verify(job)) {
                 Ok(None) => continue,
@@ -72,10 +72,10 @@ impl Manifests {
             };
             if !self.deleted_jobs.contains(job) {
                 lock(&self.watched).insert(job, is_intact);
-                intact.extend(is_intact.then_some(job));
+                if is_intact { intact.push(job) } else { damaged.push(job) }
             }
         }
-        Ok(intact)
+        Ok((intact, damaged))
     }
 
     fn verify(&self, job: JobId) -> io::Result<bool> {

@@ -78,9 +78,9 @@ fn the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read() {
     start(&cluster);
     shell.ok("cancel late");
     let is_whole = || files.iter().all(|file| file.exists());
-    wait_until(|| !is_whole() || shell.json("status")["unknown_tables"] == 1);
-    let check = || assert!(is_whole(), "files are gone");
-    lazyjoin_testbed::known_issue("Unreadable manifests", "files are gone", check);
+    let has_kept = |node| cluster.log(node).contains("so its files are kept");
+    wait_until(|| !is_whole() || cluster.coordinators().any(has_kept));
+    assert!(is_whole(), "files are gone");
 }
 
 #[test]
