@@ -191,10 +191,17 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
 - [N6. A worker that slept while a standby had its address vouches for an old log](bug-n6-a-standby-and-a-sleeper.md)
 - [N7. Two drops of one table both succeed](bug-n7-two-drops-succeed.md)
+- [A cluster deleted the table that its restored copy had committed](bug-new-a-cluster-deletes-what-its-copy-committed.md)
+- [A commit was reported because it could be seen, though it was not synced](bug-new-a-commit-that-was-seen-but-not-synced.md)
+- [A draining worker left a join that needed it](bug-new-a-drain-ends-on-silence.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
+- [A hosted node lost its data when it could not read its keys](bug-new-a-hosted-node-was-wiped.md)
 - [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
+- [New: an Iceberg partition's value replaced the values in its files](bug-new-a-partition-overrides-its-file.md)
 - [A recovery brought back neither version of a table that was being replaced](bug-new-a-replaced-table-vanishes.md)
+- [A worker that is stopped by a second signal can abort](bug-new-a-second-signal-aborts.md)
+- [A slow disk was taken for a slow link, and small files were left unmerged](bug-new-a-slow-disk-leaves-files-unmerged.md)
 - [An attach took in the files of a worker's own store](bug-new-a-store-inside-an-input.md)
 - [A recovery gave a table's name to a table of another cluster](bug-new-a-table-of-another-cluster.md)
 - [A test outlasted its own idle connections](bug-new-a-test-outlasts-its-connections.md)
@@ -206,17 +213,25 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: a folder with an offset did not equal its own text, and an escaped name stayed escaped](bug-new-folder-with-an-offset.md)
 - [New: a replacement brought back rows that another writer had deleted from an Iceberg table](bug-new-iceberg-unmarked-removal.md)
 - [New: an INT96 lost its nanoseconds in a Delta or Iceberg result](bug-new-int96-loses-nanoseconds.md)
+- [Requests and replies could fill a node's memory](bug-new-large-requests-and-replies.md)
 - [An Iceberg catalog could accept the commit of a join that had failed](bug-new-late-iceberg-commit.md)
 - [After long requests, a repeated job id was refused too soon](bug-new-long-requests-end-repeats-early.md)
+- [New: two members of a struct with one name got the same values](bug-new-members-of-one-name.md)
 - [A table's metadata could kill every worker](bug-new-metadata-kills-every-worker.md)
 - [New: an Iceberg column was read from another column](bug-new-name-mapping-fits-two-columns.md)
 - [New: a null was committed to a Delta partition column that is NOT NULL](bug-new-null-in-a-required-partition.md)
+- [New: one column of a result filled two of an Iceberg table](bug-new-one-column-fills-two.md)
 - [New: ordinary files were refused, though they can be joined rightly](bug-new-ordinary-files-refused.md)
 - [A test hung because its paused workers had died](bug-new-paused-nodes-die-with-the-shell.md)
 - [`retire` called a worker safe to switch off that had the last copy of a file](bug-new-retiring-what-the-catalog-does-not-name.md)
 - [Schemas and lists of files could freeze or kill every leader in turn](bug-new-schemas-freeze-the-leader.md)
+- [New: a write that is partitioned by a float failed only with the Spark plugin](bug-new-spark-both-zeros.md)
+- [New: nanoseconds were cut from a declared timestamp, where Spark refuses the file](bug-new-spark-cut-nanoseconds.md)
 - [New: the Spark plugin wrote a column that read back as nulls](bug-new-spark-physical-names.md)
+- [New: the Spark plugin wrote nulls into a Parquet column that is `NOT NULL`](bug-new-spark-unchecked-nulls.md)
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
+- [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
+- [Tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md)
 - [A job that had ended as unknown was never reported committed](bug-new-unknown-is-never-committed.md)
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
 - [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
