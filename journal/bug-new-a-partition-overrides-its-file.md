@@ -67,3 +67,14 @@ Two of 384 comparisons with a model were wrong: **a filter still trusted a folde
 In a table with a name mapping, that folder now counts only inside the table, for filters and equality deletes as for replacements. See `a_filter_finds_the_numbers_of_a_file_that_was_imported_from_a_folder_for_null`.
 Then all of 396 comparisons were right. 58 replacements were made, and 140 were refused, none of them in a table without an import.
 A file that is put by hand into a partition's folder inside the table, and then imported, is still taken for one that the table's writers made. That was not run.
+
+A fourth independent review ran it, with a null and a number in one file and no metrics. **A filter missed the number, and a replacement of the null partition deleted it,** under an identity, a truncation and a bucket.
+In a table with a name mapping, only a bucket's folder now counts. See `a_number_that_was_put_into_a_tables_own_folder_for_null_is_found_and_not_replaced`, whose steps gave those wrong results before the fix.
+It costs this in such a table: a file with no counts in any other null partition is opened by a filter on that column, and has `--replace-partitions` refused, even if the table's own writer made it. After a join of the table into itself with `--replace`, the replacement was made.
+The Iceberg trial passes unchanged. The third review changed no existing test, and neither did this one.
+
+## What is still open
+
+The README calls it "Misplaced imports", and `a_number_that_was_put_into_a_tables_own_null_bucket_is_found` is expected to fail. A file with no metrics that is put by hand into the null bucket's folder inside the table, and then imported, is still trusted.
+The Iceberg trial demands that pyiceberg's own file in that folder is never opened, in a table that has a name mapping and no metrics for the column, and the two files' entries state the same things.
+Likewise a NaN in a file that was put into a float's folder inside the table was deleted with that float's partition. That was run, and has no test of its own. Only reading such files would tell, which was not attempted.

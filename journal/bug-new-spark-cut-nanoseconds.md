@@ -32,3 +32,6 @@ Every table that Spark, `deltalake` or Polars wrote itself was still read, with 
 
 Both are in `only_an_int96_is_cut_in_a_table_with_field_ids_and_it_is_cut_as_in_spark`. After that, 43 tables gave Spark's values, both refused six, and lazyjoin read six with whole microseconds that Spark refuses, and kept their values.
 The other four are Iceberg tables whose files have milliseconds or nanoseconds. Spark takes those numbers for microseconds, which is wrong by a factor of 1,000. lazyjoin gives the time that the file has, or refuses to cut it. The fix changed no existing test.
+
+A second independent review read those two changes, and joined four Delta tables of 500 INT96 values each, with times of day of both signs, on days on both sides of 1970. They were plain or in a dictionary, and a column or a struct's member.
+All ten joins, with such values as keys and under a filter too, agreed with a model that cuts the time of day towards zero. It did not run Spark on them, and found no fault.

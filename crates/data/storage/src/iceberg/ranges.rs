@@ -231,8 +231,8 @@ pub(super) fn is_stored(file: &DataFile, id: i32) -> bool {
 }
 
 /// Whether a file that has no counts for a partition field's column lies in that field's folder for null.
-/// A writer that has looked at the rows puts it there, whereas an imported file stays where it was,
-/// which may be a folder of the same name outside the table.
+/// A writer that has looked at the rows puts it there, but an imported file may lie anywhere. So in a table
+/// that may have one, only a bucket's folder inside the table counts, which people do not fill by hand.
 pub(super) fn is_in_null_folder(
     file: &DataFile,
     field: &PartitionField,
@@ -241,7 +241,9 @@ pub(super) fn is_in_null_folder(
     field.transform != Transform::Void
         && !file.value_counts().contains_key(&field.source_id)
         && file.file_path().contains(&format!("/{}=null/", field.name))
-        && (!metadata.has_imports() || metadata.is_in_own_folder(file.file_path()))
+        && (!metadata.has_imports()
+            || matches!(field.transform, Transform::Bucket(_))
+                && metadata.is_in_own_folder(file.file_path()))
 }
 
 fn may_have_wrapped(value: &PrimitiveLiteral, width: u32) -> bool {

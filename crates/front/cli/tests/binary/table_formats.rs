@@ -523,6 +523,48 @@ add_hint(table)
     lake.shell.check_sql("out", "FROM 'number.parquet'");
 }
 
+/// Puts a null and a number into the table's own folder for null by hand, and imports them with no metrics.
+fn import_from_own_null_folder(transform: &str) -> Lake {
+    let lake = Lake::alone();
+    let code = format!(
+        r#"
+from pyiceberg import transforms
+rows = pa.table({{"id": [1, 1], "rate": [None, 3]}})
+pq.write_table(rows.slice(0, 1), "null.parquet")
+pq.write_table(rows.slice(1), "number.parquet")
+table = catalog.create_table("n.t", rows.schema, properties={{"write.metadata.metrics.default": "none"}})
+table.update_spec().add_field("rate", transforms.{transform}).commit()
+folder = f"data/{{table.spec().fields[0].name}}=null"
+os.makedirs(f"warehouse/n/t/{{folder}}")
+pq.write_table(rows, f"warehouse/n/t/{{folder}}/a.parquet")
+table.add_files([f"{{table.location()}}/{{folder}}/a.parquet"])
+add_hint(table)
+"#
+    );
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    lake
+}
+
+#[test]
+fn a_number_that_was_put_into_a_tables_own_folder_for_null_is_found_and_not_replaced() {
+    let lake = import_from_own_null_folder("IdentityTransform()");
+    lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
+    lake.shell.check_sql("out", "FROM 'number.parquet'");
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let line = format!("join null.parquet ids.parquet --on id {into}");
+    lake.shell.fails(&line, 2, &["was imported"]);
+}
+
+#[test]
+fn a_number_that_was_put_into_a_tables_own_null_bucket_is_found() {
+    let lake = import_from_own_null_folder("BucketTransform(8)");
+    lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
+    lazyjoin_testbed::known_issue("Misplaced imports", "the row is missed", || {
+        let rows = lake.shell.sql("SELECT count(*) FROM 'out/*.parquet'");
+        assert_eq!(rows, [["1"]], "the row is missed");
+    });
+}
+
 #[test]
 fn a_file_that_lacks_its_partition_column_gets_it_although_its_entry_counts_the_values() {
     let lake = Lake::alone();
