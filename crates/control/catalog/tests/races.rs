@@ -114,7 +114,7 @@ fn a_batch_that_is_logged_twice_is_applied_once() {
     assert_eq!(catalog, once);
 }
 
-/// Of two manifests of one job, a recovery believes the one whose order is later.
+/// Of two manifests of one job that lack equally many files, a recovery believes the one whose order is later.
 #[test]
 fn a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit() {
     let order = |between: Vec<Command>| {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Command, Job, Past};
-use lazyjoin_model::{JobId, OrphanObjects, OutputFormat, Url, WorkerId};
+use lazyjoin_model::{FileLists, JobId, OrphanObjects, OutputFormat, Url, WorkerId};
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
 
@@ -67,6 +67,13 @@ fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
             StorageRequest::DeleteOrphans(orphans.clone(), Some(write.into()))
         }
         Some((_, write)) => StorageRequest::DeleteUnnamed(write.into()),
+        // The job has left the history, so its table cannot be asked whether a restored copy of this
+        // cluster has committed it. With lists and no digest, only the staged files go.
+        None if job.is_none() && orphans.published.is_none() => {
+            let published = Some(FileLists { run: 0, count: 0 });
+            let staged = OrphanObjects { published, files_digest: None, ..orphans.clone() };
+            StorageRequest::DeleteOrphans(staged, None)
+        }
         None => StorageRequest::DeleteOrphans(orphans.clone(), None),
     }
 }
@@ -76,4 +83,21 @@ pub(super) fn forgotten_write(job: &Job, folder: Url) -> Option<ForgottenWrite> 
     let (job_name, format) = (job.request.name.clone(), job.request.write.format.clone());
     let (table, has_log) = (job.request.destination()?, !matches!(format, OutputFormat::Files(_)));
     has_log.then_some(ForgottenWrite { job: job.id, job_name, table, format, folder })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_job_that_has_left_the_history_keeps_its_data_files() {
+        let folder = Url::parse("s3://lake/t").unwrap();
+        let failed =
+            OrphanObjects { job: JobId(1), folder, published: None, files_digest: Some(0) };
+        let StorageRequest::DeleteOrphans(asked, _) = request_for(&failed, &Catalog::default())
+        else {
+            panic!("its staged files stay");
+        };
+        assert!(asked.published.is_some() && asked.files_digest.is_none());
+    }
 }

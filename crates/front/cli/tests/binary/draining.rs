@@ -57,6 +57,17 @@ fn a_worker_in_a_join_stops_once_every_coordinator_has_stopped() {
     assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
 }
 
+/// The worker cannot tell this from the stop of the whole cluster, in the test above.
+#[test]
+fn a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down() {
+    let busy = endless_drain(NO_LIMIT);
+    busy.cluster.coordinators().for_each(|node| busy.cluster.kill(node));
+    // This is the fault's length.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let check = || assert!(busy.cluster.is_running(DEPARTING), "it has left");
+    lazyjoin_testbed::known_issue("Early drains", "it has left", check);
+}
+
 #[test]
 fn an_idle_worker_stops_without_a_coordinator() {
     let (cluster, _shell) =

@@ -1,5 +1,6 @@
 //! The merged listings of the workers' stores. It does no I/O.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::Manifest;
@@ -31,7 +32,11 @@ pub(super) struct Inventory {
     /// The holders of each stored file. Copies of different length or checksum count as different
     /// files.
     pub holders: BTreeMap<StoredFile, Vec<Address>>,
+    /// Of each job's manifests, the one with the latest order.
     pub manifests: BTreeMap<JobId, Manifest>,
+    /// The manifests that name other files than that one. A job can commit twice if its cluster has
+    /// gone back to a backup, and their orders then do not tell which commit was the last.
+    rivals: BTreeMap<JobId, Vec<Manifest>>,
     /// For each version with a manifest that cannot be decoded, the reasons.
     pub unreadable: BTreeMap<JobId, Vec<String>>,
     pub dropped: BTreeSet<JobId>,
@@ -64,16 +69,23 @@ impl Inventory {
                     self.dropped.insert(job);
                     self.dropped_by_manifest.insert(job);
                 }
-                Ok(manifest)
-                    if self.manifests.get(&job).is_none_or(|it| is_later(&manifest, it)) =>
-                {
-                    self.manifests.insert(job, manifest);
-                }
-                Ok(_) => {}
+                Ok(manifest) => self.add_manifest(job, manifest),
             }
         }
         self.absent.remove(&worker);
         self.present.insert(worker);
+    }
+
+    fn add_manifest(&mut self, job: JobId, mut manifest: Manifest) {
+        let Some(latest) = self.manifests.get_mut(&job) else {
+            return drop(self.manifests.insert(job, manifest));
+        };
+        if rank(&manifest) > rank(latest) {
+            std::mem::swap(latest, &mut manifest);
+        }
+        if !stored_files(latest).eq(stored_files(&manifest)) {
+            self.rivals.entry(job).or_default().push(manifest);
+        }
     }
 
     /// Stops counting `worker` as a holder of the files in `lacking`. If the check itself failed,
@@ -126,12 +138,25 @@ impl Inventory {
         status.state != RecoveryState::Required || !self.manifests.is_empty()
     }
 
-    /// The manifests of the versions that nobody knows to have been dropped or replaced.
+    /// The manifests of the versions that nobody knows to have been dropped or replaced. Of a
+    /// job's manifests it takes the one that lacks the fewest files, and of those the latest.
     pub fn live_manifests(&self, status: &RecoveryStatus) -> Vec<&Manifest> {
+        let is_missing =
+            |(id, stats): &(SegmentId, FileStats)| self.holders_of(*id, stats).is_empty();
+        let missing = |manifest| stored_files(manifest).filter(is_missing).count();
+        let jobs = self.live_candidates(status).into_iter();
+        jobs.filter_map(|all| all.into_iter().max_by_key(|&it| (Reverse(missing(it)), rank(it))))
+            .collect()
+    }
+
+    /// For each of those versions, the manifests that may be the true one.
+    fn live_candidates(&self, status: &RecoveryStatus) -> Vec<Vec<&Manifest>> {
         let mut gone = BTreeSet::from_iter(&status.settled);
         status.tables.iter().for_each(|(_, version)| _ = gone.remove(version));
         let stands = |job: &JobId| !gone.contains(job) && !self.dropped.contains(job);
-        self.manifests.iter().filter(|(job, _)| stands(job)).map(|(_, it)| it).collect()
+        let live = self.manifests.iter().filter(|(job, _)| stands(job));
+        live.map(|(job, it)| self.rivals.get(job).into_iter().flatten().chain([it]).collect())
+            .collect()
     }
 
     pub fn holders_of(&self, segment: SegmentId, stats: &FileStats) -> &[Address] {
@@ -144,18 +169,100 @@ impl Inventory {
         &self,
         status: &RecoveryStatus,
     ) -> BTreeMap<Address, Vec<(SegmentId, FileStats)>> {
-        let mut copies: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for file in self.live_manifests(status).iter().flat_map(|it| &it.table.files) {
-            let Some(segment) = file.location.segment() else { continue };
-            for holder in self.holders_of(segment, &file.stats) {
-                copies.entry(holder.clone()).or_default().push((segment, file.stats));
+        let mut copies: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for (segment, stats) in
+            self.live_candidates(status).into_iter().flatten().flat_map(stored_files)
+        {
+            for holder in self.holders_of(segment, &stats) {
+                copies.entry(holder.clone()).or_default().insert(segment, stats);
             }
         }
-        copies
+        copies.into_iter().map(|(holder, files)| (holder, Vec::from_iter(files))).collect()
     }
 }
 
 /// Orders two manifests of one job. If a recovery renamed the table, the new name sorts later.
-fn is_later(one: &Manifest, other: &Manifest) -> bool {
-    (one.order, &one.name) > (other.order, &other.name)
+fn rank(manifest: &Manifest) -> impl Ord {
+    (manifest.order, &manifest.name)
+}
+
+fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileStats)> {
+    manifest.table.files.iter().filter_map(|file| Some((file.location.segment()?, file.stats)))
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::{ClusterId, CommitOrder, Location, Schema, Table, TableFile};
+
+    use super::super::plan::plan;
+    use super::*;
+
+    const JOB: JobId = JobId(1);
+
+    fn segment(serial: u64) -> SegmentId {
+        SegmentId { job: JOB, serial }
+    }
+
+    fn manifest(sequence: u64, serials: &[u64]) -> Manifest {
+        let file = |&serial| TableFile {
+            location: Location::Store(segment(serial)),
+            stats: FileStats::default(),
+            partition_values: Default::default(),
+            deletes: Vec::new(),
+            holders: Vec::new(),
+        };
+        Manifest {
+            name: Some("t".into()),
+            cluster: None,
+            order: CommitOrder { epoch: 0, sequence },
+            table: Table::new(JOB, Schema(Vec::new()), serials.iter().map(file).collect()),
+            workers: Vec::new(),
+            redundancy: None,
+            request: None,
+            input_digests: None,
+        }
+    }
+
+    /// Each worker has one of the manifests, and all of the files.
+    fn inventory(manifests: [&Manifest; 2], serials: &[u64]) -> Inventory {
+        let mut inventory = Inventory::default();
+        for (worker, manifest) in ["a:1", "b:1"].into_iter().zip(manifests) {
+            let copy = |&serial| StoredCopy::new(segment(serial), &FileStats::default());
+            let segments = serials.iter().map(copy).collect();
+            let manifests = vec![(JOB, Ok(manifest.clone()))];
+            inventory
+                .add(Address(worker.into()), Ok(Store { segments, facts: Vec::new(), manifests }));
+        }
+        inventory
+    }
+
+    #[test]
+    fn of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored() {
+        let status = RecoveryStatus {
+            cluster: ClusterId(1),
+            has_leader: true,
+            state: RecoveryState::Required,
+            workers: Vec::new(),
+            tables: Vec::new(),
+            settled: Vec::new(),
+            unknown_tables: 0,
+        };
+        let restored = |inventory: &Inventory| {
+            let table = &plan(&status, inventory).1.tables[0];
+            (table.files, table.files_missing)
+        };
+        let (forgotten, again) = (manifest(9, &[0, 1]), manifest(5, &[0, 2, 3]));
+        for manifests in [[&forgotten, &again], [&again, &forgotten]] {
+            assert_eq!(restored(&inventory(manifests, &[0, 2, 3])), (3, 0));
+
+            // If both are whole, the order decides, until the files have been read.
+            let mut both = inventory(manifests, &[0, 1, 2, 3]);
+            assert_eq!(restored(&both), (2, 0));
+            for (worker, copies) in both.copies(&status) {
+                assert_eq!(copies.len(), 4);
+                both.remove_bad_copies(worker, Ok(vec![segment(1)]));
+            }
+            assert_eq!(restored(&both), (3, 0));
+        }
+    }
 }
