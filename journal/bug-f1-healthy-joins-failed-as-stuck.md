@@ -308,7 +308,7 @@ It found three more faults. Each showed before its fix, and no format or message
 | A table was confirmed with no manifest. It committed while every worker was retiring, its keepers' disks were full, and the retirements were then called off. | The manifest was given up when no worker stayed. | It is never given up for that reason while a commit is unconfirmed. Such a commit had to wait for a worker that stays in any case. | `a_table_that_commits_while_every_worker_is_retiring_is_not_confirmed_without_a_manifest` |
 | No table got another keeper while a worker that sent heartbeats never listed its manifests. | The wait of 30 s covered only the storing of a manifest. | It covers the lists too. | `a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests` |
 
-The cost is that a load whose copy keeps breaking fails up to four attempts later, and that four manifests may be sent for nothing in every 30 s while a list is owed. These three fixes have had no independent review.
+The cost is that a load whose copy keeps breaking fails up to four attempts later, and that four manifests may be sent for nothing in every 30 s while a list is owed. These three fixes were [reviewed in turn](#the-review-of-those-three-fixes).
 
 **The changed limit on repairs was too loose.** A large file anywhere and a slow link anywhere gave more time to every repair and every deletion, even if that file was never short of copies.
 The limit is 180 s again. It is put off only while a file is short of copies, and its fastest holder and the fastest target need longer than that for it. It then ends 5 s after that time, or after the repair.
@@ -327,3 +327,11 @@ On the last code, 42,000 fresh seeds ran, from 31,000,000 past the first of each
 | 831002579 | A join with a stall timeout of 13 s is failed beside workers that deliver no data. That is the open part of F1. |
 | 1031003805 | With no fault, a join with `--placement weighted` on very slow processors is still advancing after 3,352 s. It was not traced, and is an expected failure under A8. |
 | 1031004421 | A join with that placement logs nothing for too long, after the threads of two of four workers have hung. It was not traced, and is an expected failure under A8. |
+
+## The review of those three fixes
+
+An independent review read them, ran the scripted tests, the regressions and the kept seeds, and did not break them. It played no fresh seed. A load's timer advances only for a copy that is still wanted, and a bounded number of times.
+The shorter wait for lists lets nothing be deleted sooner, since a doubtful tombstone has its own check that every worker has listed its manifests.
+
+The narrowed limit on repairs is sound. It is put off only for a file that is short of copies, by that file's time on the fastest links, where the old one took the largest file and the slowest link.
+A file with no sound holder or no target gets no more time. The four seeds that became expected failures each name the violation that they accept, so any other still fails them.

@@ -44,13 +44,21 @@ A later review found that a worker listed only the manifests that were intact, s
 That deleted a forgotten commit's files in ten runs of ten. A worker now lists those manifests too, and they withdraw the tombstone as an intact one does. The leader logs that the files are kept.
 `the_files_of_a_forgotten_commit_stay_while_its_manifests_cannot_be_read` shows it. The cost is one more field in the worker's answer, and that a failed job's files stay if its folder could not be read just then.
 
+## Two manifests of one job
+
+The same review found one more gap, which needs a rollback that no node can tell. A job that commits again can get an earlier `CommitOrder` than its forgotten commit had.
+A worker that is not sent the new manifest keeps the old one, and `recover` believed the one with the later order, although the second commit may have had its files deleted.
+
+Either manifest names a whole result of the job. So `recover` now takes the one that lacks the fewest files on the workers, and the order only breaks a tie (`client/src/recovery/inventory.rs`).
+The files of both are read against their checksums before it chooses. `of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored` shows it.
+No format or message has changed. This fix has had no independent review.
+
 ## What is still open
 
-The same review found one more gap. It needs a rollback that no node can tell, and no fix has been built.
-
-A job that commits again can get an earlier `CommitOrder` than its forgotten commit had. A worker that is not sent the new manifest keeps the old one, and `recover` believes the one with the later order.
+`recover` can judge only by the workers that answer. If those that keep the second manifest are away or lost, it sees only the first, and the leader counts a worker with the first among the table's keepers.
+If holders of the second commit's files are away, the first may lack no more files than the second, and its order then wins.
 `a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit` is expected to fail for the order. The rest was read, and not run on real processes.
-Putting every epoch into the order would mend it, but epochs are numbered by clocks, so a clock that had jumped could then put any two commits in the wrong order.
+Putting every epoch into the order would mend the tie, but epochs are numbered by clocks, so a clock that had jumped could then put any two commits in the wrong order.
 
 ## The attempt to break it
 
@@ -60,3 +68,7 @@ loss. It wrote no new rollback of its own.
 The fix had narrowed the promise that a job's unpublished uploads are deleted. The review looked for a safe way to keep it, and found none: after a restore of every disk, an honest restart and a rollback
 look the same, and only the table's whole history could show that no version names a file. So the promise stands again in [s3.md](../docs/s3.md), and the leak is
 [a known issue](bug-f8-leftovers-and-early-deaths.md) with a test. No existing check was changed. That entry also says how the table was later made to answer for most such files.
+
+A further review read the fix for manifests that cannot be read, ran the tests of `restoring.rs`, and did not break it. A list that fails as a whole does not count as a list, so the files stay.
+A doubtful tombstone still needs every worker's list, although the leader no longer waits over 30 s for one before it looks for keepers. `recover --delete-leftovers` spares a job whose manifest is unreadable.
+The fix's test no longer waits for an unknown table, since a damaged manifest makes none, but for the leader's warning. It demands the same files. The other changed tests only pass the new field.

@@ -40,4 +40,7 @@ The original also still reports its job as failed, although the table has the co
 An independent review read the clean-up, and did not run the two clusters again. If the table cannot be asked, no file is deleted. A table that is unreadable or refuses three workers ends the clean-up, which then leaves the staged files too.
 Other errors are tried again for at most an hour under each leader. Each job's clean-up is a request of its own, for which no later job waits.
 
-Besides the race above, one route is left: the table is not asked if the failed job has left the catalog's history before its clean-up, which is due 2 s after its end. No existing check was weakened.
+Besides the race above, one route was left: the table was not asked if the failed job had left the catalog's history before its clean-up, which is due 2 s after its end. No existing check was weakened.
+
+That route is now closed. Only the staged files of such a job are deleted (`leader/src/objects/cleanup.rs`), and `a_failed_job_that_has_left_the_history_keeps_its_data_files` checks the request for it.
+It takes 10,000 later jobs that end before the clean-up, and was not run on real processes. The cost is that the job's data files stay until the table is vacuumed. This change has had no independent review.

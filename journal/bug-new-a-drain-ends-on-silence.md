@@ -26,6 +26,14 @@ While a join runs, the leader dismisses no silent worker. It takes the others fo
 A worker that drains during a join, just as the last of those that could take over has died, stops up to 11 s later, and still within `--drain-time`. No format or message has changed.
 A draining worker with an open join and no leader waits for up to `--drain-time`, unless its calls to every coordinator end in errors. It used to stop after 3 s.
 
+## What is still open
+
+A draining worker stops after 3 s in which every coordinator is down or refuses connections. That breaks promise P83, which makes no such exception, and is the known issue "Early drains".
+`a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down` is expected to fail for it, and did so in ten runs of ten.
+
+No fix was tried. The worker cannot tell this from the stop of the whole cluster, so the only fix is to drop the rule (`has_drained` in `worker/src/dispatch/mod.rs`). Stopping a whole cluster during a join
+would then take all of `--drain-time`, and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`, which demands the opposite, would have to be replaced.
+
 ## The attempt to break it
 
 An independent review gave SIGTERM to the only holder of a join's input, among three workers and three coordinators in processes of their own, and then added one fault.

@@ -24,3 +24,5 @@ Without a leader, `retire` with a stall timeout of under 5 s fails later. No for
 ## The attempt to break it
 
 An independent review put back the bugs that the two tests of tables guard against, and both failed. Another checked the load's error with a dead worker, a paused one and none away, and it was right.
+
+A third read the longer search of `retire` for a leader, and ran its two tests. It changes only how long one request may take, and only for a stall timeout of under 5 s. No check was changed for it.
