@@ -52,7 +52,7 @@ A worker that is not sent the new manifest keeps the old one, and `recover` beli
 Either manifest names a whole result of the job. So `recover` now takes the one that lacks the fewest files on the workers, and the order only breaks a tie (`client/src/recovery/inventory.rs`).
 The files of both are read against their checksums before it chooses. `of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored` shows it.
 It was also run once on real processes, with one of three manifests rewritten to have a later order and a file that is gone. By the order alone, `recover` exited with 1 and the table could not be read.
-With the fix it came back byte for byte. No format or message has changed. This fix has had no independent review.
+With the fix it came back byte for byte. No format or message has changed. An independent review read the fix, and ran nothing. It found no fault, since whichever manifest is taken is a whole result of the same job.
 
 ## What is still open
 

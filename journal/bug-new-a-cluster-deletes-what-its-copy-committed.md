@@ -43,4 +43,4 @@ Other errors are tried again for at most an hour under each leader. Each job's c
 Besides the race above, one route was left: the table was not asked if the failed job had left the catalog's history before its clean-up, which is due 2 s after its end. No existing check was weakened.
 
 That route is now closed. Only the staged files of such a job are deleted (`leader/src/objects/cleanup.rs`), and `a_failed_job_that_has_left_the_history_keeps_its_data_files` checks the request for it.
-It takes 10,000 later jobs that end before the clean-up, and was not run on real processes. The cost is that the job's data files stay until the table is vacuumed. This change has had no independent review.
+It takes 10,000 later jobs that end before the clean-up, and was not run on real processes. The cost is that the job's data files stay until the table is vacuumed. An independent review followed the request into the worker by reading, and found that without a digest it deletes no data file.
