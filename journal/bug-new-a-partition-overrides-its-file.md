@@ -71,7 +71,7 @@ A file that is put by hand into a partition's folder inside the table, and then 
 A fourth independent review ran it, with a null and a number in one file and no metrics. **A filter missed the number, and a replacement of the null partition deleted it,** under an identity, a truncation and a bucket.
 In a table with a name mapping, only a bucket's folder now counts. See `a_number_that_was_put_into_a_tables_own_folder_for_null_is_found_and_not_replaced`, whose steps gave those wrong results before the fix.
 It costs this in such a table: a file with no counts in any other null partition is opened by a filter on that column, and has `--replace-partitions` refused, even if the table's own writer made it. After a join of the table into itself with `--replace`, the replacement was made.
-The Iceberg trial passes unchanged. The third review changed no existing test, and neither did this one.
+The Iceberg trial passes unchanged. The third review changed no existing test, and neither did this one. A fifth read this last change, and found that it only trusts fewer folders.
 
 ## What is still open
 
