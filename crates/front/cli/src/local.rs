@@ -6,7 +6,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -46,6 +46,7 @@ pub fn run(args: &LocalArgs, cluster: &Cluster) -> CliResult {
     let folder =
         folder.map_err(|error| CliError::bad_input(format!("no folder for --data: {error}")))?;
     let _lock = lock(&folder)?;
+    lazyjoin_wire::raise_descriptor_limit();
     let layout = Layout::prepare(folder, args.workers.into(), cluster.insecure)?;
 
     process::run(1, async |signal| {
@@ -124,19 +125,22 @@ struct Layout {
     workers: Vec<Address>,
     /// Where each coordinator serves the page.
     pages: Vec<Address>,
+    /// See [`addresses`].
+    _claims: Vec<UdpSocket>,
 }
 
 impl Layout {
     fn prepare(folder: PathBuf, workers: usize, insecure: bool) -> CliResult<Layout> {
-        let mut coordinators = addresses(&folder, 2 * COORDINATORS + workers)
-            .map_err(|error| unusable(&folder, &error))?;
+        let (count, start) = (2 * COORDINATORS + workers, rand::random_range(PORTS));
+        let (mut coordinators, _claims) =
+            addresses(&folder, count, start).map_err(|error| unusable(&folder, &error))?;
         let workers = coordinators.split_off(2 * COORDINATORS);
         let pages = coordinators.split_off(COORDINATORS);
         let keys = (!insecure).then(|| folder.join("keys"));
         if let Some(keys) = keys.as_ref().filter(|keys| !keys.exists()) {
             lazyjoin_wire::keygen(keys)?;
         }
-        Ok(Layout { folder, keys, coordinators, workers, pages })
+        Ok(Layout { folder, keys, coordinators, workers, pages, _claims })
     }
 
     fn start(&self, args: &LocalArgs, nodes: &mut Vec<Node>) -> io::Result<()> {
@@ -227,21 +231,31 @@ pub async fn wait_for_workers(client: &Client, count: usize) -> CliResult<()> {
 }
 
 /// A node is known by its address, so a cluster that starts again must have the same ones.
-fn addresses(folder: &Path, count: usize) -> io::Result<Vec<Address>> {
+///
+/// A port is free until its node listens, so another local cluster could choose it too. Each one
+/// therefore holds the UDP ports of the same numbers as its claims, and skips those that are held.
+fn addresses(
+    folder: &Path,
+    count: usize,
+    start: u16,
+) -> io::Result<(Vec<Address>, Vec<UdpSocket>)> {
     let path = folder.join("addresses");
     let recorded = if path.try_exists()? { fs::read_to_string(&path)? } else { String::new() };
     let mut addresses: Vec<String> = recorded.lines().map(String::from).collect();
     if !addresses.iter().all(|line| line.parse::<std::net::SocketAddr>().is_ok()) {
         return Err(io::Error::other("it has a file `addresses` that lazyjoin did not write"));
     }
-    let start = rand::random_range(PORTS);
+    let mut claims = Vec::from_iter(addresses.iter().filter_map(|it| UdpSocket::bind(it).ok()));
     for port in (start..PORTS.end).chain(PORTS.start..start) {
         if addresses.len() >= count {
             fs::write(&path, addresses.join("\n") + "\n")?;
-            return Ok(addresses.into_iter().take(count).map(Address).collect());
+            return Ok((addresses.into_iter().take(count).map(Address).collect(), claims));
         }
         let address = format!("127.0.0.1:{port}");
-        if !addresses.contains(&address) && TcpListener::bind(&address).is_ok() {
+        let claim = UdpSocket::bind(&address);
+        let is_claimed = claim.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
+        if !addresses.contains(&address) && !is_claimed && TcpListener::bind(&address).is_ok() {
+            claims.extend(claim);
             addresses.push(address);
         }
     }
@@ -268,5 +282,17 @@ impl Node {
         if timeout(STOP_TIME, self.child.wait()).await.is_err() {
             self.child.kill().await.ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clusters_that_start_together_get_different_ports() {
+        let choose = || addresses(tempfile::tempdir().unwrap().path(), 8, PORTS.start).unwrap();
+        let ((first, _claims), (second, _)) = (choose(), choose());
+        assert!(first.iter().all(|it| !second.contains(it)), "{first:?} {second:?}");
     }
 }
