@@ -26,4 +26,11 @@ One descriptor for each port. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review did not break the fix. Every cluster below was `lazyjoin local --workers 2 --memory 32MiB`.
+
+- It started 36 clusters at once, four times. All 144 came up, and no two in a round shared a port.
+- To force collisions, it left only 200 ports of the range free, in a network namespace of its own, and started 24 clusters at once, three times. All 72 came up. With a binary from before the fix, 7 came up, and 64 said "Address already in use".
+- It restarted a cluster in the same `--data` as soon as the command had ended, five times after SIGKILL and five times after SIGTERM. Each came up with the same addresses.
+- The five binary tests `local::` passed, in one run.
+
+One gap remains, as before the fix. A stopped cluster holds no claims, so a new cluster can take its ports, and it cannot start again until that one ends. The review showed this in the narrowed range, with both binaries, and the error names the port. In the whole range, the chance is about one in 800 for each cluster that starts meanwhile.
