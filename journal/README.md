@@ -232,6 +232,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
 - [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
 - [Tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md)
+- [Two local clusters that started together could choose the same port](bug-new-two-local-clusters-choose-one-port.md)
 - [A job that had ended as unknown was never reported committed](bug-new-unknown-is-never-committed.md)
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
 - [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
