@@ -23,4 +23,15 @@ Those joins run at Spark's speed. No format or message changed.
 ## The attempt to break it
 
 An independent review only read the change and its test, and ran neither. Every join under the write gets the tag, and `JoinStrategy` hands over no join that has it. It found no fault, and the fix changed no existing test.
-The rule looks for `WriteFiles`, so it would not see a write for which Spark plans no such node. That was not tried.
+The rule looked for `WriteFiles`, so it did not see a write for which Spark plans no such node.
+
+## Writes with no `WriteFiles`
+
+The same statement was then run on Spark 4.1 with and without the plugin, for both sides of the join. It failed only with the plugin in two more cases:
+
+- **With `spark.sql.optimizer.plannedWrite.enabled` off,** into Parquet and into JSON.
+- **Into Iceberg with `write.spark.fanout.enabled` off.** That writer refuses rows that are not clustered by their partition.
+
+Delta, and Iceberg's fanout writer, gave the same rows either way. The rule now asks the command for its partition columns, and not the node under it. It holds for every table but Delta's, so a join
+into an Iceberg table that is partitioned by a float now runs at Spark's speed, with either writer. The test gained the first case, and one of the same name in `test_iceberg.py` has the second.
+A streaming query's sink was not tried. The attempt to break this has not yet been made.

@@ -123,6 +123,8 @@ def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
     select = "SELECT /*+ MERGE(a) */ b.id, a.z FROM zeros a JOIN zeros b USING (k)"
     statement = f"CREATE TABLE {{}} USING parquet PARTITIONED BY (z) AS {select}"
     assert check_write(spark, lambda it: spark.sql(statement.format(it)), "signed") == Joins()
+    with setting(spark, **{"spark.sql.optimizer.plannedWrite.enabled": False}):
+        assert check_write(spark, lambda it: spark.sql(statement.format(it)), "direct") == Joins()
 
 
 def test_awkward_values_are_written_as_spark_writes_them(spark):

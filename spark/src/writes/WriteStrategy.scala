@@ -1,11 +1,13 @@
 package io.lazyjoin.spark.writes
 
+import scala.util.Try
+
 import io.lazyjoin.spark.Settings
 import io.lazyjoin.spark.planner.StaysInSpark
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.datasources.{SaveIntoDataSourceCommand, WriteFiles}
+import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.types.{DataType, DoubleType, FloatType}
 
@@ -21,8 +23,8 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
   private val ByFloat = "its rows are written to files that are partitioned by a float"
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case write: WriteFiles if isEnabled && write.partitionColumns.map(_.dataType).exists(Floats) =>
-      // Spark's writer sorts 0.0 and -0.0 as one value, and then fails if they alternate. Whether
+    case write if isEnabled && isPartitionedByFloat(write) =>
+      // Spark sorts 0.0 and -0.0 as one value, and a writer then fails if they alternate. Whether
       // they do depends on the order of the rows, which must therefore remain Spark's own.
       write.foreach {
         case join: Join => join.setTagValue(StaysInSpark.Reason, ByFloat)
@@ -43,6 +45,23 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
   }
 
   private def isEnabled = new Settings(session.sessionState.conf).isEnabled
+
+  /** It asks the command, since Spark may plan no [[WriteFiles]]. Delta takes rows in any order. */
+  private def isPartitionedByFloat(plan: LogicalPlan): Boolean = plan match {
+    case write: V1WriteCommand => write.partitionColumns.map(_.dataType).exists(Floats)
+    case write: RowLevelWrite => hasFloatPartition(write.originalTable)
+    case write: V2WriteCommand => hasFloatPartition(write.table)
+    case _ => false
+  }
+
+  private def hasFloatPartition(table: LogicalPlan): Boolean = table match {
+    case relation: DataSourceV2Relation if !isDelta(relation) =>
+      val resolver = session.sessionState.conf.resolver
+      def sources = relation.table.partitioning.toSeq.flatMap(_.references)
+        .flatMap(it => relation.resolve(it.fieldNames.toSeq, resolver))
+      Try(sources.map(_.dataType).exists(Floats)).getOrElse(false)
+    case _ => false
+  }
 
   private def handOver(
       write: LogicalPlan,
