@@ -25,6 +25,12 @@ does the same. In the first the attach must commit, because the cluster is whole
 start after any wait. Nor can the table be condemned when that worker arrives, since it looks like a new machine whose files came after the attach. Only the
 operator knows the difference, and `--min-workers` states it. That part stays in the README's known issues.
 
+The other workers' files cannot stand in for that number. Names such as `part-0` and `part-1` do not say whether there is a `part-2`, and a gap is ordinary, since Spark writes no file for most empty tasks. Making `--min-workers` compulsory would
+refuse every attach that scripts make today.
+
+The same argument holds for [a disk that its worker has never seen mounted](complete-input.md#a-worker-whose-disk-is-not-mounted), and for a worker that was never given its `--input`. If each file has one copy, that worker looks exactly like
+one that rightly has no files. Only the manual said so, and now the README does too. `an_attach_misses_no_disk_that_its_worker_has_never_seen_mounted` is expected to fail.
+
 ## The tests
 
 `an_attach_waits_for_a_worker_that_has_started_and_has_not_yet_joined` in `cli/tests/binary/attach_inputs.rs` shows the fix.

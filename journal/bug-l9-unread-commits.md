@@ -64,6 +64,9 @@ is drawn at random. A checkpoint has no `commitInfo`. So take two tables that 0.
 Refusing both would refuse every `--job-id` for ever on any table that 0.1 may have written, and after a replacement by another writer that is any table with a cleaned log.
 `a_job_id_of_release_0_1_that_was_cleaned_away_unrecorded_does_not_commit_again` is expected to fail.
 
+The source of 0.1 was searched once more for traces outside the log. A data file's path has the job's number and a serial, and the table's id is made from that number and the time. `leader/src/submit.rs` draws the number from the
+leader's random generator, so no name can be checked against it. The crate that writes the footers never has the name. The cleaned entry is the only place that the name reached.
+
 **The property of P134 has to stay.** A receipt in Iceberg must outlive the job's snapshot, and other writers do not carry a snapshot's summary forward. A tag would outlive it, but would keep that snapshot's files for ever.
 A file beside the table is not written by the commit, so it could be there without the commit or the reverse, and `remove_orphan_files` deletes it. Without the property, P22 would end when the snapshot expires.
 

@@ -22,11 +22,11 @@ A filter missed the same rows: `depot IS NULL` left out a file that `add_files` 
 and the null partition proves nothing of it (`storage/iceberg/ranges.rs`). The file's own statistics decide.
 
 `add_files` refuses to find a bucket from statistics, and gives a file that has none the null bucket. A first fix distrusted every null bucket, and so opened files that the Iceberg trial demands to be pruned.
-Now the file's counts decide. If it has none, the null bucket is trusted only if the file lies in that bucket's folder, such as `depot_bucket_8=null`, where Spark and pyiceberg put what they write themselves.
+Now the file's counts decide. If it has none, the null bucket is trusted only if [the commit that added the file also wrote it](#a-folder-proves-nothing).
 A name mapping does not tell the two apart: `add_files` always adds one, but so does SeaweedFS's catalog, and the trial failed with that rule too.
 
 `--replace-partitions` is refused, in a table with a name mapping, if it would delete or keep a file whose counts leave it open that it was imported with rows of other partitions (`write/conflicts.rs`).
-pyiceberg counts no NaN, so a file that is listed under a float is in doubt too, unless it lies in a partition's folder of the table itself. It is refused only if that partition or the one of NaN is replaced.
+pyiceberg counts no NaN, so a file that is listed under a float is in doubt too, unless its commit wrote it. It is refused only if that partition or the one of NaN is replaced.
 
 ## The test
 
@@ -38,7 +38,7 @@ The review added `a_filter_finds_the_rows_of_a_file_that_was_imported_into_the_w
 
 The statistics of identity columns are decoded from each manifest, and such a column is read from the file in the cases above. There only comparisons prune files by it, and not any expression.
 A filter for nulls opens every manifest, and any filter opens those that have a null partition of its column.
-In a table with a name mapping, `--replace-partitions` reads those manifests too, and every one if it replaces a null partition. A file with no metrics that is in a null partition, and not in its folder, is not pruned by that column, and can have such a replacement refused. So can an imported file in a partition of a float, although it has no NaN. None of this was measured.
+In a table with a name mapping, `--replace-partitions` reads those manifests too, and every one if it replaces a null partition. A file with no metrics that is in a null partition, and was not written by its commit, is not pruned by that column, and can have such a replacement refused. So can an imported file in a partition of a float, although it has no NaN. None of this was measured.
 On such a table the command now differs from Spark. The Spark plugin's lists of files are unchanged. No format or message changed.
 
 ## The attempt to break it
@@ -73,8 +73,24 @@ In a table with a name mapping, only a bucket's folder now counts. See `a_number
 It costs this in such a table: a file with no counts in any other null partition is opened by a filter on that column, and has `--replace-partitions` refused, even if the table's own writer made it. After a join of the table into itself with `--replace`, the replacement was made.
 The Iceberg trial passes unchanged. The third review changed no existing test, and neither did this one. A fifth read this last change, and found that it only trusts fewer folders.
 
-## What is still open
+## A folder proves nothing
 
-The README calls it "Misplaced imports", and `a_number_that_was_put_into_a_tables_own_null_bucket_is_found` is expected to fail. A file with no metrics that is put by hand into the null bucket's folder inside the table, and then imported, is still trusted.
-The Iceberg trial demands that pyiceberg's own file in that folder is never opened, in a table that has a name mapping and no metrics for the column, and the two files' entries state the same things.
-Likewise a NaN in a file that was put into a float's folder inside the table was deleted with that float's partition. That was run, and has no test of its own. Only reading such files would tell, which was not attempted.
+Until then a file was taken for the table's own if it lay in the right folder, and each review had narrowed which folders count. Two cases were left, with a file that is put there by hand and then imported.
+With no metrics in the null bucket's folder, a filter missed its rows and a replacement deleted them. With a NaN in a float's folder, a replacement deleted the NaN.
+
+Such a table is corrupt by Iceberg's specification, which demands that every row of a file has the partition that its entry states. pyiceberg itself misses such a row under `rate = 3` and `rate is not null`. But its `add_files` makes the table without an error, so lazyjoin must not trust it.
+
+**No folder counts any more.** If the counts leave a partition in doubt, a filter opens the file, and a replacement is refused. The one exception is a file that the commit which added it has also written, since that writer has seen the rows.
+pyiceberg draws a UUID for each commit, and ends the names of both its manifest list and its data files with it (`is_written_by_its_commit` in `storage/iceberg/metadata.rs`). An imported file had its name before that UUID was drawn.
+That holds too for a file that an earlier commit of the same table wrote. So the Iceberg trial passes unchanged, and pyiceberg's own file in the null bucket is still never opened. lazyjoin's files have counts, and need no exception.
+
+The tests are `a_number_that_was_put_into_a_tables_own_null_bucket_is_found_and_not_replaced`, which had been expected to fail and now demands the refusal too,
+`a_nan_that_was_put_into_a_tables_own_folder_for_a_number_is_found_and_not_replaced`, and `a_null_bucket_is_trusted_only_if_the_commit_that_added_its_file_wrote_it`. All three fail without the fix.
+
+It costs this. The proof ends when the file's snapshot expires, and other writers do not give it. Such a file is then opened by a filter, if it is in a null partition and has a size but no counts for the column.
+In a table with a name mapping it also has a replacement refused, as has one that is listed under a float with no count of NaN. A join of the table into itself with `--replace` ends that. No format or message changed.
+
+Reading found a sibling. A footer may have bounds and no count of nulls, and a replacement took the missing count for zero. An entry that counts a column's values but not its nulls is now in doubt too.
+`a_partition_is_not_replaced_if_an_imported_file_does_not_count_its_nulls` shows it, with a footer that is changed as pyiceberg reads it.
+
+Otherwise a partition that is not null, and a bound, are still believed, as in every reader, since nothing could be pruned otherwise. pyiceberg's `add_files` takes both from the file's footer. The attempt to break this last change has not yet been made.

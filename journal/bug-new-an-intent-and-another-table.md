@@ -22,6 +22,12 @@ A single request that is under way for the whole time can still land, because a 
 
 No request, format or message was added.
 
+## What is still open
+
+The README calls the single request "Late writes". `a_write_that_is_under_way_does_not_land_in_another_table_that_has_got_as_far` holds a Delta commit at the store, makes the table again, and lets the commit go on. It lands, and the test is expected to fail.
+For an Iceberg folder this was only read. No fix is possible in the writer. Both formats commit by creating one object of a fixed name, and a store can make that depend only on the absence of that object, which is absent in both tables.
+Every check comes before the request is sent. A check afterwards could change the exit code, but could not take back a version that others may have read or built on.
+
 ## The attempt to break it
 
 An independent review read the check, and found no way past it but the single request named above. A Delta append may still go to a table that was made again with the same layout, as it may before the intent.

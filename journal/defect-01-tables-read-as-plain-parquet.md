@@ -79,8 +79,20 @@ The folders above every link on the way are now checked, at the cost of a few mo
 Another review made 160 random chains of up to four links, absolute and relative, to folders and to files, of which 97 passed through a Delta, Iceberg or Hudi table. It named each directly, through its folder or by a glob, in a local join,
 `load`, `attach` and as a `file://` input. All 431 commands refused exactly those that passed through a table. The three tests fail without the fix, and the two that had existed only gained cases.
 
+## Files that `deltalake` wrote
+
+The files of Delta's writers were then compared with plain ones. `deltalake` 1.7 names itself in each footer, as `delta-rs version ...`, when it writes, appends, deletes, updates and compacts. So the rule for Iceberg now has a second pair of signs:
+the mount lies in a folder such as `day=a` whose parent is hidden, and the footer has that mark. The step of `a_mounted_part_of_a_table_is_refused_in_namespaces` that had been expected to fail now demands the refusal.
+It costs one more read of each footer under such a mount. Files that were copied out of such a table are refused there, until the folder above is mounted too. The attempt to break this has not yet been made.
+
+The other writers leave no mark. Polars 2.2 writes its own name, as it does in any file. Spark 4.1 with Delta 4.4 gave a file the same form of name, the same writer and the same two keys in its footer as it gave a plain one.
+That file did store its partition column, but so do the plain files of other writers, and Delta does not demand it. A UUID for each file, in place of one for each job, is also what a series of small plain appends leaves.
+
 ## What cannot be known
 
 Take a plain folder `t/day=a`, and mount only that in a container. Now convert `t` to Delta in place, as `CONVERT TO DELTA` does, and delete a row. That only adds files. Outside the mount they are the log, and inside it
 one more ordinary Parquet file, which an append to the plain folder could have written byte for byte. The process sees the same names, bytes and mounts in both cases. So any rule that refuses the
-table refuses every plain folder that a container is given. The same holds for files that were imported into Iceberg in place. The last step of the second test shows it, and is expected to fail.
+table refuses every plain folder that a container is given. The same holds for files that were imported into Iceberg in place. The last step of `a_mounted_part_of_a_table_is_refused_in_namespaces` shows it, and is expected to fail.
+
+Nothing above the files of Iceberg's `write.data.path` leads to their table. They have Iceberg's marks, but so have the same files once they are rightly copied out of it, and no second sign tells the two apart.
+`data_that_a_table_keeps_outside_its_folder_is_refused` is expected to fail. [The manual](../docs/joins.md#tables-with-a-log) lists the other logs that are out of sight.

@@ -67,6 +67,6 @@ the stores. Worker ids are positions in one roster, so manifests name their work
 - A table whose three keepers have all lost their disks before one was replaced is reported only as files of no table, since
   it cannot be told from a job that never committed. Nothing deletes such files.
 - In an era founded on trust, a worker that did not witness the missing commit raises no doubt. If the old leader has already
-  failed that job, and such a worker arrives before any witness does, it deletes its copies of the job's files.
+  failed that job, and such a worker arrives before any witness does, it deletes its copies of the job's files. That was [fixed as L3](bug-l3-forgotten-commits-deleted.md).
 - A second quorum at other addresses, which is still running on the old state, is fenced out only by its lower term. If it founds
   a later era while it hears no worker, workers that can still call it would follow it. Switch the old coordinators off.

@@ -32,8 +32,9 @@ pub struct FormatCheck<'a> {
     /// The symbolic links that were found not to lead through any table.
     followed: HashSet<PathBuf>,
     mounts: Mounts,
-    /// The mount points that lie in a folder called `data`, whose parent this machine does not show.
-    cut_off: HashSet<PathBuf>,
+    /// The mount points that lie in a folder whose parent this machine does not show, each with the format
+    /// that keeps its files in a folder of such a name.
+    cut_off: HashSet<(PathBuf, TableFormat)>,
 }
 
 impl FormatCheck<'_> {
@@ -60,10 +61,10 @@ impl FormatCheck<'_> {
                 if real != step && self.roots.contains(&real) {
                     self.check_link(step)?;
                 }
-                if self.roots.contains(&real)
-                    && real.ancestors().any(|it| self.cut_off.contains(it))
-                {
-                    check_writer(&real)?;
+                for (mount, format) in &self.cut_off {
+                    if real.starts_with(mount) && self.roots.contains(&real) {
+                        check_writer(&real, *format)?;
+                    }
                 }
             }
         }
@@ -123,9 +124,13 @@ impl FormatCheck<'_> {
         for (origin, views) in self.mounts.above(real) {
             check_names(origin)?;
             views.iter().try_for_each(|folder| check_outside(folder))?;
-            if views.is_empty() && origin.ends_with("data") {
-                self.cut_off.insert(real.to_owned());
-            }
+            let format = match &*origin.file_name().unwrap_or_default().to_string_lossy() {
+                _ if !views.is_empty() => continue,
+                "data" => TableFormat::Iceberg,
+                partition if partition.contains('=') => TableFormat::Delta,
+                _ => continue,
+            };
+            self.cut_off.insert((real.to_owned(), format));
         }
         Ok(())
     }
@@ -192,10 +197,10 @@ fn check_inner(entry: &Path, name: &OsStr) -> Result<(), PathError> {
     }
 }
 
-/// Refuses a file that was written for an Iceberg table. Its writers give each column an id, and either
-/// leave their schema in the footer or put a UUID in the file's name. A file that cannot be parsed is left
-/// for its reader to refuse.
-fn check_writer(real: &Path) -> Result<(), PathError> {
+/// Refuses a file that was written for a table of this format. Iceberg's writers give each column an id, and
+/// either leave their schema in the footer or put a UUID in the file's name. Of Delta's, only `deltalake` leaves
+/// a mark. A file that cannot be parsed is left for its reader to refuse.
+fn check_writer(real: &Path, format: TableFormat) -> Result<(), PathError> {
     let name = real.file_name().unwrap_or_default().to_string_lossy();
     if !lazyjoin_model::is_named_parquet(&name) {
         return Ok(());
@@ -209,12 +214,15 @@ fn check_writer(real: &Path) -> Result<(), PathError> {
     let has_schema =
         about.key_value_metadata().into_iter().flatten().any(|it| it.key == "iceberg.schema");
     let lengths = Vec::from_iter(name.split(['-', '.']).map(str::len));
-    if has_ids && (has_schema || lengths.windows(4).any(|it| it == [4, 4, 4, 12])) {
-        return Err(at(real)(PathFault::Unclear(
-            "it was written for an Iceberg table, and only a part of its volume is mounted here, so it \
-             may hold deleted rows; mount the folder above `data` too"
-                .into(),
-        )));
+    let is_marked = match format {
+        TableFormat::Delta => about.created_by().is_some_and(|it| it.starts_with("delta-rs ")),
+        _ => has_ids && (has_schema || lengths.windows(4).any(|it| it == [4, 4, 4, 12])),
+    };
+    if is_marked {
+        return Err(at(real)(PathFault::Unclear(format!(
+            "it was written for {format}, and only a part of its volume is mounted here, so it may \
+             hold deleted rows; mount the table's own folder, or one above it"
+        ))));
     }
     Ok(())
 }

@@ -122,11 +122,11 @@ impl<'a> DeleteIndex<'a> {
             let columns = self.key_columns[list as usize].iter();
             (newest, ranges) = (
                 sequence_number - 1,
-                columns.map(|it| stated_range(it, file, self.metadata)).collect(),
+                columns.map(|it| stated_range(it, entry, self.metadata)).collect(),
             );
         } else {
             let path = Column { id: PATH_FIELD_ID, kind: PrimitiveType::String, is_nested: false };
-            let paths = stated_range(&path, file, self.metadata);
+            let paths = stated_range(&path, entry, self.metadata);
             let sole_path = match (&paths.least, &paths.greatest) {
                 (Some(PrimitiveLiteral::String(a)), Some(PrimitiveLiteral::String(b)))
                     if a == b =>
@@ -168,7 +168,7 @@ impl<'a> DeleteIndex<'a> {
         let ranges =
             self.key_columns.iter().zip(&self.lists).map(|(columns, list)| match list.key {
                 Some(_) => {
-                    Vec::from_iter(columns.iter().map(|it| it.range_in(file, spec, self.metadata)))
+                    Vec::from_iter(columns.iter().map(|it| it.range_in(entry, spec, self.metadata)))
                 }
                 None => vec![path.clone()],
             });
@@ -266,8 +266,8 @@ impl<'a> DeleteIndex<'a> {
 
 /// From the statistics alone, since a delete file's partition says nothing of the paths that it names,
 /// and has been matched already.
-fn stated_range(column: &Column, file: &DataFile, metadata: &Metadata) -> Range {
-    column.range_in(file, &PartitionSpec::unpartition_spec(), metadata)
+fn stated_range(column: &Column, entry: &ManifestEntry, metadata: &Metadata) -> Range {
+    column.range_in(entry, &PartitionSpec::unpartition_spec(), metadata)
 }
 
 /// The field with only the members that lead to the primitive field `id`, if that is in it.

@@ -92,7 +92,7 @@ pub async fn list_iceberg(
             // A large manifest must not keep the worker's heartbeats waiting.
             tokio::task::consume_budget().await;
             let file = entry.data_file();
-            if pruning.as_ref().is_some_and(|it| !it.keeps_file(file, spec, &metadata)) {
+            if pruning.as_ref().is_some_and(|it| !it.keeps_file(entry, spec, &metadata)) {
                 continue;
             }
             check_format(file)?;

@@ -6,14 +6,16 @@ use std::io::Read;
 
 use flate2::read::MultiGzDecoder;
 use iceberg::spec::{
-    MAIN_BRANCH, NameMapping, NestedFieldRef, PartitionSpecRef, PrimitiveType, SchemaRef,
-    SnapshotRef, SnapshotReference, TableMetadata, Type,
+    MAIN_BRANCH, ManifestEntry, NameMapping, NestedFieldRef, PartitionSpecRef, PrimitiveType,
+    SchemaRef, SnapshotRef, SnapshotReference, TableMetadata, Type,
 };
 use lazyjoin_model::TableIdentity;
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{file_bytes_max, unreadable, unsupported};
@@ -211,12 +213,17 @@ impl Metadata {
         self.table.properties().contains_key(NAME_MAPPING)
     }
 
-    /// Whether the file lies where the table's writers put theirs. An imported one stays where it was.
-    pub fn is_in_own_folder(&self, path: &str) -> bool {
-        let other = self.table.properties().get("write.data.path").map(String::as_str);
-        [self.table.location()].into_iter().chain(other).any(|folder| {
-            path.strip_prefix(folder.trim_end_matches('/')).is_some_and(|it| it.starts_with('/'))
-        })
+    /// Whether the commit that added the file is known to have written it too, and so to have taken its
+    /// partition from its rows. pyiceberg draws a UUID for each commit, and ends the names of its manifest list
+    /// and of the files that it writes with it. An imported file was named before that, wherever it lies.
+    pub fn is_written_by_its_commit(&self, entry: &ManifestEntry) -> bool {
+        let uuid = |path: &str, extension: &str| {
+            let stem = path.strip_suffix(extension)?;
+            Uuid::try_parse(stem.get(stem.len().checked_sub(Hyphenated::LENGTH)?..)?).ok()
+        };
+        let commit = entry.snapshot_id.and_then(|id| self.table.snapshot_by_id(id));
+        let commit = commit.and_then(|it| uuid(it.manifest_list(), ".avro"));
+        commit.is_some() && commit == uuid(entry.file_path(), ".parquet")
     }
 
     /// How to find the fields in files that were added to the table without field ids.

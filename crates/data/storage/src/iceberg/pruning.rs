@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::{
-    DataFile, Datum, ManifestFile, PartitionSpec, PrimitiveLiteral, Schema, Transform, Type,
+    Datum, ManifestEntry, ManifestFile, PartitionSpec, PrimitiveLiteral, Schema, Transform, Type,
 };
 use iceberg::transform::create_transform_function;
 use lazyjoin_predicate::{Bounds, Predicate};
@@ -78,9 +78,14 @@ impl Pruning {
             && self.may_hold(|column| column.stored_range_by(spec, partition.iter().cloned()))
     }
 
-    pub fn keeps_file(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
-        self.keeps_buckets(spec, file.partition().iter().map(Range::exactly))
-            && self.may_hold(|column| column.range_in(file, spec, metadata))
+    pub fn keeps_file(
+        &self,
+        entry: &ManifestEntry,
+        spec: &PartitionSpec,
+        metadata: &Metadata,
+    ) -> bool {
+        self.keeps_buckets(spec, entry.data_file().partition().iter().map(Range::exactly))
+            && self.may_hold(|column| column.range_in(entry, spec, metadata))
     }
 
     fn keeps_buckets(&self, spec: &PartitionSpec, partition: impl Iterator<Item = Range>) -> bool {

@@ -8,8 +8,8 @@ use std::cmp::Ordering;
 
 use chrono::{Months, NaiveDate, NaiveTime};
 use iceberg::spec::{
-    DataFile, Datum, FieldSummary, Literal, PartitionField, PartitionSpec, PrimitiveLiteral,
-    PrimitiveType, Transform,
+    DataFile, Datum, FieldSummary, Literal, ManifestEntry, PartitionField, PartitionSpec,
+    PrimitiveLiteral, PrimitiveType, Transform,
 };
 
 use super::metadata::Metadata;
@@ -35,8 +35,13 @@ pub(super) struct Range {
 
 impl Column {
     /// From the file's statistics and its partition.
-    pub fn range_in(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> Range {
-        let id = &self.id;
+    pub fn range_in(
+        &self,
+        entry: &ManifestEntry,
+        spec: &PartitionSpec,
+        metadata: &Metadata,
+    ) -> Range {
+        let (id, file) = (&self.id, entry.data_file());
         // Writers disagree on whether a member of a null struct counts as a null.
         let nulls = file.null_value_counts().get(id).filter(|_| !self.is_nested);
         let may_be_nan = self.is_float() && file.nan_value_counts().get(id) != Some(&0);
@@ -47,14 +52,10 @@ impl Column {
             may_be_present: nulls != Some(&file.record_count()),
         };
         let partition = file.partition().iter().map(Range::exactly);
-        // The text `null` has the same folder.
-        let is_vouched_for = |it: &PartitionField| {
-            it.source_id == *id
-                && (self.kind != PrimitiveType::String
-                    || matches!(it.transform, Transform::Bucket(_)))
-                && is_in_null_folder(file, it, metadata)
-        };
-        stated.and(match is_stored(file, *id) && !spec.fields().iter().any(is_vouched_for) {
+        // Where there are counts, they tell as much.
+        let is_vouched_for =
+            || !file.value_counts().contains_key(id) && metadata.is_written_by_its_commit(entry);
+        stated.and(match is_stored(file, *id) && !is_vouched_for() {
             true => self.stored_range_by(spec, partition),
             false => self.range_by(spec, partition),
         })
@@ -228,22 +229,6 @@ impl Range {
 /// its entry counts the column's values.
 pub(super) fn is_stored(file: &DataFile, id: i32) -> bool {
     file.column_sizes().get(&id).is_some_and(|&bytes| bytes > 0)
-}
-
-/// Whether a file that has no counts for a partition field's column lies in that field's folder for null.
-/// A writer that has looked at the rows puts it there, but an imported file may lie anywhere. So in a table
-/// that may have one, only a bucket's folder inside the table counts, which people do not fill by hand.
-pub(super) fn is_in_null_folder(
-    file: &DataFile,
-    field: &PartitionField,
-    metadata: &Metadata,
-) -> bool {
-    field.transform != Transform::Void
-        && !file.value_counts().contains_key(&field.source_id)
-        && file.file_path().contains(&format!("/{}=null/", field.name))
-        && (!metadata.has_imports()
-            || matches!(field.transform, Transform::Bucket(_))
-                && metadata.is_in_own_folder(file.file_path()))
 }
 
 fn may_have_wrapped(value: &PrimitiveLiteral, width: u32) -> bool {

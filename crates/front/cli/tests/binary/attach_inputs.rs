@@ -276,3 +276,14 @@ fn an_attach_with_no_flags_misses_no_worker_that_has_never_started() {
         assert!(!attach.status.success(), "files were left out");
     });
 }
+
+/// Nothing tells this folder from that of a worker which rightly has no files.
+#[test]
+fn an_attach_misses_no_disk_that_its_worker_has_never_seen_mounted() {
+    let (cluster, shell) = cluster_from(spec(3));
+    place_scans(&cluster, &shell, "scans", [&[0], &[1], &[]]);
+    let attach = shell.command("attach scans scans").output().unwrap();
+    lazyjoin_testbed::known_issue("A2", "files were left out", || {
+        assert!(!attach.status.success(), "files were left out");
+    });
+}

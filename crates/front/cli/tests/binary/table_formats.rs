@@ -208,6 +208,8 @@ fn a_mounted_part_of_a_table_is_refused_in_namespaces() {
     }
     let error = join_mounted(&shell, "tables/iceberg/t/data", true);
     assert!(error.contains("written for an Iceberg table"), "{error}");
+    let error = join_mounted(&shell, "tables/delta/t/day=a", true);
+    assert!(error.contains("written for a Delta table"), "{error}");
 
     write_rows(
         &shell.path("tables/plain/data/part-0-01970000-aaaa-7bbb-8ccc-0123456789ab.parquet"),
@@ -215,10 +217,34 @@ fn a_mounted_part_of_a_table_is_refused_in_namespaces() {
     assert_eq!(join_mounted(&shell, "tables/plain/data", true), "");
     copy_folder(&shell.path("tables/iceberg/t/data"), &shell.path("tables/copied/data"));
     assert_eq!(join_mounted(&shell, "tables/copied/data", false), "");
+    copy_folder(&shell.path("tables/delta/t/day=a"), &shell.path("tables/kept/day=a"));
+    assert_eq!(join_mounted(&shell, "tables/kept/day=a", false), "");
+    assert_eq!(join_mounted(&shell, "tables/kept", true), "");
 
-    let error = join_mounted(&shell, "tables/delta/t/day=a", true);
+    write_rows(&shell.path("tables/converted/day=a/0.parquet"));
+    assert_eq!(join_mounted(&shell, "tables/converted/day=a", true), "");
+    write_note(&shell.path("tables/converted/_delta_log/00000000000000000000.json"));
+    let error = join_mounted(&shell, "tables/converted/day=a", true);
     lazyjoin_testbed::known_issue("Defect 1", "it was read", || {
         assert!(!error.is_empty(), "it was read")
+    });
+}
+
+/// Nothing tells these files from ones that were rightly copied out of a table.
+#[test]
+fn data_that_a_table_keeps_outside_its_folder_is_refused() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1, 2, 3]})
+table = catalog.create_table("n.t", rows.schema, properties={"write.data.path": f"{here}/apart"})
+table.append(rows)
+table.delete("id = 2")
+"#;
+    write_iceberg(&lake, code);
+    let join = lake.shell.command("join apart ids.parquet --on id --into out").output().unwrap();
+    assert!(matches!(join.status.code(), Some(0 | 2)), "{join:?}");
+    lazyjoin_testbed::known_issue("Defect 1", "it was read", || {
+        assert!(!join.status.success(), "it was read")
     });
 }
 
@@ -449,6 +475,30 @@ for depot in ["OSL", "TRD", None]:
 }
 
 #[test]
+fn a_partition_is_not_replaced_if_an_imported_file_does_not_count_its_nulls() {
+    let lake = Lake::alone();
+    let code = r#"
+import pyiceberg.io.pyarrow as files
+read = files.data_file_statistics_from_parquet_metadata
+def without_nulls(**arguments):
+    statistics = read(**arguments)
+    statistics.null_value_counts.clear()
+    return statistics
+files.data_file_statistics_from_parquet_metadata = without_nulls
+rows = pa.table({"id": [1, 1], "depot": ["OSL", None]})
+pq.write_table(rows, "both.parquet")
+pq.write_table(rows.slice(0, 1), "OSL.parquet")
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("depot").commit()
+table.add_files([f"{here}/both.parquet"])
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    lake.shell.fails(&format!("join OSL.parquet ids.parquet --on id {into}"), 2, &["was imported"]);
+}
+
+#[test]
 fn a_partition_is_not_replaced_if_an_imported_file_may_have_nan_among_its_numbers() {
     let lake = Lake::alone();
     let code = r#"
@@ -556,13 +606,80 @@ fn a_number_that_was_put_into_a_tables_own_folder_for_null_is_found_and_not_repl
 }
 
 #[test]
-fn a_number_that_was_put_into_a_tables_own_null_bucket_is_found() {
+fn a_number_that_was_put_into_a_tables_own_null_bucket_is_found_and_not_replaced() {
     let lake = import_from_own_null_folder("BucketTransform(8)");
     lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
-    lazyjoin_testbed::known_issue("Misplaced imports", "the row is missed", || {
-        let rows = lake.shell.sql("SELECT count(*) FROM 'out/*.parquet'");
-        assert_eq!(rows, [["1"]], "the row is missed");
-    });
+    lake.shell.check_sql("out", "FROM 'number.parquet'");
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    for rows in ["null", "number"] {
+        let line = format!("join {rows}.parquet ids.parquet --on id {into}");
+        lake.shell.fails(&line, 2, &["was imported"]);
+    }
+}
+
+#[test]
+fn a_nan_that_was_put_into_a_tables_own_folder_for_a_number_is_found_and_not_replaced() {
+    let lake = Lake::alone();
+    let code = r#"
+rows = pa.table({"id": [1, 1], "rate": [1.5, float("nan")]})
+pq.write_table(rows.slice(0, 1), "number.parquet")
+pq.write_table(rows.slice(1), "nan.parquet")
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("rate").commit()
+os.makedirs("warehouse/n/t/data/rate=1.5")
+pq.write_table(rows, "warehouse/n/t/data/rate=1.5/a.parquet")
+table.add_files([f"{table.location()}/data/rate=1.5/a.parquet"])
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    for rows in ["number", "nan"] {
+        let line = format!("join {rows}.parquet ids.parquet --on id {into}");
+        lake.shell.fails(&line, 2, &["was imported"]);
+    }
+    lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
+    lake.shell.check_sql("out", "FROM 'nan.parquet'");
+}
+
+/// In both tables the file has the folder and the name that pyiceberg gave it, and an entry with no metrics.
+#[test]
+fn a_null_bucket_is_trusted_only_if_the_commit_that_added_its_file_wrote_it() {
+    let lake = Lake::alone();
+    let code = r#"
+from pyiceberg.transforms import BucketTransform
+rows = pa.table({"id": [1, 1], "rate": [None, 3]})
+pq.write_table(rows.slice(0, 1), "null.parquet")
+pq.write_table(rows.slice(1), "number.parquet")
+for name in ["written", "imported"]:
+    table = catalog.create_table(f"n.{name}", rows.schema, properties={"write.metadata.metrics.default": "none"})
+    table.update_spec().add_field("rate", BucketTransform(8)).commit()
+    table.append(rows.slice(0, 1))
+    (path,) = [it.file.file_path for it in table.scan().plan_files()]
+    if name == "written":
+        table.add_files([])
+        assert table.name_mapping()
+        table.append(rows.slice(1))
+        table.io.delete(path)
+    else:
+        table.delete()
+        pq.write_table(rows, path.removeprefix("file://"))
+        table.add_files([path])
+    add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    for table in ["written", "imported"] {
+        let join = format!("join warehouse/n/{table} ids.parquet --on id --into out --replace");
+        lake.shell.ok(&format!("{join} --left-where `rate > 2`"));
+        lake.shell.check_sql("out", "FROM 'number.parquet'");
+    }
+    let replace = |table: &str| {
+        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        format!("join null.parquet ids.parquet --on id {into}")
+    };
+    lake.shell.fails(&replace("imported"), 2, &["was imported"]);
+    lake.shell.ok(&replace("written"));
+    lake.shell.ok("join warehouse/n/written ids.parquet --on id --into out --replace");
+    lake.shell.check_sql("out", "FROM read_parquet(['null.parquet', 'number.parquet'])");
 }
 
 #[test]

@@ -361,6 +361,21 @@ s3.put_object(Bucket='lake', Key='{first}', Body=text.replace(old, str(uuid.uuid
     }
 }
 
+/// A store's condition is only on the name, so it cannot turn this write away.
+#[test]
+fn a_write_that_is_under_way_does_not_land_in_another_table_that_has_got_as_far() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--replace");
+    lake.shell.ok(&line);
+    let _join = held_at(&lake, Gate::Commit, &line);
+    python(&lake, "delete(keys('out/_delta_log/')); append(8); holds(8)");
+    lake.release(ServerMode::Normal);
+    wait_until(|| {
+        lake.s3.keys("out").unwrap().iter().any(|it| it.ends_with(&format!("{:020}.json", 1)))
+    });
+    lazyjoin_testbed::known_issue("Late writes", "AssertionError", || python(&lake, "holds(8)"));
+}
+
 #[test]
 fn a_join_whose_commit_a_catalog_may_still_accept_does_not_report_failure() {
     let lake = with_ids(lake_with_catalog());

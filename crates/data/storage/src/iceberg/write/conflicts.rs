@@ -6,15 +6,16 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataContentType, DataFile, Datum, Literal, ManifestFile, ManifestStatus, Operation,
-    PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct, Transform,
+    DataContentType, DataFile, Datum, Literal, ManifestEntry, ManifestFile, ManifestStatus,
+    Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct,
+    Transform,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{REPLACES_TABLE, summary};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
-use crate::iceberg::ranges::{Column, Range, is_in_null_folder, is_stored};
+use crate::iceberg::ranges::{Column, Range, is_stored};
 use crate::{Buckets, Result};
 
 /// The rows that a commit takes out of its table.
@@ -89,7 +90,13 @@ impl<'a> Replaced<'a> {
     }
 
     /// `spec` is the file's own.
-    pub fn overlap(&self, file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> Overlap {
+    pub fn overlap(
+        &self,
+        entry: &ManifestEntry,
+        spec: &PartitionSpec,
+        metadata: &Metadata,
+    ) -> Overlap {
+        let file = entry.data_file();
         match self {
             Replaced::Nothing => Overlap::None,
             Replaced::Everything => Overlap::Whole,
@@ -100,9 +107,9 @@ impl<'a> Replaced<'a> {
                         || values.iter().flat_map(Struct::iter).flatten().any(is_nan);
                     let is_in_doubt = metadata.has_imports()
                         && file.content_type() == DataContentType::Data
-                        && (may_be_misfiled(file, spec, metadata)
-                            || may_hide_nan(file, spec, metadata)
-                                && (is_listed || is_nan_replaced()));
+                        && !metadata.is_written_by_its_commit(entry)
+                        && (may_be_misfiled(file, spec)
+                            || may_hide_nan(file, spec) && (is_listed || is_nan_replaced()));
                     match (is_listed, is_in_doubt) {
                         (true, false) => return Overlap::Whole,
                         (false, false) => return Overlap::None,
@@ -111,7 +118,7 @@ impl<'a> Replaced<'a> {
                     }
                 }
                 let stored =
-                    Vec::from_iter(sources.iter().map(|it| it.range_in(file, spec, metadata)));
+                    Vec::from_iter(sources.iter().map(|it| it.range_in(entry, spec, metadata)));
                 let may_have = |partition: &Struct| {
                     sources.iter().zip(&stored).all(|(column, stored)| {
                         column
@@ -193,7 +200,7 @@ impl<'a> Replaced<'a> {
                 let spec = metadata.spec(manifest.partition_spec_id)?;
                 for entry in entries {
                     let file = xxh3_128(entry.file_path().as_bytes());
-                    if self.overlap(entry.data_file(), spec, metadata) == Overlap::None {
+                    if self.overlap(&entry, spec, metadata) == Overlap::None {
                         continue;
                     } else if is_written && entry.status == ManifestStatus::Existing {
                         carried_over.insert(file);
@@ -209,26 +216,25 @@ impl<'a> Replaced<'a> {
 
 /// Whether the counts of a data file leave it open that `add_files` has [misstated](Column::stored_range_by)
 /// its partition.
-fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
+fn may_be_misfiled(file: &DataFile, spec: &PartitionSpec) -> bool {
     let may_differ = |(field, stated): (&PartitionField, Option<&Literal>)| {
         let nulls = file.null_value_counts().get(&field.source_id);
         field.transform != Transform::Void
             && is_stored(file, field.source_id)
             && match stated {
-                Some(_) => nulls.is_some_and(|&it| it > 0),
-                None => {
-                    nulls != Some(&file.record_count()) && !is_in_null_folder(file, field, metadata)
-                }
+                // A footer may have bounds and no count of nulls.
+                Some(_) if nulls.is_none() => file.value_counts().contains_key(&field.source_id),
+                Some(_) => nulls != Some(&0),
+                None => nulls != Some(&file.record_count()),
             }
     };
     spec.fields().iter().zip(file.partition().iter()).any(may_differ)
 }
 
-/// Whether a data file may have NaN although it is listed under a number. pyiceberg counts no NaN, so only
-/// their folders tell the files that it has written from those that it has imported.
-fn may_hide_nan(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> bool {
+/// Whether a data file may have NaN although it is listed under a number. pyiceberg counts no NaN.
+fn may_hide_nan(file: &DataFile, spec: &PartitionSpec) -> bool {
     let may_hide = |(field, stated): (&PartitionField, Option<&Literal>)| {
-        let (id, path) = (field.source_id, file.file_path());
+        let id = field.source_id;
         let is_float = matches!(
             stated,
             Some(Literal::Primitive(PrimitiveLiteral::Float(_) | PrimitiveLiteral::Double(_)))
@@ -237,7 +243,6 @@ fn may_hide_nan(file: &DataFile, spec: &PartitionSpec, metadata: &Metadata) -> b
             && !stated.is_some_and(is_nan)
             && is_stored(file, id)
             && file.nan_value_counts().get(&id) != Some(&0)
-            && !(metadata.is_in_own_folder(path) && path.contains(&format!("/{}=", field.name)))
     };
     spec.fields().iter().zip(file.partition().iter()).any(may_hide)
 }

@@ -208,7 +208,7 @@ async fn carry_over(
         let (spec, mut removed, mut kept) =
             (metadata.spec(manifest.partition_spec_id)?, Vec::new(), Vec::new());
         for entry in entries.into_iter().filter(|it| it.is_alive()) {
-            match replaced.overlap(entry.data_file(), spec, metadata) {
+            match replaced.overlap(&entry, spec, metadata) {
                 Overlap::Whole => removed.push(entry),
                 // Spark would leave such rows in the table, beside the new ones.
                 Overlap::Possible if manifest.content == ManifestContentType::Data => {
