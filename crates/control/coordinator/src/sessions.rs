@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_protocol::session::{Hello, HelloReply, Order};
+use lazyjoin_protocol::session::{Event, Heartbeat, Hello, HelloReply, Order};
 use lazyjoin_protocol::sizes::frames;
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_wire::{Connection, Receiver, Sender, WireError};
@@ -21,14 +21,20 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
     // A worker may ask again on the same connection, until there is a leader.
     while let Ok(hello) = timeout(SILENCE_MAX, connection.recv::<Hello>()).await {
         let hello = hello?;
-        let address = hello.address.clone();
+        let (address, place) = (hello.address.clone(), hello.incarnation.place());
         node.note_caller(&hello);
         let outcome = admit(node, hello).await;
         if let Outcome::Refused(HelloReply::Retired | HelloReply::WrongCluster { .. }) = outcome {
             node.forget_caller(&address);
         }
         match outcome {
-            Outcome::Session(term, session) => return carry(connection, &term, session).await,
+            Outcome::Session(term, session) => {
+                let on_echo = |sent_at| {
+                    let age = term.started_at.elapsed().saturating_sub(sent_at);
+                    node.quorum.note_follower(&address, place, age)
+                };
+                return carry(connection, &term, session, on_echo).await;
+            }
             Outcome::Refused(reply) => connection.send(&reply).await?,
             Outcome::Deposed => break,
         }
@@ -95,8 +101,14 @@ async fn admit(node: &Node, hello: Hello) -> Outcome {
     }
 }
 
-/// Runs a session until either side ends it.
-async fn carry(connection: Connection, term: &Term, session: Session) -> Result<(), WireError> {
+/// Runs a session until either side ends it. `on_echo` is told when the leader sent each heartbeat that
+/// the worker answers.
+async fn carry(
+    connection: Connection,
+    term: &Term,
+    session: Session,
+    on_echo: impl Fn(Duration),
+) -> Result<(), WireError> {
     let Session { id, orders, ended } = session;
     let welcome =
         HelloReply::Welcome { worker: id.worker, cluster: term.cluster, term: term.number };
@@ -107,7 +119,7 @@ async fn carry(connection: Connection, term: &Term, session: Session) -> Result<
     let outcome = tokio::select! {
         () = ended.cancelled() => Ok(()),
         outcome = send_orders(sender, welcome, orders) => outcome,
-        outcome = receive_events(receiver, id, &term.calls) => outcome,
+        outcome = receive_events(receiver, id, &term.calls, on_echo) => outcome,
     };
     let _closed_if_deposed = term.calls.send(Call::SessionEnded(id)).await;
     outcome
@@ -133,11 +145,18 @@ async fn receive_events(
     mut receiver: Receiver,
     id: SessionId,
     calls: &mpsc::Sender<Call>,
+    on_echo: impl Fn(Duration),
 ) -> Result<(), WireError> {
     let Ok(retained) = timeout(SILENCE_MAX, receiver.recv()).await else { return Ok(()) };
     let mut call = Call::RetainedWork(id, retained?);
     while calls.send(call).await.is_ok() {
-        call = Call::Events(id, receiver.recv().await?);
+        let events: Vec<Event> = receiver.recv().await?;
+        for event in &events {
+            if let Event::Heartbeat(Heartbeat { times: Some(times), .. }) = event {
+                on_echo(times.leader_sent_at);
+            }
+        }
+        call = Call::Events(id, events);
     }
     Ok(())
 }

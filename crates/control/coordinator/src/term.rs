@@ -36,6 +36,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct Term {
     pub cluster: ClusterId,
     pub number: u64,
+    /// Where the leader's clock begins.
+    pub started_at: Instant,
     pub calls: mpsc::Sender<Call>,
 }
 
@@ -125,7 +127,12 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         tracing::warn!("the cluster serves nothing until `lazyjoin recover` has run to its end");
     }
     let (sender, mut calls) = mpsc::channel(CALLS_QUEUED_MAX);
-    node.term.send_replace(Some(Term { cluster, number: term, calls: sender }));
+    node.term.send_replace(Some(Term {
+        cluster,
+        number: term,
+        started_at: driver.started_at,
+        calls: sender,
+    }));
 
     let runtime = node.quorum_runtime.handle();
     let (mut awaited, mut taken, mut tick_at) = (JoinSet::new(), Vec::new(), Instant::now());

@@ -48,6 +48,7 @@
 //! ```
 
 mod barrier;
+mod clock;
 mod error;
 mod leader;
 mod loan;

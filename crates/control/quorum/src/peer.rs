@@ -12,6 +12,7 @@ use lazyjoin_wire::{Connection, Purpose, Security, WireError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::clock;
 use crate::message::{FRAME_BYTES_MAX, Reply, Request, Status};
 use crate::store::encode;
 
@@ -30,7 +31,7 @@ pub(crate) struct Peer {
     idle: Mutex<Vec<Connection>>,
     /// Whether the latest call that needed a new connection is without an answer.
     cannot_connect: AtomicBool,
-    /// Its latest status, with when that was asked for and when it arrived.
+    /// Its latest status, with when that was asked for, by the lease's [`clock`], and when it arrived.
     heard: Mutex<Option<([Instant; 2], Status)>>,
 }
 
@@ -90,7 +91,7 @@ impl Peer {
     /// The same with the time of the question, unless the answer may have waited through a pause.
     pub fn prompt_status(&self) -> Option<(Instant, Status)> {
         let ([asked_at, _], status) = self.heard.lock().clone()?;
-        (asked_at.elapsed() < STATUS_AGE_MAX).then_some((asked_at, status))
+        (clock::now() - asked_at < STATUS_AGE_MAX).then_some((asked_at, status))
     }
 
     pub fn record_status(&self, asked_at: Instant, status: Option<Status>) {

@@ -18,11 +18,11 @@ use crate::message::{NodeState, Status};
 use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
-    LogHistory, choose_bootstrapper, detect_loss, majority, may_lend, more_than_majority,
+    LogHistory, Touch, choose_bootstrapper, detect_loss, majority, may_lend, more_than_majority,
 };
 use crate::store::{Disk, Stored, encode, replay};
 use crate::supervisor::{Supervisor, TICK};
-use crate::{MemberState, StateMachine};
+use crate::{MemberState, StateMachine, clock};
 
 /// If a tick took longer than this, the process was paused and heard no worker.
 const LISTENING_PER_TICK_MAX: Duration = Duration::from_millis(250);
@@ -91,7 +91,20 @@ pub(crate) enum StartMode {
         voters: BTreeSet<NodeId>,
         membership: Membership,
         basis: BootstrapBasis,
+        /// By the lease's [`clock`], and no later than the evidence was read.
+        decided_at: Instant,
     },
+}
+
+impl StartMode {
+    /// The lease with which the node enters, and if it bootstraps, the other nodes that it has given a vote.
+    pub fn touch(&self, node_id: NodeId, members: usize) -> (Touch, Vec<NodeId>) {
+        let Self::Bootstrap { voters, decided_at, .. } = self else {
+            return (Touch::invited(members, clock::now()), Vec::new());
+        };
+        let is_other = |it: &NodeId| *it != node_id && *it != NodeId::vacant(it.member());
+        (Touch::new(members, *decided_at), voters.iter().copied().filter(is_other).collect())
+    }
 }
 
 /// Why a bootstrap is allowed.
@@ -162,7 +175,7 @@ impl<M: StateMachine> LoadedStore<M> {
                 let stored = self.stored.filter(|stored| stored.epoch_info == *epoch_info);
                 StartParams { node_id, epoch_info, stored, bootstrap: None }
             }
-            StartMode::Bootstrap { borrowed, epoch, voters, membership, basis } => {
+            StartMode::Bootstrap { borrowed, epoch, voters, membership, basis, .. } => {
                 if let Some(log) = borrowed {
                     let disk = self.make_way_for(log.epoch_info.base.cluster)?.disk;
                     self = Self::new(disk, Some(*log))?;
@@ -205,14 +218,14 @@ pub(crate) async fn await_start<M: StateMachine>(
     use BootstrapDecision::{Blocked, Bootstrapper, NewCluster};
     let (mut logged, began) = (None, Instant::now());
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
-    let mut together = (Vec::new(), began);
+    let mut together = ((Vec::new(), false), began);
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
         if let Some(epoch_info) = supervisor.invitation() {
             return StartMode::Join(epoch_info);
         }
-        let members = supervisor.members();
+        let (members, decided_at) = (supervisor.members(), clock::now());
         supervisor.keep_in_touch(&members);
         let statuses = supervisor.statuses_in(&members);
         let is_formed = statuses.iter().any(|status| status.epoch().is_some());
@@ -227,11 +240,19 @@ pub(crate) async fn await_start<M: StateMachine>(
         let decision = choose_bootstrapper(&evidence);
         // The epoch before may still have a majority, if one of these is a standby. Its lease must run out.
         let ids = Vec::from_iter(pending_nodes.iter().map(|it| it.node_id));
-        if ids.len() == majority(members.count()) && ids != together.0 {
-            together = (ids.clone(), Instant::now());
+        // A lone standby may have run before it was given the address, which only a worker's call shows.
+        let is_lone = members.count() == 1;
+        let is_called =
+            is_lone && evidence.reports.iter().any(|it| it.workers.len() > it.outdated.len());
+        let company = (ids.clone(), is_called);
+        if ids.len() == majority(members.count()) && company != together.0 {
+            together = (company, Instant::now());
         }
-        let must_wait = ids.len() < more_than_majority(members.count())
-            && together.1.elapsed() < BARE_MAJORITY_WAIT;
+        let may_be_standby = match is_lone {
+            true => supervisor.may_have_standby,
+            false => ids.len() < more_than_majority(members.count()),
+        };
+        let must_wait = may_be_standby && together.1.elapsed() < BARE_MAJORITY_WAIT;
         let other = match decision {
             Bootstrapper { at, .. } if Some(at) != own && !must_wait => {
                 Some(pending_nodes[at].node_id)
@@ -249,7 +270,7 @@ pub(crate) async fn await_start<M: StateMachine>(
                 .then_some(BootstrapBasis::Verified),
             (Blocked(_), Some(loss)) if statuses.iter().any(Status::wants_recovery) => {
                 let is_bootstrapper = pending_nodes[loss.bootstrapper].node_id == node_id;
-                is_bootstrapper.then_some(BootstrapBasis::Recovery(loss.history))
+                (is_bootstrapper && !must_wait).then_some(BootstrapBasis::Recovery(loss.history))
             }
             (Blocked(obstacle), loss) => {
                 let text = explain(&obstacle, loss.is_some(), &members, &pending_nodes);
@@ -268,7 +289,15 @@ pub(crate) async fn await_start<M: StateMachine>(
             && are_still_pending(&members, &pending_nodes).await
             && supervisor.members().membership == members.membership
         {
-            return plan_bootstrap(&members.membership, &statuses, &pending_nodes, basis, borrowed);
+            let membership = &members.membership;
+            return plan_bootstrap(
+                membership,
+                &statuses,
+                &pending_nodes,
+                basis,
+                borrowed,
+                decided_at,
+            );
         }
         borrower.fetch_if_due(&members, node_id).await;
         sleep(TICK).await;
@@ -308,6 +337,7 @@ fn plan_bootstrap(
     pending_nodes: &[&Status],
     basis: BootstrapBasis,
     borrowed: Option<Stored>,
+    decided_at: Instant,
 ) -> StartMode {
     let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let witnessed = if let BootstrapBasis::Recovery(base) = &basis { base.end() } else { None };
@@ -321,5 +351,12 @@ fn plan_bootstrap(
     tracing::info!(epoch = epoch.0, present, "bootstrapping an epoch of the quorum");
     let voters = (0..membership.members.len()).map(voter).collect();
     let borrowed = borrowed.map(Box::new);
-    StartMode::Bootstrap { borrowed, epoch, voters, membership: membership.clone(), basis }
+    StartMode::Bootstrap {
+        borrowed,
+        epoch,
+        voters,
+        membership: membership.clone(),
+        basis,
+        decided_at,
+    }
 }

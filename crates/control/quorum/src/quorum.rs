@@ -76,6 +76,9 @@ pub struct Config {
     /// membership has been stored in `data`.
     pub peers: Vec<Address>,
     pub data: PathBuf,
+    /// Whether another process could serve this cluster at `address` while this one lives. If not, a
+    /// lone coordinator needs no worker after a pause.
+    pub may_have_standby: bool,
 }
 
 /// A coordinator's role in the quorum, as its own process sees it.
@@ -113,12 +116,12 @@ pub struct Quorum<M: StateMachine> {
 impl<M: StateMachine> Quorum<M> {
     /// Returns once the disk has been read, without waiting for any peer.
     pub async fn start(config: Config, security: Security) -> Result<Self, StartError> {
-        let Config { address, peers, data } = config;
+        let Config { address, peers, data, may_have_standby } = config;
         let unusable = |cause| StartError::Store { path: data.clone(), cause };
         let (first, folder) = (first_membership(&address, peers)?, data.clone());
         let stored = off_runtime(move || membership::read(&folder)).await.map_err(unusable)?;
         let local = LocalMembership::new(stored.unwrap_or(first), address, security, data.clone());
-        let supervisor = Arc::new(Supervisor::new(local, data.clone()));
+        let supervisor = Arc::new(Supervisor::new(local, data.clone(), may_have_standby));
         let is_temporary =
             |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let store = match supervisor.open_disk().await {
@@ -308,6 +311,12 @@ impl<M: StateMachine> Quorum<M> {
     /// since it read that position, or the report could be out of date.
     pub fn witness(&self, worker: Address, report: WorkerReport) {
         self.supervisor.witness(worker, report);
+    }
+
+    /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.
+    /// It had then gone to no other leader, so it vouches for a lone coordinator that was paused before.
+    pub fn note_follower(&self, worker: &Address, place: Place, age: Duration) {
+        self.supervisor.note_follower(worker, place, age);
     }
 
     /// The largest number of workers that are asking any one follower where the leader is. Many

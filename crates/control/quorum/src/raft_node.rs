@@ -26,7 +26,7 @@ use crate::rules::{
 };
 use crate::store::{AppliedState, Log, Stored, Writer};
 use crate::supervisor::{Supervisor, TICK};
-use crate::{MemberState, StateMachine};
+use crate::{MemberState, StateMachine, clock};
 
 /// A leader that has not heard from a majority for this long stops acting as one.
 const LEADER_SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -45,7 +45,7 @@ pub(crate) struct RaftNode<M: StateMachine> {
     /// leading that term again, so a caller that starts to lead knows that none of its earlier
     /// proposals is still in flight.
     pub abandoned_term: Mutex<Option<u64>>,
-    pub touch: Mutex<Touch>,
+    pub touch: Arc<Mutex<Touch>>,
     writer: Writer,
     /// Whether the quorum has a single member, which needs no acknowledgements to lead.
     is_alone: bool,
@@ -56,6 +56,7 @@ impl<M: StateMachine> RaftNode<M> {
         supervisor: &Supervisor<M>,
         writer: Writer,
         params: StartParams,
+        touch: Arc<Mutex<Touch>>,
     ) -> io::Result<Self> {
         let StartParams { node_id, epoch_info, stored, bootstrap } = params;
         let mut log = Log::new(writer.clone(), stored.as_ref())?;
@@ -83,7 +84,7 @@ impl<M: StateMachine> RaftNode<M> {
             invited: Mutex::new(invited),
             barrier: Barrier::default(),
             abandoned_term: Mutex::new(None),
-            touch: Mutex::new(Touch::new(supervisor.size, Instant::now())),
+            touch,
             writer,
             is_alone: supervisor.size == 1,
         })
@@ -193,6 +194,9 @@ impl<M: StateMachine> RaftNode<M> {
         let peers =
             Vec::from_iter(members.peers().filter_map(Peer::prompt_status).filter_map(as_heard));
         let have_vouched = |since| {
+            if self.is_alone && !supervisor.may_have_standby {
+                return true;
+            }
             let Some(applied) = self.applied() else { return false };
             let log = self.epoch_info.base.continued_to(applied.into());
             let (witnesses, places) = self.state.read(|it| (it.witnesses(), it.places()));
@@ -204,14 +208,14 @@ impl<M: StateMachine> RaftNode<M> {
         };
         // Only this task changes it, and a status must not wait for the state or the reports.
         let mut touch = *self.touch.lock();
-        let should_leave = touch.review(Instant::now(), &peers, have_vouched);
+        let should_leave = touch.review(clock::now(), &peers, have_vouched);
         *self.touch.lock() = touch;
         should_leave
     }
 
     /// Whether this node may take it that no later epoch has confirmed anything.
     pub fn is_sure(&self) -> bool {
-        self.touch.lock().is_sure(Instant::now())
+        self.touch.lock().is_sure(clock::now())
     }
 
     fn publish_state(&self, supervisor: &Supervisor<M>, metrics: &Metrics) {
@@ -300,7 +304,8 @@ impl<M: StateMachine> RaftNode<M> {
             epoch_info: self.epoch_info.clone(),
             leader_contact: self.leader_contact(&metrics),
             synced: self.synced(),
-            is_sure: self.has_caught_up() && self.is_sure(),
+            is_sure: (self.has_caught_up() || self.epoch_info.bootstrapper == self.node_id)
+                && self.is_sure(),
         };
         NodeState::Active(active)
     }

@@ -12,6 +12,7 @@
 //! coordinator knows of the others outside Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use crate::members::{MemberIndex, NodeId, PeerSet};
 use crate::membership::LocalMembership;
 use crate::message::{NodeState, Reply, Request, Status};
 use crate::peer::{CallError, Peer};
-use crate::pending::{LoadedStore, LogOrigin, PendingNode, await_start};
+use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start};
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
 use crate::rules::{
@@ -40,7 +41,7 @@ use crate::rules::{
 };
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
-use crate::{MemberState, StateMachine};
+use crate::{MemberState, StateMachine, clock};
 
 /// How often statuses are exchanged and decisions are reconsidered.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
@@ -60,6 +61,8 @@ const WITNESSES_MAX: usize = 16_384;
 pub(crate) struct Supervisor<M: StateMachine> {
     /// The number of members, which no replacement changes.
     pub size: usize,
+    /// See [`Config`](crate::Config).
+    pub may_have_standby: bool,
     pub membership: LocalMembership,
     pub member_state: watch::Sender<MemberState>,
     pub stop: CancellationToken,
@@ -91,6 +94,7 @@ enum Phase<M: StateMachine> {
 }
 
 /// What this process has seen for itself. Unlike the disk, this cannot have been rolled back.
+/// Its instants are of the lease's [`clock`].
 struct ProcessMemory {
     /// Whether some Raft node of this process has caught up with a leader.
     has_caught_up: bool,
@@ -102,6 +106,8 @@ struct ProcessMemory {
     witnessed: BTreeMap<Address, WorkerReport>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
+    /// The workers that have answered a lone coordinator in their sessions, with the time of the question.
+    followers: BTreeMap<Address, (Place, Instant)>,
     /// What each peer last said that it had applied, unless it has since shown that it has lost that.
     applied: BTreeMap<Address, WitnessedPosition>,
     /// For how long workers could have been heard. A slow start or a pause does not count.
@@ -110,13 +116,14 @@ struct ProcessMemory {
 
 impl ProcessMemory {
     fn blank() -> Self {
-        let (earlier_ids, witnessed, called_at, applied) = Default::default();
+        let (earlier_ids, witnessed, called_at, followers, applied) = Default::default();
         Self {
             has_caught_up: false,
             back_in_touch_at: None,
             earlier_ids,
             witnessed,
             called_at,
+            followers,
             applied,
             listened: Duration::ZERO,
         }
@@ -130,10 +137,11 @@ impl ProcessMemory {
 }
 
 impl<M: StateMachine> Supervisor<M> {
-    pub fn new(membership: LocalMembership, folder: PathBuf) -> Self {
+    pub fn new(membership: LocalMembership, folder: PathBuf, may_have_standby: bool) -> Self {
         let size = membership.current().count();
         Self {
             size,
+            may_have_standby,
             membership,
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),
@@ -147,7 +155,7 @@ impl<M: StateMachine> Supervisor<M> {
             folder,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(ProcessMemory::blank()),
-            touch: Mutex::new(Touch::new(size, Instant::now())),
+            touch: Mutex::new(Touch::new(size, clock::now())),
         }
     }
 
@@ -298,9 +306,29 @@ impl<M: StateMachine> Supervisor<M> {
         let as_heard = |(asked_at, _)| Heard { asked_at, is_sure: false };
         let peers = Vec::from_iter(members.peers().filter_map(Peer::prompt_status).map(as_heard));
         let mut touch = self.touch.lock();
-        touch.hear(Instant::now(), &peers);
+        touch.hear(clock::now(), &peers);
         let memory = &mut *self.memory.lock();
         memory.back_in_touch_at = memory.back_in_touch_at.max(touch.doubted_at());
+    }
+
+    /// Keeps a bootstrapper's lease while disks are slow to enter the epoch, for as long as it runs and hears
+    /// every one of the nodes that it has given a vote. A standby for any of them would have another id.
+    async fn hear_founders(&self, founders: &[NodeId], touch: &Mutex<Touch>) -> Infallible {
+        loop {
+            let members = self.members();
+            let as_heard = |&founder: &NodeId| {
+                let (asked_at, status) = members.peer(founder.member())?.prompt_status()?;
+                let is_waiting = status.node_id == founder && status.report().is_some();
+                let has_entered = |it: Arc<RaftNode<M>>| status.active_in(&it.epoch_info).is_some();
+                let is_heard = is_waiting
+                    || status.node_id == founder && self.raft_node().is_some_and(has_entered);
+                is_heard.then_some(Heard { asked_at, is_sure: false })
+            };
+            if let Some(peers) = founders.iter().map(as_heard).collect::<Option<Vec<_>>>() {
+                touch.lock().hear(clock::now(), &peers);
+            }
+            sleep(TICK).await;
+        }
     }
 
     /// The latest status of every coordinator that answers, including this one, in member order.
@@ -328,12 +356,23 @@ impl<M: StateMachine> Supervisor<M> {
     pub fn witness(&self, worker: Address, report: WorkerReport) {
         let memory = &mut *self.memory.lock();
         if memory.witnessed.len() < WITNESSES_MAX || memory.witnessed.contains_key(&worker) {
-            memory.called_at.insert(worker.clone(), Instant::now());
+            memory.called_at.insert(worker.clone(), clock::now());
             memory.witnessed.entry(worker).or_insert(report).update(report);
         }
     }
 
-    /// Whether the witnesses vouch for this log in the reports that they have made since a time.
+    pub fn note_follower(&self, worker: &Address, place: Place, age: Duration) {
+        if self.size == 1
+            && let Some(asked_at) = clock::now().checked_sub(age)
+        {
+            let memory = &mut *self.memory.lock();
+            if memory.witnessed.contains_key(worker) {
+                memory.followers.insert(worker.clone(), (place, asked_at));
+            }
+        }
+    }
+
+    /// Whether the witnesses vouch for the running node's log in what they have said since a time.
     pub fn is_vouched_for(
         &self,
         log: &LogHistory,
@@ -343,7 +382,12 @@ impl<M: StateMachine> Supervisor<M> {
     ) -> bool {
         let memory = self.memory.lock();
         is_vouched_for(log, witnesses, places, |worker| {
-            memory.called_at.get(worker).filter(|&&at| at >= since)?;
+            if let Some(&(place, _)) = memory.followers.get(worker).filter(|it| it.1 > since) {
+                // It was welcomed while this node was sure, and has followed no other leader since.
+                let position = log.end().map(|end| end.in_cluster(log.cluster));
+                return Some(WorkerReport { position, is_from_memory: true, place });
+            }
+            memory.called_at.get(worker).filter(|&&at| at >= since + BACKLOG_TIME)?;
             memory.witnessed.get(worker).copied()
         })
     }
@@ -362,7 +406,7 @@ impl<M: StateMachine> Supervisor<M> {
     }
 
     fn searching_workers(&self) -> usize {
-        let now = Instant::now();
+        let now = clock::now();
         self.memory.lock().called_at.values().filter(|&&at| now - at < SEARCH_CALL_AGE_MAX).count()
     }
 
@@ -402,7 +446,7 @@ impl<M: StateMachine> Supervisor<M> {
     async fn poll(&self, peer: &Peer, membership: &Membership) {
         let mut warned = false;
         loop {
-            let asked_at = Instant::now();
+            let asked_at = clock::now();
             let status = peer.ask_status(membership).await;
             if let Err(CallError::OtherMembership(theirs)) = &status {
                 self.adopt_from_peer(theirs.clone()).await;
@@ -516,15 +560,31 @@ impl<M: StateMachine> Supervisor<M> {
         let Some(mode) = self.while_member(member, await_start(self, node_id)).await else {
             return Ok(store.disk);
         };
+        let (touch, founders) = mode.touch(node_id, self.size);
+        let touch = Arc::new(Mutex::new(touch));
+        tokio::select! {
+            ended = self.run_in_epoch(store, node_id, mode, touch.clone()) => ended,
+            never = self.hear_founders(&founders, &touch) => match never {},
+        }
+    }
+
+    async fn run_in_epoch(
+        &self,
+        store: LoadedStore<M>,
+        node_id: NodeId,
+        mode: StartMode,
+        touch: Arc<Mutex<Touch>>,
+    ) -> io::Result<Disk> {
         self.set_state(MemberState::CatchingUp);
         *self.obstacle.lock() = None;
         let (disk, params) = off_runtime(move || store.prepare_start(node_id, mode)).await?;
         *self.origin.lock() = Some(LogOrigin::new(&params.epoch_info, None));
         let thread = WriterThread::start(disk, params.epoch_info.clone())?;
         let served = async {
-            let raft_node = Arc::new(RaftNode::start(self, thread.writer().clone(), params).await?);
+            let raft_node =
+                Arc::new(RaftNode::start(self, thread.writer().clone(), params, touch).await?);
             *self.phase.lock() = Phase::Active(raft_node.clone());
-            let served = self.while_member(member, raft_node.serve(self)).await;
+            let served = self.while_member(node_id.member(), raft_node.serve(self)).await;
             let applied = self.applied();
             *self.applied_earlier.lock() = applied;
             self.deactivate();
@@ -544,7 +604,7 @@ impl<M: StateMachine> Supervisor<M> {
                 *memory = ProcessMemory { has_caught_up: !is_replaced, ..ProcessMemory::blank() };
             }
             memory.earlier_ids = earlier_ids;
-            let gap = (!touch.is_sure(Instant::now())).then(Instant::now);
+            let gap = (!touch.is_sure(clock::now())).then(clock::now);
             memory.back_in_touch_at = gap.or(earlier_gap);
             served.unwrap_or(Ok(()))
         };

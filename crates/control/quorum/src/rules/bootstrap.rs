@@ -24,7 +24,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, ClusterId, Place, Vouching, WitnessSets, WitnessedPosition};
 use serde::{Deserialize, Serialize};
 
-use super::{LogHistory, majority, more_than_majority};
+use super::{LogHistory, majority};
 use crate::members::NodeId;
 
 /// How long a coordinator collects workers' reports before they count. It is longer than a worker's
@@ -180,10 +180,10 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
         reports.iter().filter(|report| counts(report)).count() >= majority(*members)
     };
-    // Without witnesses, a bare majority could have bootstrapped nothing behind the backs of the others.
+    // Without witnesses, a bare majority could have bootstrapped nothing behind the backs of any others.
     let remembering = reports.iter().filter(|it| it.remembers(log, &reports[at])).count();
     let is_only_epoch =
-        remembering >= more_than_majority(*members) || witnesses.members().is_empty();
+        remembering > majority(*members) || (witnesses.members().is_empty() && *members > 1);
     let backs = |report: &LogReport| {
         report.remembers(log, &reports[at]) && (is_only_epoch || !report.was_out_of_touch)
             || report.has_vouchers(log, &reports[at])
@@ -387,10 +387,10 @@ mod tests {
         assert!(!is_founded([4, 2, 3]));
     }
 
-    /// So many of three coordinators have been out of touch. Their only witness has reported to each.
+    /// So many of the coordinators have been out of touch. Their only witness has reported to each.
     #[test]
     fn a_bare_majority_that_was_out_of_touch_must_hear_the_witnesses_again() {
-        let is_founded = |count: usize, is_outdated: bool| {
+        let is_founded = |count: usize, members: usize, is_outdated: bool| {
             let (end, worker) = (Epoch(1).bootstrap_term() + 1, Address("worker:1".into()));
             let end = LogPosition { term: end, index: 1 };
             let position = Some(end.in_cluster(ClusterId(1)));
@@ -404,11 +404,10 @@ mod tests {
                 listened: LISTEN_MAX,
                 ..LogReport::default()
             };
-            decide(&Evidence { members: 3, reports: vec![report; count], active: Vec::new() })
-                .is_ok()
+            decide(&Evidence { members, reports: vec![report; count], active: Vec::new() }).is_ok()
         };
-        assert!(!is_founded(2, true));
-        assert!(is_founded(2, false) && is_founded(3, true));
+        assert!(!is_founded(2, 3, true) && !is_founded(1, 1, true));
+        assert!(is_founded(2, 3, false) && is_founded(3, 3, true) && is_founded(1, 1, false));
     }
 
     #[test]

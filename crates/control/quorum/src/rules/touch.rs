@@ -8,8 +8,10 @@
 //! a node that is out of touch for the shorter [`GAP_MAX`] is in doubt. It then serves nothing, and
 //! admits nobody, until some answer shows that no later epoch has confirmed anything. No time ends a doubt.
 //!
-//! A lone coordinator is not covered, since every pause would leave it needing most of the workers. After
-//! one it only gives the workers the time to object, which proves nothing.
+//! A lone coordinator is a bare majority too, and is out of touch when it does not run.
+//!
+//! Entering an epoch begins no lease. That of the bootstrapper runs from its decision, and any other node
+//! enters in doubt, since its invitation may have waited through a pause.
 
 use std::time::Duration;
 
@@ -37,7 +39,7 @@ pub(crate) fn more_than_majority(members: usize) -> usize {
 pub(crate) struct Heard {
     /// The answer may have waited in a socket, but is no older than the question.
     pub asked_at: Instant,
-    /// Whether it has caught up with this epoch, and is not in doubt.
+    /// Whether it has bootstrapped this epoch or caught up with it, and is not in doubt.
     pub is_sure: bool,
 }
 
@@ -53,6 +55,11 @@ pub(crate) struct Touch {
 impl Touch {
     pub fn new(members: usize, now: Instant) -> Self {
         Self { members, heard_at: now, doubted_at: None }
+    }
+
+    /// For a node that has been invited into an epoch.
+    pub fn invited(members: usize, now: Instant) -> Self {
+        Self { doubted_at: Some(now), ..Self::new(members, now) }
     }
 
     fn is_out_of_touch(&self, now: Instant) -> bool {
@@ -81,7 +88,7 @@ impl Touch {
     }
 
     /// Takes in the peers that are in this epoch, and returns whether this node should leave it.
-    /// `have_vouched` says whether the witnesses vouch for its log in their reports since a given time.
+    /// `have_vouched` says whether the witnesses vouch for its log in what they have said since a given time.
     pub fn review(
         &mut self,
         now: Instant,
@@ -91,11 +98,11 @@ impl Touch {
         let hears_majority = self.hear(now, peers);
         let Some(since) = self.doubted_at.filter(|_| hears_majority) else { return false };
         let is_over = match self.members {
-            1 => now - since > LISTEN_MIN,
+            1 => now - since > LISTEN_MIN && have_vouched(since),
             members => {
                 peers.iter().any(|peer| peer.is_sure)
                     || peers.len() + 1 >= more_than_majority(members)
-                    || have_vouched(since + BACKLOG_TIME)
+                    || have_vouched(since)
             }
         };
         if is_over {
@@ -136,11 +143,30 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_coordinator_only_listens_after_a_pause() {
-        let (mut touch, woke_at) = (Touch::new(1, Instant::now()), Instant::now() + 2 * GAP_MAX);
-        for (now, is_sure) in [(woke_at, false), (woke_at + LISTEN_MIN + SECOND, true)] {
-            assert!(!touch.review(now, &[], |_| false));
-            assert_eq!(touch.is_sure(now), is_sure);
+    fn a_lone_coordinator_listens_after_a_pause_and_goes_on_only_if_the_witnesses_vouch() {
+        for have_vouched in [false, true] {
+            let (mut touch, woke_at) =
+                (Touch::new(1, Instant::now()), Instant::now() + 2 * GAP_MAX);
+            for (now, is_sure) in [(woke_at, false), (woke_at + LISTEN_MIN + SECOND, have_vouched)]
+            {
+                assert!(!touch.review(now, &[], |_| have_vouched));
+                assert_eq!(touch.is_sure(now), is_sure);
+            }
+            assert_eq!(touch.review(woke_at + DOUBT_MAX + SECOND, &[], |_| false), !have_vouched);
+        }
+    }
+
+    /// The bootstrapper decides, and the other node enters after this time, in which neither has run.
+    #[test]
+    fn a_bare_majority_that_sleeps_while_it_enters_an_epoch_is_in_doubt() {
+        for (pause, is_sure) in [(SECOND, true), (BARE_MAJORITY_WAIT, false)] {
+            let (decided_at, now) = (Instant::now(), Instant::now() + pause);
+            let mut nodes = [Touch::new(3, decided_at), Touch::invited(3, now)];
+            for node in [0, 1, 0, 1] {
+                let peer = Heard { asked_at: now, is_sure: nodes[1 - node].is_sure(now) };
+                nodes[node].review(now, &[peer], |_| false);
+            }
+            assert_eq!(nodes.map(|it| it.is_sure(now)), [is_sure; 2]);
         }
     }
 
@@ -191,7 +217,7 @@ mod tests {
             }
             false
         };
-        for members in [3, 5] {
+        for members in [1, 3, 5] {
             assert!(!is_ever_sure(members, BARE_MAJORITY_WAIT));
             assert!(is_ever_sure(members, LISTEN_MIN));
         }

@@ -69,6 +69,8 @@ impl StateMachine for TestState {
 pub struct Cluster {
     pub addresses: Vec<Address>,
     pub security: Security,
+    /// The addresses are of the loopback, so this is false unless a test pretends otherwise.
+    pub may_have_standby: bool,
     /// The simulated workers that are up, and the log position on each one's disk.
     pub workers: BTreeMap<Address, Option<WitnessedPosition>>,
     /// Every value that has been confirmed.
@@ -109,6 +111,7 @@ impl Cluster {
         Self {
             addresses: (0..members).map(address).collect(),
             security: Security::ephemeral(),
+            may_have_standby: false,
             workers: BTreeMap::new(),
             confirmed: Vec::new(),
             processes: (0..members).map(|_| None).collect(),
@@ -141,7 +144,12 @@ impl Cluster {
 
     pub fn config(&self, member: usize) -> Config {
         let data = self.folder.path().join(member.to_string());
-        Config { address: self.addresses[member].clone(), peers: self.addresses.clone(), data }
+        Config {
+            address: self.addresses[member].clone(),
+            peers: self.addresses.clone(),
+            data,
+            may_have_standby: self.may_have_standby,
+        }
     }
 
     pub fn start(&mut self, member: usize) {

@@ -27,7 +27,12 @@ async fn child_coordinator() {
     };
     let peers: Vec<_> = peers.split(',').map(|peer| Address(peer.into())).collect();
     let listener = Listener::bind(&peers[MEMBER], Security::insecure()).await.unwrap();
-    let config = Config { address: peers[MEMBER].clone(), peers, data: data.into() };
+    let config = Config {
+        address: peers[MEMBER].clone(),
+        peers,
+        data: data.into(),
+        may_have_standby: false,
+    };
     let quorum = Quorum::start(config, Security::insecure()).await.unwrap();
     let mut member_state = quorum.member_state();
     tokio::spawn(listen(listener, quorum, tokio::sync::watch::channel(false).1));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, WitnessedPosition};
 use lazyjoin_quorum::MemberState;
@@ -126,6 +126,48 @@ fn a_bare_majority_that_slept_confirms_nothing_until_it_has_heard_the_workers() 
     });
     cluster.workers = down;
     cluster.recovers();
+}
+
+fn lone_coordinator(may_have_standby: bool) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.may_have_standby = may_have_standby;
+    cluster.form(3);
+    cluster
+}
+
+#[test]
+fn a_lone_coordinator_that_slept_confirms_nothing_until_it_has_heard_the_workers() {
+    let mut cluster = lone_coordinator(true);
+    let (_, term) = cluster.leader();
+    let down = sleep_without_workers(&mut cluster);
+    assert!(cluster.confirm(0, term).is_err());
+    cluster.until_true("it names what it waits for", || {
+        let names_all = |text: String| down.keys().all(|worker| text.contains(&worker.0));
+        cluster.quorum(0).obstacle().is_some_and(names_all)
+    });
+    cluster.workers = down;
+    cluster.workers.pop_first();
+    cluster.recovers();
+}
+
+#[test]
+fn a_lone_coordinator_that_can_have_no_standby_needs_no_worker_after_a_sleep() {
+    let mut cluster = lone_coordinator(false);
+    sleep_without_workers(&mut cluster);
+    cluster.recovers();
+}
+
+#[test]
+fn a_lone_standby_outwaits_the_lease_of_a_sleeper_from_the_first_call_of_a_worker() {
+    let mut cluster = lone_coordinator(true);
+    let down = std::mem::take(&mut cluster.workers);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.waits_for(0, down.keys());
+    let called_at = Instant::now();
+    cluster.workers = down;
+    cluster.leader();
+    assert!(called_at.elapsed() >= Duration::from_secs(5));
 }
 
 #[test]
