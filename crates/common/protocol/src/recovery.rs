@@ -23,6 +23,9 @@ pub enum RecoveryStep {
     /// Publishes the table of this manifest. A version that has the name already is given its
     /// [`fallback_name`](lazyjoin_model::fallback_name).
     Restore(String),
+    /// The same for a job that has other manifests, with other files. If the catalog has one of those,
+    /// and that lacks files, this one takes its place if it is whole.
+    RestoreOneOfSeveral(String),
     /// Lets the cluster work again. `is_complete` is false if some worker could not be inspected.
     Finish { is_complete: bool },
     /// Only on the operator's word: lets the workers delete the files of a job that made no table.

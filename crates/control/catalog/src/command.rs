@@ -159,7 +159,8 @@ pub enum Command {
     },
     /// Workers have a record that these versions were dropped or replaced. It deletes no data.
     Withdraw(Vec<JobId>),
-    /// Publishes a version that was committed before, unless the catalog knows what became of it.
+    /// Publishes a version that was committed before, unless the catalog knows what became of it. A job
+    /// that is [carried over](crate::Past) has several manifests, and a whole one replaces one that lacks files.
     Restore {
         version: Box<Version>,
         job: Option<Box<Job>>,

@@ -155,6 +155,17 @@ impl Jobs {
         self.all_ended().chain(older).find(|it| it.job.id == id)
     }
 
+    /// The ended jobs that may have committed twice, so that a worker may keep the manifest of the other commit.
+    pub fn with_rival_manifests(&self) -> impl Iterator<Item = JobId> {
+        self.ended.values().filter(|it| it.job.past != Past::Known).map(|it| it.job.id)
+    }
+
+    pub(crate) fn note_rival_manifests(&mut self, id: JobId) {
+        if let Some(ended) = self.ended.values_mut().find(|it| it.job.id == id) {
+            ended.job.past = Past::CarriedOver;
+        }
+    }
+
     /// The job, if it has ended with its outcome unknown.
     pub(crate) fn unknown_mut(&mut self, id: JobId) -> Result<&mut Ended, Denial> {
         let ended = self.ended.values_mut().find(|it| it.job.id == id);

@@ -469,7 +469,17 @@ impl Catalog {
 
     fn restore(&mut self, version: Version, job: Option<Job>) {
         let id = version.table.job;
-        if self.known_versions().any(|settled| settled == id) || self.jobs.is_reading(id) {
+        let has_rivals = job.as_ref().is_some_and(|it| it.past != Past::Known);
+        if has_rivals {
+            self.jobs.note_rival_manifests(id);
+        }
+        if self.jobs.is_reading(id) {
+            return;
+        }
+        if self.known_versions().any(|settled| settled == id) {
+            if has_rivals {
+                self.tables.mend(&version);
+            }
             return;
         }
         if let Some(job) = job {

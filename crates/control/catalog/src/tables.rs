@@ -76,6 +76,11 @@ impl Version {
         self.redundancy.is_some()
     }
 
+    /// Whether no worker is known to have one of its stored files.
+    pub fn lacks_files(&self) -> bool {
+        self.is_stored() && self.table.files.iter().any(|file| file.holders.is_empty())
+    }
+
     /// The file of this version that is the given segment.
     pub fn stored(&self, segment: SegmentId) -> Option<&TableFile> {
         Some(&self.table.files[self.position(segment)?])
@@ -189,6 +194,19 @@ impl Tables {
             let version = self.versions.get_mut(&job).expect("a name has a version");
             version.name = fallback_name(&version.name, job);
             displaced = self.names.insert(version.name.clone(), job);
+        }
+    }
+
+    /// Gives a named version that lacks files those of another commit of its job, if they are all there.
+    pub(crate) fn mend(&mut self, whole: &Version) {
+        let job = whole.table.job;
+        if self.name_of(job).is_some()
+            && !whole.lacks_files()
+            && let Some(version) = self.versions.get_mut(&job).filter(|it| it.lacks_files())
+        {
+            version.table = whole.table.clone();
+            self.note_manifest_stored(job);
+            self.without_manifest.push(job);
         }
     }
 

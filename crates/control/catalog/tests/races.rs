@@ -114,19 +114,6 @@ fn a_batch_that_is_logged_twice_is_applied_once() {
     assert_eq!(catalog, once);
 }
 
-/// Of two manifests of one job that lack equally many files, a recovery believes the one whose order is later.
-#[test]
-fn a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit() {
-    let order = |between: Vec<Command>| {
-        let commands = [submit(1, "t", false, None)].into_iter().chain(between);
-        after(commands.chain([publish(1)])).tables().named("t").unwrap().order
-    };
-    let forgotten = order(vec![submit(2, "u", false, None), publish(2)]);
-    let again = order(vec![Command::BeginEpoch(1)]);
-    let check = || assert!(again > forgotten, "it is outranked");
-    lazyjoin_testbed::known_issue("Two manifests", "it is outranked", check);
-}
-
 const LISTS: FileLists = FileLists { run: 0, count: 1 };
 
 /// Job 2 has joined an empty table into object storage, so its ledger is complete.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::{Command, Job, Version};
+use lazyjoin_catalog::{Command, Job, Past, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Failure, Table, Timestamp, WorkerId};
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
@@ -48,9 +48,9 @@ pub fn take_step(
             }
             cluster.log.must_apply(Command::Withdraw(dropped));
         }
-        RecoveryStep::Restore(manifest) => {
-            let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
-            restore(manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?, cluster)?;
+        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, cluster)?,
+        RecoveryStep::RestoreOneOfSeveral(manifest) => {
+            restore(&manifest, Past::CarriedOver, cluster)?
         }
         RecoveryStep::Discard(job) => {
             tracing::info!(%job, "the operator has discarded files that belong to no table");
@@ -89,11 +89,19 @@ fn status(keepers: &Keepers, cluster: &Cluster) -> Reply {
 
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
-fn restore(manifest: Manifest, cluster: &mut Cluster) -> Result<(), Failure> {
+fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Failure> {
+    let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
     let Manifest { name, order, mut table, workers, redundancy, request, input_digests, .. } =
-        manifest;
+        manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
-    let roster = cluster.catalog().roster();
+    let catalog = cluster.catalog();
+    let lacks_files = catalog.tables().version(table.job).is_some_and(Version::lacks_files);
+    if past != Past::Known && lacks_files && catalog.jobs().is_reading(table.job) {
+        let reason =
+            format!("a join is waiting for files of `{name}`; cancel it, and run this again");
+        return Err(Failure::CannotRecover(reason));
+    }
+    let roster = catalog.roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));
     let present_id = |holder: &WorkerId| *ids.get(holder.0 as usize)?;
     for file in &mut table.files {
@@ -106,7 +114,8 @@ fn restore(manifest: Manifest, cluster: &mut Cluster) -> Result<(), Failure> {
         remember_inputs(&table, cluster);
     }
     tracing::info!(name, job = %table.job, "restoring a table from its manifest");
-    let job = request.map(|it| Box::new(Job::new(table.job, it, redundancy, input_digests)));
+    let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
+    let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);
     let version = Box::new(Version { name, order, table, redundancy });
     let restored = cluster.log.apply(Command::Restore { version, job });

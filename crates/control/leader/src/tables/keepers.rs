@@ -3,7 +3,8 @@
 //! Those workers are the table's *keepers*. The log asks the first ones, and the reply to the
 //! commit waits for them. From then on this module replaces the keepers that go down, retire or
 //! lose their disks. Who keeps what is not logged: each worker lists its manifests when its session
-//! begins.
+//! begins. A job that has outlasted an epoch may have committed twice, and a list does not say of which
+//! commit a manifest is. So a worker counts as its keeper only once it has been sent the manifest again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,8 @@ const REPLACEMENTS_AT_ONCE_MAX: usize = 4;
 pub(crate) struct Keepers {
     /// The manifests on each worker, as far as this leader has heard.
     kept: BTreeMap<WorkerId, BTreeSet<JobId>>,
+    /// Those of them that each worker has stored for this leader since it last listed them.
+    stored: BTreeMap<WorkerId, BTreeSet<JobId>>,
     /// The manifests that each worker last listed as damaged or unreadable. They keep no table, but
     /// show that their jobs may have committed.
     damaged: BTreeMap<WorkerId, BTreeSet<JobId>>,
@@ -54,6 +57,7 @@ impl Keepers {
     pub fn ask_for_list(&mut self, worker: WorkerId, cluster: &mut Cluster) {
         self.failing.remove(&worker);
         self.listed.remove(&worker);
+        self.stored.remove(&worker);
         cluster.outbox.ask(worker, Question::Manifests, Topic::Manifests);
     }
 
@@ -61,6 +65,7 @@ impl Keepers {
     /// other file of the table, so the listing of its store would not reveal them.
     pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
         let Answer::Manifests(jobs, damaged) = answer else {
+            self.stored.remove(&worker);
             return drop(self.kept.remove(&worker));
         };
         self.damaged.insert(worker, BTreeSet::from_iter(damaged));
@@ -78,13 +83,21 @@ impl Keepers {
                 "a worker has the manifests of tables that the catalog lacks; run `lazyjoin recover`"
             );
         }
+        self.stored.entry(worker).or_default().retain(|job| jobs.contains(job));
         self.kept.insert(worker, jobs);
         self.listed.insert(worker, BTreeSet::new());
         self.report_kept(cluster);
     }
 
     fn report_kept(&self, cluster: &mut Cluster) {
-        cluster.log.note_kept(|job| self.kept.values().any(|jobs| jobs.contains(&job)));
+        let rivalled = rivalled(cluster.catalog());
+        cluster.log.note_kept(|job| self.kept.keys().any(|&it| self.keeps(it, job, &rivalled)));
+    }
+
+    /// Whether the worker has the manifest of the very commit that the catalog has.
+    fn keeps(&self, worker: WorkerId, job: JobId, rivalled: &BTreeSet<JobId>) -> bool {
+        let known = if rivalled.contains(&job) { &self.stored } else { &self.kept };
+        known.get(&worker).is_some_and(|jobs| jobs.contains(&job))
     }
 
     /// Only a job that has committed has a manifest. So a doubtful tombstone is withdrawn if any
@@ -124,7 +137,9 @@ impl Keepers {
     ) {
         if *answer == Answer::Synced {
             // A worker that is leaving may be asked for one that it has, which gains nothing.
-            if self.kept.entry(worker).or_default().insert(job) {
+            let is_new = self.kept.entry(worker).or_default().insert(job);
+            let is_proof = self.stored.entry(worker).or_default().insert(job);
+            if is_new || (is_proof && rivalled(cluster.catalog()).contains(&job)) {
                 self.asked_at.remove(&job);
             }
         } else if self.failing.insert(worker) {
@@ -150,10 +165,13 @@ impl Keepers {
         let is_able = |it: &&WorkerId| !self.failing.contains(it) && !fleet.is_disk_stalled(**it);
         let fewest = usize::from(losses == DataLoss::Refused && !staying.is_empty());
         let wanted = staying.iter().filter(is_able).count().clamp(fewest, KEEPERS);
-        let keeps = |worker, job| self.kept.get(worker).is_some_and(|jobs| jobs.contains(&job));
+        let rivalled = rivalled(catalog);
         let jobs = catalog.tables().all_named().map(|(_, version)| version.table.job);
-        let is_short = |&job: &JobId| staying.iter().filter(|it| keeps(it, job)).count() < wanted;
-        jobs.filter(|&job| keeps(&leaver, job)).filter(is_short).count() as u64
+        let is_short = |&job: &JobId| {
+            staying.iter().filter(|&&it| self.keeps(it, job, &rivalled)).count() < wanted
+        };
+        let may_keep = |job: &JobId| self.kept.get(&leaver).is_some_and(|jobs| jobs.contains(job));
+        jobs.filter(may_keep).filter(is_short).count() as u64
     }
 
     /// Finds the tables that have too few keepers, and asks more workers.
@@ -176,10 +194,14 @@ impl Keepers {
         let catalog = log.catalog();
         let tombstoned = BTreeSet::from_iter(catalog.tables().tombstones());
         let mut keepers: BTreeMap<JobId, Vec<WorkerId>> = BTreeMap::new();
-        for (&worker, jobs) in &mut self.kept {
+        for jobs in self.kept.values_mut().chain(self.stored.values_mut()) {
             jobs.retain(|job| !tombstoned.contains(job));
+        }
+        let rivalled = rivalled(catalog);
+        for (&worker, jobs) in &self.kept {
             if catalog.roster().stays(worker) && fleet.state(worker) != WorkerState::Down {
-                jobs.iter().for_each(|&job| keepers.entry(job).or_default().push(worker));
+                let jobs = jobs.iter().filter(|&&job| self.keeps(worker, job, &rivalled));
+                jobs.for_each(|&job| keepers.entry(job).or_default().push(worker));
             }
         }
         let wanted = KEEPERS.min(fleet.live().filter(|&it| catalog.roster().stays(it)).count());
@@ -196,6 +218,14 @@ impl Keepers {
             ask_keepers(job, settings.cluster, present, &self.failing, catalog, fleet, outbox);
         }
     }
+}
+
+/// The tables of which a worker may list the manifest of another commit. One that lacks files is left out,
+/// since that other manifest may be the whole one, and must not be overwritten.
+fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
+    let is_whole = |it: &Version| it.is_stored() && !it.lacks_files();
+    let jobs = catalog.jobs().with_rival_manifests();
+    jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole)).collect()
 }
 
 fn is_awaiting(cluster: &Cluster, is_about: impl Fn(&Topic) -> bool) -> bool {

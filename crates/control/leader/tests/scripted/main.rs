@@ -111,6 +111,45 @@ fn a_manifest_that_one_leader_did_not_store_is_stored_by_the_next() {
     assert!(!is_asked_again(true));
 }
 
+/// The workers list a manifest of the job, which is of its forgotten commit if the log has gone back.
+#[test]
+fn a_listed_manifest_of_a_job_that_outlasted_an_epoch_is_stored_again() {
+    for is_carried_over in [false, true] {
+        let (mut script, segment) = uploaded();
+        if is_carried_over {
+            script.leader.begin_in_epoch(1);
+        }
+        let list = |script: &mut Script| {
+            let listed = Answer::Manifests(vec![segment.job], Vec::new());
+            script.answer_all(|it| *it == Question::Manifests, listed);
+        };
+        script.answer_all(confirms, Answer::MissingCopies(vec![]));
+        script.witness_and_confirm();
+        list(&mut script);
+        let failure = Answer::Failed { file: None, fault: lazyjoin_protocol::Fault::DiskFull };
+        (0..2).for_each(|worker| script.answer(worker, keeps, failure.clone()));
+        script.witness_and_confirm();
+        let is_stored =
+            |it: &Script| it.commands().any(|it| matches!(it, Command::ManifestStored(_)));
+        assert_eq!(is_stored(&script), !is_carried_over);
+
+        for _ in 0..4 {
+            script.read_slowly(2, 1);
+            script.answer_all(keeps, Answer::Synced);
+            script.witness_and_confirm();
+        }
+        assert!(is_stored(&script));
+        let mut script = script.with_next_leader();
+        list(&mut script);
+        script.witness_and_confirm();
+        script.read_slowly(2, 2);
+        assert_eq!(script.asked_of(keeps).is_some(), is_carried_over);
+        script.answer_all(keeps, Answer::Synced);
+        script.read_slowly(2, 40);
+        assert_eq!(script.asked_of(keeps), None);
+    }
+}
+
 #[test]
 fn no_worker_records_a_replacement_before_the_new_manifest_is_stored() {
     let records = |it: &Question| matches!(it, Question::Witness(_, facts) if !facts.is_empty());

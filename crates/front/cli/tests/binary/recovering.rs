@@ -104,6 +104,46 @@ fn wait_until_whole(shell: &Shell, name: &str) {
     });
 }
 
+/// Two workers keep the manifest of a forgotten commit of the job, which has the later order, and names a
+/// file that the second commit has had deleted. The three that keep the second are away at first.
+#[test]
+fn a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_files_are_left() {
+    let (cluster, shell) = cluster(5);
+    shell.ok("load scans scans");
+    let (version, before) = (version(&shell, "scans"), exports(&shell, &["scans"]));
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    let path = |worker| job_folder(&cluster, worker, &version).join("manifest.json");
+    let mut away = manifest_holders(&cluster, &version);
+    away.truncate(3);
+    let second = fs::read(path(away[0])).unwrap();
+    let mut first = lazyjoin_manifest::Manifest::decode(&second, Default::default()).unwrap();
+    first.order.sequence += 100;
+    for file in &mut first.table.files {
+        let lazyjoin_model::Location::Store(segment) = &mut file.location else { unreachable!() };
+        segment.serial += 1000;
+    }
+    let others = Vec::from_iter(cluster.workers().filter(|it| !away.contains(it)));
+    for &worker in &others {
+        fs::create_dir_all(job_folder(&cluster, worker, &version)).unwrap();
+        fs::write(path(worker), first.encode()).unwrap();
+    }
+    let files = copies(&cluster, &version);
+
+    lose_coordinators(&cluster);
+    start(&cluster, others);
+    // A run with so short a wait may end before a worker has called.
+    wait_until(|| {
+        let output = shell.command("recover --stall-timeout 1s").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("missing or damaged")
+    });
+    start(&cluster, away);
+    cluster.wait_until_up().unwrap();
+    shell.ok("load parcels parcels");
+    assert_eq!(states(&shell.json("recover")), [("parcels", "recovered"), ("scans", "recovered")]);
+    assert!(files.values().flatten().all(|copy| copy.exists()), "files are gone");
+    assert!(exports(&shell, &["scans"]) == before);
+}
+
 #[test]
 fn with_every_disk_lost_the_tables_and_jobs_come_back_and_nothing_else_does() {
     let (cluster, shell) = cluster(4);

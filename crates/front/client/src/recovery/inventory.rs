@@ -159,6 +159,11 @@ impl Inventory {
             .collect()
     }
 
+    /// Whether the job's manifests differ in their files.
+    pub fn has_rivals(&self, job: JobId) -> bool {
+        self.rivals.contains_key(&job)
+    }
+
     pub fn holders_of(&self, segment: SegmentId, stats: &FileStats) -> &[Address] {
         let file = StoredFile { segment, bytes: stats.bytes, checksum: stats.checksum.0 };
         self.holders.get(&file).map_or(&[], Vec::as_slice)
@@ -193,6 +198,7 @@ fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileSta
 #[cfg(test)]
 mod tests {
     use lazyjoin_model::{ClusterId, CommitOrder, Location, Schema, Table, TableFile};
+    use lazyjoin_protocol::recovery::RecoveryStep;
 
     use super::super::plan::plan;
     use super::*;
@@ -236,9 +242,8 @@ mod tests {
         inventory
     }
 
-    #[test]
-    fn of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored() {
-        let status = RecoveryStatus {
+    fn lost_catalog() -> RecoveryStatus {
+        RecoveryStatus {
             cluster: ClusterId(1),
             has_leader: true,
             state: RecoveryState::Required,
@@ -246,7 +251,33 @@ mod tests {
             tables: Vec::new(),
             settled: Vec::new(),
             unknown_tables: 0,
+        }
+    }
+
+    /// To restore one would overwrite copies of the other, which may be the only one that can be whole.
+    #[test]
+    fn of_two_manifests_that_both_lack_files_neither_is_restored_while_a_worker_is_away() {
+        let away = Address("c:1".into());
+        let status = RecoveryStatus { workers: vec![(away.clone(), false)], ..lost_catalog() };
+        let mut inventory = inventory([&manifest(9, &[0, 1]), &manifest(5, &[0, 2])], &[0]);
+        inventory.add(away.clone(), Err("it is away".into()));
+        let restored = |inventory: &Inventory| {
+            plan(&status, inventory).0.into_iter().find_map(|step| match step {
+                RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
+                    Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
+                ),
+                _ => None,
+            })
         };
+        assert_eq!(restored(&inventory), None);
+        let segments = vec![StoredCopy::new(segment(2), &FileStats::default())];
+        inventory.add(away, Ok(Store { segments, facts: Vec::new(), manifests: Vec::new() }));
+        assert_eq!(restored(&inventory), Some(5));
+    }
+
+    #[test]
+    fn of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored() {
+        let status = lost_catalog();
         let restored = |inventory: &Inventory| {
             let table = &plan(&status, inventory).1.tables[0];
             (table.files, table.files_missing)

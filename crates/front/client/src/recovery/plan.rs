@@ -4,6 +4,9 @@
 //! has a record that it was dropped or replaced. If several such versions have the same name, the
 //! latest keeps the name and the others are renamed. They are not discarded, because only a record
 //! of a drop may take a table away.
+//!
+//! A job that committed again after its log had gone back has two manifests. Either names a whole result,
+//! so only their files decide between them, and a later recovery that sees more workers can decide anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -99,6 +102,7 @@ pub(super) fn plan(
     // as newer, and keeps its name.
     let mut taken =
         BTreeSet::from_iter(unchecked.iter().filter(|_| !is_catalog_stale).map(|it| it.0.clone()));
+    let awaited = inventory.awaited(status);
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
     latest_first.sort_by_key(|it| std::cmp::Reverse((it.rank_in(status.cluster), it.table.job)));
     for manifest in latest_first {
@@ -106,10 +110,19 @@ pub(super) fn plan(
         let is_first = taken.insert(first.clone());
         let name = if is_first { first.clone() } else { fallback_name(&first, version) };
         let restored = Manifest { name: Some(name), ..with_present_holders(manifest, inventory) };
-        tables.push(describe(&restored, (!is_first).then_some(first), inventory));
-        if is_catalog_stale || !catalogued.contains_key(&version) {
+        let table = describe(&restored, (!is_first).then_some(first), inventory);
+        let is_catalogued = catalogued.contains_key(&version);
+        if inventory.has_rivals(version) {
+            // A manifest that is restored overwrites copies of the other, whose files may only be away.
+            // But a backup must not go on crediting workers with files that they have deleted.
+            let is_decided = table.files_missing == 0 || awaited.is_empty();
+            if is_decided || (is_catalog_stale && is_catalogued) {
+                restores.push(RecoveryStep::RestoreOneOfSeveral(restored.encode()));
+            }
+        } else if is_catalog_stale || !is_catalogued {
             restores.push(RecoveryStep::Restore(restored.encode()));
         }
+        tables.push(table);
     }
     tables.sort_by(|a, b| a.name.cmp(&b.name));
     let displaced = |(name, job): &&(String, JobId)| match is_catalog_stale && taken.contains(name)
@@ -136,7 +149,6 @@ pub(super) fn plan(
             *orphans.entry(segment.job).or_default() += bytes * holders.len() as u64;
         }
     }
-    let awaited = inventory.awaited(status);
     let absent = inventory.absent.iter().filter(|(worker, _)| awaited.contains(worker));
     let report = RecoveryReport {
         cluster: status.cluster,
