@@ -54,12 +54,25 @@ The files of both are read against their checksums before it chooses. `of_two_ma
 It was also run once on real processes, with one of three manifests rewritten to have a later order and a file that is gone. By the order alone, `recover` exited with 1 and the table could not be read.
 With the fix it came back byte for byte. No format or message has changed. An independent review read the fix, and ran nothing. It found no fault, since whichever manifest is taken is a whole result of the same job.
 
-## What is still open
+## Two manifests, with workers away
 
-`recover` can judge only by the workers that answer. If those that keep the second manifest are away or lost, it sees only the first, and the leader counts a worker with the first among the table's keepers.
-If holders of the second commit's files are away, the first may lack no more files than the second, and its order then wins.
-`a_job_that_commits_again_after_the_log_went_back_outranks_its_forgotten_commit` is expected to fail for the order. The rest was read, and not run on real processes.
-Putting every epoch into the order would mend the tie, but epochs are numbered by clocks, so a clock that had jumped could then put any two commits in the wrong order.
+`recover` can judge only by the workers that answer. If the keepers of the second manifest were away, it restored the first, and exited with 3. That could not be put right: the leader deleted the second commit's files,
+since its manifest did not name them, and a further `recover` left a table alone that the catalog had. The leader also counted a worker with the first manifest among the keepers of the second.
+
+No order could mend this, since the manifest that is away is never compared, and only clocks could number a forgotten epoch. Either manifest is a whole result, so the fix goes by the files alone.
+
+- No file of a job is deleted as unnamed while its table has a file with no holder.
+- A further `recover` that finds another manifest whole puts it in the place of one that lacks files. It asks for a join that is waiting for that table to be cancelled first.
+- If it sees both, and both lack files while a worker is away, it restores neither and exits with 3, since a restored manifest overwrites copies of the other. The exception is a table that a backup of the catalog has.
+- If a job has outlasted an epoch, or a recovery has seen two of its manifests, a worker's list does not make it a keeper. Only storing the manifest for the present leader does, so the second commit is confirmed and kept as any other.
+
+If every copy of the second manifest is lost, that is the loss of three machines and of the coordinators, and `recover` reports the files that are missing and exits with 1.
+
+`a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_files_are_left` shows it on real processes, with a first manifest that the test writes. The other tests are
+`of_two_manifests_that_both_lack_files_neither_is_restored_while_a_worker_is_away` and `a_listed_manifest_of_a_job_that_outlasted_an_epoch_is_stored_again`. They replace a test that was expected to fail, and that demanded a later order of the second commit.
+
+**The cost** is one more step of a recovery in the protocol. No stored format has changed. The manifest of such a table is written again by each leader, and on a keeper that reconnects, which a full disk can refuse.
+A table that has lost a file keeps the segments of its lost races until it is whole again, or dropped.
 
 ## The attempt to break it
 

@@ -1,6 +1,6 @@
 # N6. A worker that slept while a standby had its address vouches for an old log
 
-**It is fixed for workers, and for three or five coordinators that are paused or cut apart. [A part is open](#what-is-still-open).** An independent audit found it while it compared the guarantees with their earlier text. [The review of N4](bug-n4-too-few-witnesses.md#the-attempt-to-break-it) had named the case, and had not run it.
+**It is fixed for workers, and for coordinators that are paused or cut apart. [A part is open](#what-is-still-open).** An independent audit found it while it compared the guarantees with their earlier text. [The review of N4](bug-n4-too-few-witnesses.md#the-attempt-to-break-it) had named the case, and had not run it.
 
 ## How it showed
 
@@ -78,21 +78,38 @@ Either two coordinators of three could not go on once one of them has rebooted, 
 - A doubt that lasts for 4 s beside a majority makes the node leave its era. A founding then names the nodes to start, and allows `recover`. In it, a process that was out of touch backs a log from memory only as one of more than a bare majority.
   This also covers a coordinator that fell asleep while it waited to found an era.
 
-A failover raises no doubt, however long the election takes, since the survivors hear each other. A lone coordinator that was paused for 4 s listens to the workers for 2 s before it answers, and then goes on without them.
+A failover raises no doubt, however long the election takes, since the survivors hear each other.
+
+## Three gaps in the lease
+
+**A lone coordinator** only listened for 2 s after a pause, and then answered from its old state. It is now a bare majority like any other. After a pause of over 4 s it answers nothing until the witnesses have vouched for it,
+and if they have not within 4 s, it leaves its era, names them, and allows `recover`. A commit of the standby took two fifths of the witnesses, so no fewer than the rest and one more will do.
+
+- A worker whose session outlasted the pause does not call again. It vouches by answering a heartbeat that was sent after the pause, since it ends a session when another leader welcomes it. So an ordinary pause costs no era and no session.
+- A lone coordinator founds an era only 5 s after the first worker has called it, where it took 2 s from its start. The lease of a sleeper has then run out. A standby may have run long before it was given the address, so its start proves nothing.
+- Neither wait applies where there can be no standby. The kernel gives a loopback address to one process at a time, so that is so of a coordinator that listens at one and advertises no other, as in `lazyjoin local` and in a join without a cluster.
+  A host that replaces its coordinator begins a new cluster. These still listen for 2 s. A coordinator behind a relay must name the relay with `--advertise`.
+
+**The moment of founding.** A node that entered an era began a new lease, however long it had slept since the decision. The founder's lease now runs from before it read the evidence, and every other node enters in doubt, which the first answer of a sure peer ends.
+While their disks are slow to enter, the founder keeps its lease by hearing every one of the nodes that it gave a vote, by their Raft ids.
+
+**A monotonic clock that stands still,** as it does while a machine is suspended. The lease now has a clock of its own (`quorum/src/clock.rs`), to which every step forward of the wall clock is added.
+That shows whatever `CLOCK_BOOTTIME` would, and also the pause of a virtual machine whose wall clock is put right. No wait is measured by it, so a wall clock that jumps can raise a doubt, and can end none.
 
 ## What is still open
 
-The lease takes a short silence for proof that no era was founded in it. So old answers, and a second run of a `--job-id`, remain possible in these cases, until enough workers have called.
+In the first two cases, old answers and a second run of a `--job-id` remain possible until enough workers have called. Each has a test that is expected to fail.
 
-- **A lone coordinator** that wakes while the workers are away. It could be made to wait for them, but then any stall of 4 s would stop a cluster that has lost two fifths of its workers. Its case is expected to fail.
-- **A majority that is cut off together,** and so stays in touch, while the other side gives the address of one to a standby. This is the pair of histories above. It was not run, and the lone coordinator's case stands for it.
-- **A machine whose monotonic clock stands still while it is paused,** as that of a virtual machine may. One such sleeper is enough. This was not run.
-- **A bare majority that falls asleep in the moment of founding an era,** after the decision and before the last of it has entered. A node that enters an era begins a new lease. This was found by reading, and was not run.
+- **A lone coordinator or a majority that is cut off together,** and keeps running, while the other side gives the address of one to a standby. Take two histories. In the first the workers and any other coordinators die, and the majority must still list its tables and fail its jobs.
+  In the second the machine of one coordinator dies, with the rest of the majority out of reach, and its replacement must go on. Join them by a cut in place of the deaths. Each side receives exactly the messages of its harmless history, at the same times, so it does the same, and one answers from an old state.
+  No rule avoids that unless it gives up one of the two, and the third promise needs both: a cluster without workers could no longer fail a job, or a coordinator whose machine has rebooted could not go on without an operator.
+  `a_lone_coordinator_that_ran_on_while_a_standby_had_its_address_does_not_answer_from_the_old_state` shows it on real processes.
+- **A sleep that neither clock shows,** as of a virtual machine until its wall clock is put right. The process then reads and receives exactly what it would have without the sleep, so this is the same pair of histories. The test is `a_sleep_that_no_clock_shows_ends_the_lease`.
+- **A machine that is resumed from a snapshot of its memory** has the same place and the same Raft ids, and has forgotten what it recorded. If its clocks go back with it, it is bit for bit a node that has recorded nothing since, and must vote and vouch as that one would.
+  A rule that believed no memory would have to take every running coordinator for one that has restarted, so that none could vote without the workers. A step of the wall clock could expose some such workers, and that was not built.
+  The test is `a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log`.
 
-By reading, workers that never saw the later era could also confirm commits for the old one in those cases, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
-
-**A machine that is resumed from a snapshot of its memory** has the same place and the same Raft ids, and has forgotten what it recorded. Every rule here, and Raft itself, takes it that memory does not go back.
-`a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log` is expected to fail.
+By reading, workers that never saw the later era could also confirm commits for the old one in the first two cases, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
 
 Three more are outside the promise. A worker that was given up with `retire --force` must have ended, and can vouch for an old log if it only slept. Two workers that wake after standbys have had both addresses are two witnesses on old disks,
 which is the first excepted case. And the counts for coordinators likewise allow for one standby at a time.
@@ -103,9 +120,10 @@ which is the first excepted case. And the counts for coordinators likewise allow
   Its old logs are prefixes of the true one, so it does not cover the enrolment that no later leader knew of. It has no coordinator that sleeps.
 - Three tests in `leader/tests/scripted/witnesses.rs`: a restart in place confirms with one other worker, a standby does not under either of two leaders, and it does once its move is witnessed.
 - Unit tests of the counts, of the reports from two places, of a coordinator that has lost its vote, and of an era that has been replaced. `catalog/tests/moves.rs` reads a snapshot that has no moves.
-- A search of the real lease, second by second, lets a bare majority of three or five sleep in every way. No node is sure once a standby may have founded an era, and one is if the founders wait only 2 s. It has no cuts and no workers.
-- In `quorum/tests/cluster/returning.rs`, a bare majority that slept waits for the workers, and three coordinators do not.
-- Eight cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
+- A search of the real lease, second by second, lets a bare majority of one, three or five sleep in every way. No node is sure once a standby may have founded an era, and one is if the founders wait only 2 s. It has no cuts and no workers.
+- In `quorum/tests/cluster/returning.rs`, a bare majority that slept waits for the workers, and three coordinators do not. A lone one waits too, unless it can have no standby, and a lone standby outwaits the lease.
+- Unit tests show the sleep at a founding, and one that only the wall clock shows. Neither was run on real processes.
+- Ten cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
   and then demands that it is confirmed once that worker is back. Its check for the table is unchanged.
 
 The simulator's workers always restart in their places.
@@ -116,7 +134,8 @@ The simulator's workers always restart in their places.
   The error names the absent ones, and `retire --force` goes on without them. A restart of the process alone costs nothing, with the same disk or an empty one. Where `/proc` does not name the boot and the namespace, every restart is a move.
   A majority of the coordinators that restarts before a move is confirmed needs one more voucher. A coordinator that ran on, but is not a voter of the best log, needs the workers to vouch.
   A bare majority that returns from a pause or a cut of over 4 s needs the workers as after a restart, even if the missing coordinator is then restarted. With the workers up it answered 1.1 s after a pause of 8 s, and 5.7 s after one of 25 s.
-- **Speed.** A move takes two entries and one round of syncs. A bare majority founds an era after 5 s, where it took 2 s, or no time if all of it had run on. A lone coordinator answers 2 s later after a pause of over 4 s.
+  A lone coordinator that can have a standby needs them likewise after a pause of over 4 s. A wall clock that jumps forward by as much counts as a pause.
+- **Speed.** A move takes two entries and one round of syncs. A bare majority founds an era after 5 s, where it took 2 s, or no time if all of it had run on. A lone coordinator answers 2 s later after a pause of over 4 s, and one that can have a standby restarts in 5 s, where it took 2 s.
 - **Formats.** The catalog's snapshot ends in one more field, and one without it is read as having no moves. An incarnation has 32 random bits in place of 64, and two places are mistaken for one once in four billion times.
 - **Protocol.** A waiting coordinator's report has the places, the voters and its earlier ids, whether it was out of touch, and which workers it has not heard since. A running one says whether it is in doubt.
 
@@ -138,7 +157,7 @@ An independent review read the rules against the argument above, and found no lo
 
 ### The review of the lease
 
-Reading found no way in which the lease loses or serves anything that the code before it did not. It only adds conditions, and leaving an era is safe. The review added the sleep in the moment of a founding to [what is still open](#what-is-still-open).
+Reading found no way in which the lease loses or serves anything that the code before it did not. It only adds conditions, and leaving an era is safe. The review found the sleep in the moment of a founding, which has [since been closed](#three-gaps-in-the-lease).
 
 - **Real processes.** Of 39 runs with one, three or five coordinators, 37 came back by themselves, and each of their joins committed with the right number of rows. Bare majorities were paused or cut for 3 to 30 s while the rest was dead, and so was the whole machine.
   There were links that healed one at a time or only to one hub, one-way cuts, flapping, a dead worker, no workers, a worker with a new boot id, and a `replace-coordinator`. The last two were not shown to be under way at the pause. Tables were listed within 2.3 s, or 5.2 s if it took a founding.
