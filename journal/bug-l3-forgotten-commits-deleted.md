@@ -61,7 +61,8 @@ since its manifest did not name them, and a further `recover` left a table alone
 
 No order could mend this, since the manifest that is away is never compared, and only clocks could number a forgotten epoch. Either manifest is a whole result, so the fix goes by the files alone.
 
-- No file of a job is deleted as unnamed while its table has a file with no holder.
+- In a cluster that has been recovered, no file of a job is deleted as unnamed while its table has a file with no holder, and `recover` does not call such a cluster healthy.
+  At first this held for every cluster, and two seeds of the simulator found garbage that stayed.
 - A further `recover` that finds another manifest whole puts it in the place of one that lacks files. It asks for a join that is waiting for that table to be cancelled first.
 - If it sees both, and both lack files while a worker is away, it restores neither and exits with 3, since a restored manifest overwrites copies of the other. The exception is a table that a backup of the catalog has.
 - If a job has outlasted an epoch, or a recovery has seen two of its manifests, a worker's list does not make it a keeper. Only storing the manifest for the present leader does, so the second commit is confirmed and kept as any other.
@@ -72,7 +73,7 @@ If every copy of the second manifest is lost, that is the loss of three machines
 `of_two_manifests_that_both_lack_files_neither_is_restored_while_a_worker_is_away` and `a_listed_manifest_of_a_job_that_outlasted_an_epoch_is_stored_again`. They replace a test that was expected to fail, and that demanded a later order of the second commit.
 
 **The cost** is one more step of a recovery in the protocol. No stored format has changed. The manifest of such a table is written again by each leader, and on a keeper that reconnects, which a full disk can refuse.
-A table that has lost a file keeps the segments of its lost races until it is whole again, or dropped.
+In a recovered cluster, a table that has lost a file keeps the segments of its lost races until it is whole again, or dropped.
 
 ## The attempt to break it
 

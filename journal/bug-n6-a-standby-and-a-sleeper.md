@@ -134,7 +134,7 @@ The simulator's workers always restart in their places.
   The error names the absent ones, and `retire --force` goes on without them. A restart of the process alone costs nothing, with the same disk or an empty one. Where `/proc` does not name the boot and the namespace, every restart is a move.
   A majority of the coordinators that restarts before a move is confirmed needs one more voucher. A coordinator that ran on, but is not a voter of the best log, needs the workers to vouch.
   A bare majority that returns from a pause or a cut of over 4 s needs the workers as after a restart, even if the missing coordinator is then restarted. With the workers up it answered 1.1 s after a pause of 8 s, and 5.7 s after one of 25 s.
-  A lone coordinator that can have a standby needs them likewise after a pause of over 4 s. A wall clock that jumps forward by as much counts as a pause.
+  A lone coordinator that can have a standby needs them likewise after a pause of over 4 s. A wall clock that jumps forward by as much counts as a pause, so a leader then gives up its term.
 - **Speed.** A move takes two entries and one round of syncs. A bare majority founds an era after 5 s, where it took 2 s, or no time if all of it had run on. A lone coordinator answers 2 s later after a pause of over 4 s, and one that can have a standby restarts in 5 s, where it took 2 s.
 - **Formats.** The catalog's snapshot ends in one more field, and one without it is read as having no moves. An incarnation has 32 random bits in place of 64, and two places are mistaken for one once in four billion times.
 - **Protocol.** A waiting coordinator's report has the places, the voters and its earlier ids, whether it was out of touch, and which workers it has not heard since. A running one says whether it is in doubt.

@@ -47,6 +47,8 @@ pub struct RecoveryStatus {
     pub settled: Vec<JobId>,
     /// How many versions have a manifest on some worker, and are unknown to the catalog.
     pub unknown_tables: u64,
+    /// Whether a table lacks files after an earlier recovery, so that another manifest may be the whole one.
+    pub may_mend: bool,
 }
 
 /// To a worker, with the nodes' own keys. Answered by one [`Inspected`].

@@ -389,6 +389,12 @@ impl Catalog {
         self.recovery.state() == RecoveryState::Required
     }
 
+    /// Whether a recovery may have believed the forgotten one of two commits of this version's job. A
+    /// later recovery can then put the other in its place.
+    pub fn may_be_mended(&self, version: &Version) -> bool {
+        self.recovery.epoch() != 0 && version.lacks_files()
+    }
+
     /// The versions that a recovery must leave alone, since this catalog knows what became of them.
     pub fn known_versions(&self) -> impl Iterator<Item = JobId> {
         let present = self.tables.versions().map(|version| version.table.job);

@@ -109,6 +109,7 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             tables: Vec::new(),
             settled: Vec::new(),
             unknown_tables: 0,
+may_mend: false,
         })),
         (Some(_), RecoveryStep::FormQuorum) => {
             node.quorum.recover();

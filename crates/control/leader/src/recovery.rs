@@ -84,6 +84,7 @@ fn status(keepers: &Keepers, cluster: &Cluster) -> Reply {
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),
         unknown_tables: keepers.unknown_tables(cluster),
+        may_mend: catalog.tables().all_named().any(|(_, version)| catalog.may_be_mended(version)),
     }))
 }
 

@@ -1,8 +1,8 @@
 //! Looks after stored data once its job has ended: makes lost copies again, and deletes garbage.
 //!
 //! Data is deleted for three reasons only: its job has a tombstone, its job has committed a
-//! manifest that does not name it and lacks no file, or it is a surplus copy that `trimming` has logged
-//! as such. Data of a job that the catalog does not know is left alone.
+//! manifest that does not name it, or it is a surplus copy that `trimming` has logged as such. Data
+//! of a job that the catalog does not know is left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -290,8 +290,8 @@ impl Maintenance {
                 }
             }
             self.found.entry(worker).or_default().extend(found);
-            // They may be of another commit of the same job, which a recovery can put in this one's place.
-            if !orphans.is_empty() && !version.lacks_files() {
+            // They may be the files of the job's other commit.
+            if !orphans.is_empty() && !cluster.catalog().may_be_mended(version) {
                 cluster.log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
             }
         }

@@ -251,6 +251,7 @@ mod tests {
             tables: Vec::new(),
             settled: Vec::new(),
             unknown_tables: 0,
+            may_mend: false,
         }
     }
 

@@ -49,7 +49,9 @@ impl Client {
         let timeouts = Timeouts::of(options.stall_timeout.max(SEARCH_TIME));
         let mut status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
         // A dry run is also how an operator finds the files that belong to no table.
-        let is_healthy = status.state == RecoveryState::NotNeeded && status.unknown_tables == 0;
+        let is_healthy = status.state == RecoveryState::NotNeeded
+            && status.unknown_tables == 0
+            && !status.may_mend;
         if is_healthy && !options.is_dry_run && !options.deletes_leftovers {
             let reason = "the cluster is healthy, and its catalog has every table that the workers \
                           that are up know of";
