@@ -16,7 +16,7 @@ Only the last of these was built.
 A socket books a turn of 2 ms before it moves bytes. Paying afterwards would let 400 sockets each burst at once.
 
 A receiver can only read slowly, and the kernel would accept megabytes for each socket at the link's full rate. So a
-capped socket's receive buffer is cut to 10 ms of the cap. One connection over a round trip much longer than that will
+capped socket's receive buffer is cut to 10 ms of the cap, but never to [less than two segments](bug-new-a-capped-socket-crawls.md). One connection over a round trip much longer than that will
 not reach the cap. The worst burst is 20 ms of the cap, plus a buffer for each active connection.
 
 ## Figures

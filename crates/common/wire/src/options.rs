@@ -50,8 +50,13 @@ pub(crate) fn tune(stream: &TcpStream, purpose: Purpose) -> io::Result<()> {
 }
 
 /// Without this, the kernel would accept megabytes at the link's full rate, in spite of a cap.
+///
+/// The buffer always holds two segments, which on loopback are tens of kilobytes each. A sender whose
+/// segment does not fit in the window sends only when a timer fires, five times a second.
 pub(crate) fn limit_receive_buffer(stream: &TcpStream, bytes: usize) {
-    SockRef::from(stream).set_recv_buffer_size(bytes).ok();
+    let socket = SockRef::from(stream);
+    let segment_bytes = socket.tcp_mss().unwrap_or_default() as usize;
+    socket.set_recv_buffer_size(bytes.max(2 * segment_bytes)).ok();
 }
 
 /// Both options are only optimizations, so it does not matter if the host forbids them.
@@ -77,4 +82,24 @@ pub(crate) fn unacknowledged_bytes(stream: &TcpStream) -> usize {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn unacknowledged_bytes(_: &TcpStream) -> usize {
     0
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// The sender's segments grow with the window that it has seen before the limit is set.
+    #[tokio::test]
+    async fn a_limited_buffer_holds_a_whole_segment_of_the_sender() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut receiver, _) = listener.accept().await.unwrap();
+        let (sent, mut received) = (vec![0; 1 << 20], vec![0; 1 << 20]);
+        tokio::try_join!(sender.write_all(&sent), receiver.read_exact(&mut received)).unwrap();
+        limit_receive_buffer(&receiver, 16 << 10);
+        let segment_bytes = SockRef::from(&sender).tcp_mss().unwrap() as usize;
+        assert!(SockRef::from(&receiver).recv_buffer_size().unwrap() >= segment_bytes);
+    }
 }
