@@ -10,7 +10,7 @@ In three runs every process was stopped for up to 2.5 s about every 15 s. In the
 | `with_one_of_two_racks_down_jobs_wait_or_fail_unless_machines_are_enough` | The load's stall timeout of 1 s ran out before the upload ended, and the error blamed only the client. | The error now also names the workers that the copies lack. `a_load_whose_client_is_silent_also_names_the_workers_that_it_lacks` shows it. |
 | `a_reader_cannot_ask_for_anything_of_unbounded_size` | Its connection was to a leader that had been replaced. | The tests of hostile requests use one coordinator. |
 | `a_replacement_waits_until_some_worker_can_store_its_manifest` (twice), `two_workers_go_on_when_all_others_die_at_once`, `deleted_and_flipped_manifests_are_stored_again`, `an_interrupted_recovery_serves_nothing_and_is_run_again` | See [the tests that could fail by chance](bug-new-tests-that-fail-by-chance.md). | |
-| `the_names_in_the_commits_since_a_checkpoint_are_read_within_memory` (twice), `megabytes_of_names_behind_links_are_attached_within_memory` | An attach had not ended after 180 s. The first takes 27 s at a load of 100, and an attach starts again under each new leader. That explanation was not confirmed. | Nothing. |
+| `the_names_in_the_commits_since_a_checkpoint_are_read_within_memory` (twice), `megabytes_of_names_behind_links_are_attached_within_memory` | An attach had not ended after 180 s. The first takes 27 s at a load of 100, and an attach starts again under each new leader. That was confirmed later. | See [the tests that one stall could fail](bug-new-tests-after-one-stall.md). |
 
 `a_replacement_keeps_the_commits_that_came_after_it_read_the_table_under_any_name` had the first fault too, though it was not seen to fail. It now accepts a join that has read the appended row, and demands that the row is still there.
 

@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from contextlib import ExitStack, chdir
+from contextlib import ExitStack, chdir, suppress
 from pathlib import Path
 
 import duckdb
@@ -36,8 +36,17 @@ class Site(ExitStack):
         super().__init__()
         self.binary, self.addresses, self.nodes = binary, {}, []
         self.home = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        self.block = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        self.block = self.reserve_block()
         subprocess.run([binary, "keygen", self.home / "keys"], check=True, capture_output=True)
+
+    def reserve_block(self):
+        """Listens on the first of 2,048 addresses, which is how the testbed's clusters keep out of each other's way."""
+        for _ in range(100):
+            block = f"127.{random.randrange(1, 255)}.{random.randrange(0, 256, 8)}"
+            with suppress(OSError):
+                self.enter_context(socket.create_server((f"{block}.0", 7400)))
+                return block
+        raise RuntimeError("no block of loopback addresses is free")
 
     def address(self, host):
         return self.addresses.setdefault(host, f"{self.block}.{len(self.addresses) + 1}")

@@ -38,13 +38,14 @@ class Lake:
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()
+        self.claims.close()
         for port in self.ports.values():
             for leftover in Path("/tmp").glob(f"seaweedfs-*-{port}.sock"):
                 leftover.unlink(missing_ok=True)
 
     def start(self, folder):
         folder.mkdir()
-        self.ports, self.log = free_ports(), folder / "log"
+        (self.ports, self.claims), self.log = free_ports(), folder / "log"
         flags = [f"-{name}={port}" for name, port in self.ports.items()]
         flags += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-bucket=plain", "-tableBucket=ice", "-master.telemetry=false", "-webdav=false", "-admin.ui=false", "-s3.port.lance=0", "-master.volumeSizeLimitMB=64", "-volume.max=100"]
         self.s3, self.uri = (f"http://127.0.0.1:{self.ports[name]}" for name in ["s3.port", "s3.port.iceberg"])
@@ -81,16 +82,20 @@ class Lake:
 
 
 def free_ports():
-    """They lie below the range from which the kernel picks, so that no outgoing connection takes one meanwhile."""
+    """Returns the ports, and the claims that keep other trials off them: the UDP ports of the same numbers.
+
+    They lie below the ranges from which `lazyjoin local` and the kernel pick, so that neither takes one meanwhile.
+    """
     while True:
-        first = random.SystemRandom().randrange(10_000, 22_000)
+        first = random.SystemRandom().randrange(2_000, 7_000)
         ports = dict(zip(PORTS, range(first, first + len(PORTS))))
         # The server's own workers look for this port here, whatever the flag says.
         ports["admin.port.grpc"] = ports["admin.port"] + 10_000
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
             for port in ports.values():
+                claims.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
                 socket.create_server(("127.0.0.1", port)).close()
-            return ports
+            return ports, claims.pop_all()
 
 
 def die_with_parent():

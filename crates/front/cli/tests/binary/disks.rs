@@ -154,11 +154,11 @@ fn a_commit_that_too_few_disks_can_witness_is_not_confirmed_until_they_can() {
 fn a_client_outwaits_the_detection_of_workers_that_died_before_they_witnessed_its_commit() {
     let (cluster, shell) = start(spec(2));
     samples::write_tables(&cluster.input_dir(0));
-    let (leader, others) = (cluster.leader().unwrap(), [Node::Worker(1)]);
+    let others = [Node::Worker(1)];
     // The failing disks hold the commit in the moment between its log entry and its witnesses.
     set_health(&cluster, others, Health::Failing);
     let attach = shell.spawn("attach scans scans --stall-timeout 10s");
-    wait_until(|| cluster.log(leader).contains("a job has ended"));
+    wait_until(|| cluster.coordinators().any(|node| cluster.log(node).contains("a job has ended")));
     others.into_iter().for_each(|worker| cluster.kill(worker));
     attach.exits(0);
 }

@@ -5,7 +5,9 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use crate::harness::{JOIN, cluster, cluster_with_tables};
+use lazyjoin_testbed::ClusterSpec;
+
+use crate::harness::{JOIN, cluster, cluster_from, spec};
 
 /// More than a handshake, and less than the request that the test sends.
 const PASSED_BYTES: u64 = 16_000;
@@ -76,7 +78,9 @@ fn a_join_that_was_refused_does_not_start_when_its_first_request_arrives() {
 
 #[test]
 fn a_join_that_misses_its_answer_learns_of_its_commit_whatever_has_happened_since() {
-    let (cluster, shell) = cluster_with_tables(2);
+    // The held request must reach the leader, and a lone coordinator is never replaced.
+    let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 1, ..spec(2) });
+    shell.load_samples();
     let gate = Arc::new(Mutex::new(()));
     let closed = gate.lock().unwrap();
     let (relay, held) = relay_to(cluster.address(cluster.leader().unwrap()), gate.clone());

@@ -25,9 +25,13 @@ struct Poisoned {
 impl Poisoned {
     /// The tables are in S3, and under the `--input` of the first `holders` of four workers.
     fn start(holders: usize) -> Poisoned {
+        Poisoned::start_from(spec(4), holders)
+    }
+
+    fn start_from(spec: ClusterSpec, holders: usize) -> Poisoned {
         let (shell, s3) = (Shell::new(), S3::start().unwrap());
         let env = [shell.preload(include_str!("poison.c"), "POISON"), s3.env()].concat();
-        let cluster = Cluster::start(ClusterSpec { env, ..spec(4) }).unwrap();
+        let cluster = Cluster::start(ClusterSpec { env, ..spec }).unwrap();
 
         let columns = [("id", numbers(0..900)), ("depot", texts(0..900))];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
@@ -129,7 +133,8 @@ fn the_log_of_a_table_that_is_read_or_written_does_not_kill_one_worker_after_ano
 
 #[test]
 fn an_attach_under_a_supervisor_kills_each_holder_at_most_once() {
-    let poisoned = Poisoned::start(2);
+    // A leader that is replaced before it has logged a death costs one more, and a lone one never is.
+    let poisoned = Poisoned::start_from(ClusterSpec { coordinators: 1, ..spec(4) }, 2);
     poisoned.set("overflow");
     let (outcome, deaths) = poisoned.supervise("attach scans scans");
     assert_eq!(outcome.code, Some(2), "{outcome:#?}");

@@ -11,8 +11,9 @@ use crate::harness::{Shell, assert_within_memory, cluster_from, spec};
 use crate::samples::{self, numbers};
 use crate::table_formats::ICEBERG_TABLES;
 
+/// A new leader begins these long listings again, and a lone one is never replaced.
 fn small_workers() -> ClusterSpec {
-    ClusterSpec { memory_bytes: 16 << 20, ..spec(2) }
+    ClusterSpec { coordinators: 1, memory_bytes: 16 << 20, ..spec(2) }
 }
 
 #[test]

@@ -49,8 +49,12 @@ pub fn metric(cluster: &Cluster, node: Node, series: &str) -> Option<f64> {
 }
 
 fn start(workers: usize) -> (Cluster, Shell) {
+    start_from(spec(workers))
+}
+
+fn start_from(spec: ClusterSpec) -> (Cluster, Shell) {
     let env = vec![("LAZYJOIN_LOG_FORMAT".into(), "json".into())];
-    let (cluster, shell) = cluster_from(ClusterSpec { http: true, env, ..spec(workers) });
+    let (cluster, shell) = cluster_from(ClusterSpec { http: true, env, ..spec });
     shell.load_samples();
     (cluster, shell)
 }
@@ -77,17 +81,21 @@ fn nodes_are_healthy_while_they_run_and_ready_only_with_a_leader() {
 fn metrics_and_logs_describe_a_join_and_the_example_alerts_use_only_real_metrics() {
     let (cluster, shell) = start(3);
     let summary = shell.json(&format!("{JOIN} --job-id tonight --deadline 1h"));
-    let leader = cluster.leader().unwrap();
-    let of_leader = |series| metric(&cluster, leader, series);
-    assert_eq!(of_leader(r#"lazyjoin_join_progress_ratio{table="out"}"#), Some(1.0));
-    assert_eq!(of_leader(r#"lazyjoin_workers{state="up"}"#), Some(3.0));
-    let leaders = cluster.coordinators().map(|node| metric(&cluster, node, "lazyjoin_leader"));
-    assert_eq!(leaders.sum::<Option<f64>>(), Some(1.0));
+    // A stall of the machine may cause an election at any time.
+    let of_leader = |series| metric(&cluster, cluster.leader().unwrap(), series);
+    wait_until(|| of_leader(r#"lazyjoin_join_progress_ratio{table="out"}"#) == Some(1.0));
+    wait_until(|| of_leader(r#"lazyjoin_workers{state="up"}"#) == Some(3.0));
+    let leaders = || cluster.coordinators().map(|node| metric(&cluster, node, "lazyjoin_leader"));
+    wait_until(|| leaders().sum::<Option<f64>>() == Some(1.0));
     let shuffled = |node| metric(&cluster, node, "lazyjoin_worker_shuffled_bytes_total").unwrap();
     let shuffled: f64 = cluster.workers().map(shuffled).sum();
     assert!(shuffled > 0.0 && shuffled >= summary["shuffled_bytes"].as_f64().unwrap());
 
-    let scrapes = [leader, Node::Worker(0)].map(|node| scrape(&cluster, node));
+    let mut scrapes = <[String; 2]>::default();
+    wait_until(|| {
+        scrapes = [cluster.leader().unwrap(), Node::Worker(0)].map(|node| scrape(&cluster, node));
+        scrapes[0].contains("lazyjoin_join_progress_ratio{")
+    });
     let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy/prometheus");
     let rules = fs::read_to_string(deploy.join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
@@ -138,7 +146,8 @@ fn the_page_and_its_data_require_the_token() {
 
 #[test]
 fn the_metrics_name_a_table_only_to_the_token_which_changes_without_a_restart() {
-    let (cluster, shell) = start(2);
+    // It asks the leader throughout, and a lone coordinator is never replaced.
+    let (cluster, shell) = start_from(ClusterSpec { coordinators: 1, ..spec(2) });
     shell.ok("join scans parcels --on id --into takeover");
     let leader = cluster.leader().unwrap();
     wait_until(|| scrape(&cluster, leader).contains("takeover"));

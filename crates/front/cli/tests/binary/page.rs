@@ -184,10 +184,10 @@ fn a_report_names_the_worker_that_was_lost_whoever_retires_before_or_after() {
     shell.ok(&format!("retire {}", cluster.address(early)));
 
     // While the workers cannot compute, the join cannot end before its worker is lost.
-    let leader = cluster.leader().unwrap();
     fs::write(throttle.path("gated"), "").unwrap();
     let join = cluster.spawn_join(&busy.data, "out", &["--job-id", "out"]).unwrap();
-    wait_until(|| cluster.log(leader).matches("a join starts").count() == 2);
+    let is_start = |line: &str| line.contains("a join starts") && line.contains(r#"name="out""#);
+    wait_until(|| cluster.coordinators().any(|node| cluster.log(node).lines().any(is_start)));
     cluster.kill(lost);
     fs::remove_file(throttle.path("gated")).unwrap();
     busy.finish(join, "out");

@@ -304,10 +304,17 @@ fn a_backup_from_before_the_first_worker_is_exposed_by_a_worker_that_arrives_lat
 fn absent_workers_are_not_assumed_empty_and_a_second_run_finds_their_tables() {
     let (cluster, shell) = cluster(7);
     shell.ok("load parcels parcels");
-    let hidden = manifest_holders(&cluster, &version(&shell, "parcels"));
+    let parcels = version(&shell, "parcels");
+    wait_until(|| manifest_holders(&cluster, &parcels).len() >= 3);
+    let hidden = manifest_holders(&cluster, &parcels)[..3].to_vec();
     let committed = exports(&shell, &["parcels"]);
     hidden.iter().for_each(|&node| cluster.kill(node));
     shell.ok("load scans scans");
+    // If that took long, the leader has had the manifest stored again, which is undone here.
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    for node in cluster.workers().filter(|it| !hidden.contains(it)) {
+        fs::remove_file(job_folder(&cluster, node, &parcels).join("manifest.json")).ok();
+    }
     lose_coordinators(&cluster);
 
     let report = shell.fails("recover --stall-timeout 3s", 3, &["3 workers", "again"]);

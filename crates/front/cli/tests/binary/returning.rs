@@ -7,7 +7,7 @@ use lazyjoin_testbed::network::{Cut, Links, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::harness::{Shell, cluster, cluster_from, entries, spec, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, copy_folder, entries, spec, wait_until};
 use crate::recovering::start;
 use crate::samples;
 
@@ -29,11 +29,19 @@ fn a_table_outlasts_an_empty_disk_beside_the_half_of_the_cluster_that_missed_it(
     let (cluster, shell) = cluster(4);
     let [emptied, witness, away] = [0, 1, 2].map(Node::Coordinator);
     let [w0, w1, w2, w3] = [0, 1, 2, 3].map(Node::Worker);
-    [away, w2, w3].into_iter().for_each(|node| cluster.kill(node));
+    // It misses the table by going back to this copy. If it stayed away while the workers die, a
+    // stall of the machine would rightly leave the other two waiting for them.
+    cluster.kill(away);
+    copy_folder(&cluster.data_dir(away), &shell.path("before"));
+    start(&cluster, [away]);
+    wait_until(|| !shell.json("status")["coordinators"].to_string().contains("false"));
+    cluster.wait_until_up().unwrap();
+    [w2, w3].into_iter().for_each(|node| cluster.kill(node));
     shell.ok("load parcels parcels --stall-timeout 10m");
 
     cluster.nodes().for_each(|node| cluster.kill(node));
-    cluster.wipe(emptied).unwrap();
+    [emptied, away].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    copy_folder(&shell.path("before"), &cluster.data_dir(away));
     start(&cluster, [emptied, away, w2, w3]);
     waits_for(&cluster, &[witness]);
     start(&cluster, [witness, w0, w1]);
@@ -44,12 +52,14 @@ fn a_table_outlasts_an_empty_disk_beside_the_half_of_the_cluster_that_missed_it(
 #[test]
 fn a_coordinator_restarts_while_another_and_most_workers_are_dead() {
     let (cluster, shell) = cluster(5);
-    (2..5).map(Node::Worker).chain([Node::Coordinator(2)]).for_each(|node| cluster.kill(node));
+    (2..5).map(Node::Worker).for_each(|node| cluster.kill(node));
     shell.ok("load parcels parcels --stall-timeout 10m");
     wait_until(|| {
         let status = cluster.status().unwrap().unwrap_or_default();
         status["workers"].to_string().matches(r#""down""#).count() == 3
     });
+    // Any sooner, and a stall of the machine would rightly leave the other two waiting for those workers.
+    cluster.kill(Node::Coordinator(2));
     shell.ok("load scans scans --stall-timeout 10m");
 
     cluster.restart(Node::Coordinator(0)).unwrap();
@@ -254,8 +264,12 @@ fn after_most_workers_died_at_once() -> (Cluster, Shell) {
 #[test]
 fn two_workers_go_on_when_all_others_die_at_once() {
     let (_cluster, shell) = after_most_workers_died_at_once();
-    lazyjoin_testbed::known_issue("N4", "cannot be confirmed", || {
-        shell.ok("load parcels parcels --stall-timeout 10s");
+    let load = shell.spawn("load parcels parcels --stall-timeout 10s").wait();
+    // On a machine that stalls again and again, no leader may last long enough to say what it lacks.
+    let waits = ["cannot be confirmed", "does not lead"].iter().any(|it| load.stderr.contains(it));
+    assert!(load.code == Some(0) || waits, "{load:#?}");
+    lazyjoin_testbed::known_issue("N4", "they wait", || {
+        assert_eq!(load.code, Some(0), "they wait");
     });
 }
 

@@ -1,0 +1,43 @@
+# Tests that one stall, or another test, could fail
+
+These have no numbers. This follows [the tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md).
+Random stalls seldom fall into the moment that matters. So each test that kills or pauses a node was also run alone, with its whole process tree stopped for 4.3 to 6 s just after such a fault.
+
+## Tests that were wrong
+
+| Test | The cause | The fix |
+|---|---|---|
+| `a_table_outlasts_an_empty_disk_beside_the_half_of_the_cluster_that_missed_it` | It killed a coordinator and half of the workers together. After a stall of over 4 s, the other two coordinators rightly wait for those workers. It failed in 4 runs of 4. | That coordinator misses the table by going back to a copy of its disk, so the same disks meet in the end. It passed 4 runs of 4. |
+| `a_coordinator_restarts_while_another_and_most_workers_are_dead` | The same, also in 4 runs of 4. | The coordinator dies once the workers are down, and before the second load. It passed 4 runs of 4. |
+| `absent_workers_are_not_assumed_empty_and_a_second_run_finds_their_tables` | It hides a table by killing the keepers of its manifest. If the leader counts them as down before it is killed itself, it rightly has the manifest stored again. | The test deletes those later copies. It passed when it was made to wait for them. |
+| `an_attach_under_a_supervisor_kills_each_holder_at_most_once` | It counted three deaths. A leader that is replaced between a worker's death and its entry in the log leaves the file unsuspected, which costs one more. That was found by reading. | Its cluster has one coordinator, which no stall deposes. |
+| `metrics_and_logs_describe_a_join_and_the_example_alerts_use_only_real_metrics` | It went on asking a coordinator that no longer led. | It looks for the leader each time, and waits for the same values. |
+| `a_report_names_the_worker_that_was_lost_whoever_retires_before_or_after` | It waited for two joins in the log of one coordinator, and another had led the first. | It waits for the second join by name, in any log. |
+| The tests in `long_lists.rs` | The longest listing takes over 30 s on a busy machine, and each new leader begins it again. With a stall about every 12 s, the logs showed 11 elections in 140 s, and it never ended. | They have one coordinator, since they are about a worker's memory. The two that had failed then passed under the same stalls. |
+| `two_workers_go_on_when_all_others_die_at_once` | This is an expected failure. Under repeated stalls it failed for another reason, since no leader lasted long enough to say what it lacked. | It also accepts an error that says that nobody leads. Any other error still fails it. |
+
+Reading showed three more that took the leader to last. `a_client_outwaits_the_detection_of_workers_that_died_before_they_witnessed_its_commit` now reads every coordinator's log.
+`the_metrics_name_a_table_only_to_the_token_which_changes_without_a_restart` and `a_join_that_misses_its_answer_learns_of_its_commit_whatever_has_happened_since` have one coordinator.
+
+## Tests that could get in each other's way
+
+Neither was seen to fail.
+
+- The Iceberg trial took ports for its server from the range of `lazyjoin local`. It now takes them from below that range, and claims them against other trials as `local` does.
+- The trial of the deployment files drew a block of loopback addresses and did not reserve it, so a cluster of another test could have the same ones. It now reserves the block as the testbed does.
+
+## What is left as it is
+
+Four tests need a leader that lasts for some seconds, and fail if the machine stalls every few seconds for as long as they run. The system is right in each case.
+
+- The two tests that begin with `after_most_workers_died_at_once` wait until four workers are down, which takes 10 s under one leader. They failed with a stall about every 6 s.
+- In Python's `test_a_stuck_job_shows_progress_and_fails` and `test_a_retry_after_a_failure_starts_a_new_job`, the client looks for a leader for 5 s. With a stall about every 2 s it rightly ends with exit code 3.
+  One stall does not do that. The same kind of join was stalled once, for 1.5, 3.5 or 5 s, at seven moments and with a dead or a paused worker, and ended with exit code 1 in all 42 runs.
+
+## What it cost
+
+Nothing. Only tests changed.
+
+## The attempt to break it
+
+Not yet made.
