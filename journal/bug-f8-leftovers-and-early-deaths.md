@@ -76,3 +76,9 @@ One case was only read. If the log was removed and the restored job runs again a
 The helper that lists a table's data files in these tests now leaves out checkpoints. The test that had been expected to fail is as strict: it demands that the table reads back, and has exactly the committed files.
 
 A later review read the mended rules against a rollback, an expiry, a table that was made again, and one that was registered in a catalog. It found no further way to delete a file that a table names, and ran no case of its own.
+
+### Why claims do not close it
+
+A commit now writes [a claim](bug-new-a-cluster-deletes-what-its-copy-committed.md#a-clean-up-and-a-commit-that-cross) first, so a folder with none seems to prove that no write is on its way, and that the listed files may go.
+That was considered and not built. A job can outlast an upgrade, which is itself a restart of the quorum, and a worker of an earlier build writes no claim. Nor does the lack of a claim rule out a forgotten commit, whose clean-up has deleted it.
+Either mistake deletes committed files, where the leak only takes room. Such a job's merged pieces are now among the files that can stay, as they were if the restart came before the merge.

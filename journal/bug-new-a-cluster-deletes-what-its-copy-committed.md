@@ -27,13 +27,40 @@ The two cases in `testing/cases/cases_restoring.py` run both clusters. They were
 The request to clean up has one more field, and no stored type has changed. The clean-up of a failed job that wrote data files reads the table's metadata once.
 It waits while the table or its catalog does not answer, and leaves the job's files if the table cannot be read.
 
-## What is still open
+## A clean-up and a commit that cross
 
-The original can find no commit just before the copy makes one, and delete the files just after the copy has checked them. `the_files_that_a_restored_cluster_is_committing_outlast_the_cleanup_of_the_original` is expected to fail for that.
-It takes both clusters running at once, and was not seen on real processes.
-The two could agree through an object in the job's folder that only one can create, but it would have to stay there after every failed job, since a paused worker may delete at any later time. That was not built.
+That left a race. The original could find no commit just before the copy made one, and delete the files just after the copy had checked them. An object that only one side can create would have to stay after every failed job,
+and a failed job is to leave nothing. So each side now writes an empty *flag* in the job's folder and then looks for the other's (`storage/src/output/flags.rs`).
 
-The original also still reports its job as failed, although the table has the copy's commit.
+- A commit writes a *claim*, looks for notices, checks its files and commits. The claim goes when the table has the job's commit, or when its write can never land.
+- A clean-up lists the files, writes a *notice*, looks for claims, asks the table and deletes. The notice goes when its files are gone, after which the commit's check fails.
+
+At least one sees the other, however long either is paused. If both do, the clean-up stands back and the commit tries again. The clean-up of the restored copy follows the same rule.
+Reading every deletion in a job's folder found four more ways to the same loss, none of which was seen on real processes:
+
+| The way | The fix |
+|---|---|
+| A merge deleted its small pieces, which the other cluster may commit as they are. | Pieces stay until the job has ended. |
+| The original woke when the table no longer showed the copy's commit, as after a rename or an expiry. | A job that has outlasted a restart of the quorum leaves the empty object `_committed` in the place of its claim. |
+| With `--layout`, the original took the copy's list of files for its own, and deleted the files that its own merge did not name. | The published list is compared with the job's own. |
+| A clean-up had deleted one cluster's lists and not yet the other's, so that the other saw no rival. | The lists of several merges stay. |
+
+`the_files_that_a_restored_cluster_is_committing_outlast_the_cleanup_of_the_original` was the expected failure. Its copy had only listed its files, which cannot be told from a job that has failed.
+It now runs the commit's own check and the clean-up against each other in 3,200 orders, with each paused at every request. Beside it are a test for each of the last three ways, and two that demand that no flag is left.
+The first way has no test, since its code is gone.
+
+It costs each commit a write, a listing and a deletion, and a clean-up a few requests more. The request to merge has one field less, and no stored type has changed. Both clusters must have this fix.
+Merged pieces take room in the store until the job's clean-up, and are among the files that [F8](bug-f8-leftovers-and-early-deaths.md) can leave. A failed job's data files stay if the store refuses to write an empty object,
+or if a worker wrote a claim after its race was lost and then died. A commit that meets the notice of a clean-up that has died ends as unknown, unless another clean-up removes the notice in time.
+A caller that deletes the list of a `--layout` job at once, while both clusters publish it, removes the evidence for the third way.
+
+## The report of the original
+
+The original failed for lack of the objects that the copy had cleaned up, although the table had the job. A job that has lost an object now asks its table first, and is committed if the table has this very job's commit (`leader/src/objects/finishing.rs`).
+The test is `a_job_that_has_lost_an_object_asks_its_table_for_a_copys_commit_before_it_fails`, and the two cases now demand exit code 0 of the original.
+
+A job that is cancelled or times out on one cluster can still be committed by the other. No fix is possible for that: a job must be able to fail while its store is down, and the store is all that the two share.
+A repeat with the same `--job-id` finds the commit and adds nothing.
 
 ## The attempt to break it
 
@@ -44,3 +71,5 @@ Besides the race above, one route was left: the table was not asked if the faile
 
 That route is now closed. Only the staged files of such a job are deleted (`leader/src/objects/cleanup.rs`), and `a_failed_job_that_has_left_the_history_keeps_its_data_files` checks the request for it.
 It takes 10,000 later jobs that end before the clean-up, and was not run on real processes. The cost is that the job's data files stay until the table is vacuumed. An independent review followed the request into the worker by reading, and found that without a digest it deletes no data file.
+
+The flags and the report of the original have had no independent review yet.

@@ -59,6 +59,8 @@ def wake_the_original(table_format):
         after = read("after")
         if after.returncode or f"{ROWS:,} rows" not in after.stdout:
             return f"the table that the copy committed is lost: {after.stderr[-200:]}"
+        if join.returncode:
+            return f"the original exited with {join.returncode}, although the table has its job"
 
 
 @case

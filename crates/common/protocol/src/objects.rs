@@ -146,8 +146,6 @@ pub struct CompactionTask {
     /// The serials of the batch's segments.
     pub segments: Arc<[u64]>,
     pub part: Part,
-    /// False if a commit that the catalog has forgotten may name the pieces that are merged.
-    pub deletes_pieces: bool,
 }
 
 /// All that goes into one version of a table.

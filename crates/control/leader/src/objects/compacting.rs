@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::Past;
 use lazyjoin_model::{Compaction, Direction, Encodings, Failure, JobId, Output, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{CompactionTask, StorageRequest};
@@ -157,7 +156,6 @@ impl Compacting {
         running.workers.push(worker);
         running.asked_at = cluster.fleet.now();
         let Slice { segments, part } = self.slices[task as usize].clone();
-        let job = cluster.catalog().jobs().running(self.job);
         let request = StorageRequest::Compact(Box::new(CompactionTask {
             job: self.job,
             output: self.output.clone(),
@@ -166,7 +164,6 @@ impl Compacting {
             number: task,
             segments,
             part,
-            deletes_pieces: job.is_some_and(|it| it.past == Past::Known),
         }));
         let topic = Topic::Job(self.job, Subject::Compaction(task));
         cluster.outbox.ask(worker, Question::StorageRequest(request), topic);

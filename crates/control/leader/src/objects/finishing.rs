@@ -12,10 +12,11 @@ use lazyjoin_catalog::{Command, Sealed, Writing};
 use lazyjoin_ledger::Segment;
 use lazyjoin_model::{Bottleneck, Failure, FileLists, JobId, Summary, Url, Work, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
-use lazyjoin_protocol::objects::{Publication, StorageRequest, StorageResponse};
+use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
 use rand::Rng;
 
+use super::cleanup::forgotten_write;
 use super::compacting::Compacting;
 use super::file_sizes::{self, Conditions};
 use super::hedged_request::HedgedRequest;
@@ -30,7 +31,7 @@ const LOST_RACES_MAX: u32 = 20;
 pub(crate) struct Finishing {
     publication: Arc<Publication>,
     lost_races: u32,
-    /// Tasks delete what they have merged, so they wait until the seal is witnessed.
+    /// Tasks wait until the seal is witnessed, so that no later leader begins another merge beside theirs.
     sealed_at: u64,
     started_at: Duration,
     stall_timeout: Duration,
@@ -39,6 +40,8 @@ pub(crate) struct Finishing {
     ahead: Option<(JobId, u32, bool)>,
     compacting: Compacting,
     inspection: HedgedRequest,
+    /// An object of the job that is gone, and the request for a commit that would explain that.
+    loss: Option<(Failure, ForgottenWrite, HedgedRequest)>,
 }
 
 /// Seals the complete ledger of a join that has got as far as this summary says.
@@ -90,6 +93,7 @@ impl Finishing {
                 slices,
             ),
             inspection: HedgedRequest::default(),
+            loss: None,
         }
     }
 
@@ -97,6 +101,13 @@ impl Finishing {
         let (job, table) = (self.publication.write.job, &self.publication.write.table);
         if !self.is_current(cluster) {
             return;
+        }
+        if let Some((failure, write, request)) = &mut self.loss {
+            let find = |_: &_| StorageRequest::FindCommit(write.clone().into());
+            return match self.timer.has_expired(cluster) {
+                true => cluster.fail(job, failure.clone()),
+                false => request.send(Topic::Job(job, Subject::Recheck), cluster, find),
+            };
         }
         // The job ahead advances with each step of a try at a version, and has only so many tries.
         let ahead = cluster.publish_turns.get(table).filter(|&&other| other != job);
@@ -154,6 +165,17 @@ impl Finishing {
         let job = self.publication.write.job;
         match subject {
             _ if !self.is_current(cluster) => {}
+            Subject::Recheck => {
+                let Some((failure, write, request)) = &mut self.loss else { return };
+                match request.receive(worker, answer, &write.table, cluster) {
+                    Ok(Some(StorageResponse::Committed(commit))) => {
+                        cluster.log.must_apply(Command::Settle { job, commit })
+                    }
+                    Ok(None) => {}
+                    _ => cluster.fail(job, failure.clone()),
+                }
+            }
+            _ if self.loss.is_some() => {}
             Subject::Compaction(task) => {
                 match self.compacting.answer(worker, task, answer, cluster) {
                     Ok(true) => {
@@ -161,7 +183,7 @@ impl Finishing {
                         self.review(cluster);
                     }
                     Ok(false) => {}
-                    Err(failure) => cluster.fail(job, failure),
+                    Err(failure) => self.fail(failure, cluster),
                 }
             }
             Subject::Inspection(races) if races == self.lost_races => {
@@ -169,7 +191,7 @@ impl Finishing {
                 match self.inspection.receive(worker, answer, table, cluster) {
                     Ok(Some(response)) => self.inspected(response, cluster),
                     Ok(None) => {}
-                    Err(failure) => cluster.fail(job, failure),
+                    Err(failure) => self.fail(failure, cluster),
                 }
             }
             _ => {}
@@ -185,6 +207,21 @@ impl Finishing {
     pub fn is_current(&self, cluster: &Cluster) -> bool {
         let writing = cluster.catalog().jobs().writing(self.publication.write.job);
         writing.is_some_and(|it| it.intent.is_none() && it.lost_races == self.lost_races)
+    }
+
+    /// A cluster that was restored from a backup of this one deletes the job's objects when it has
+    /// committed the job. So the table is asked before a job fails for the lack of one.
+    fn fail(&mut self, failure: Failure, cluster: &mut Cluster) {
+        let (job, folder) = (self.publication.write.job, self.publication.output.folder.clone());
+        let write =
+            cluster.catalog().jobs().running(job).and_then(|it| forgotten_write(it, folder));
+        match write.filter(|_| matches!(failure, Failure::ObjectLost(_))) {
+            Some(write) => {
+                self.timer.advance(cluster);
+                self.loss = Some((failure, write, HedgedRequest::default()));
+            }
+            None => cluster.fail(job, failure),
+        }
     }
 
     fn inspected(&self, response: StorageResponse, cluster: &mut Cluster) {

@@ -66,6 +66,11 @@ impl Script {
     }
 
     fn work_through_merge(&mut self) {
+        self.work_up_to_merge();
+        self.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
+    }
+
+    fn work_up_to_merge(&mut self) {
         self.work_until(prepares);
         let layout =
             Layout { schema: schema(), partition_by: Vec::new(), stores_partition_columns: false };
@@ -74,7 +79,6 @@ impl Script {
         let output = Output { folder, layout, base, warnings }.into();
         self.answer_all(prepares, Answer::Storage(StorageResponse::Prepared(output)));
         self.work_until(compacts);
-        self.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
     }
 
     fn attach_table(&mut self) {
@@ -331,6 +335,31 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
     script.reply_to(repeat).unwrap();
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+}
+
+#[test]
+fn a_job_that_has_lost_an_object_asks_its_table_for_a_copys_commit_before_it_fails() {
+    let lost = Failure::ObjectLost(Url::parse("s3://bucket/out/index").unwrap());
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    let unreadable = Answer::Failed { file: None, fault: Fault::Unreadable("cleaned".into()) };
+    let found = Answer::Storage(StorageResponse::Committed(commit));
+    for step in [compacts, inspects] {
+        for answer in [&found, &Answer::Storage(StorageResponse::NoCommit), &unreadable] {
+            let mut script = Script::joining("s3://bucket/out", None);
+            script.work_up_to_merge();
+            if script.asked_of(step).is_none() {
+                script.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
+                script.work_until(step);
+            }
+            script.answer_all(step, Answer::Failed { file: None, fault: lost.clone().into() });
+            script.work_until(finds);
+            script.answer_all(finds, answer.clone());
+            match script.ending().unwrap().0 {
+                Outcome::Committed(summary) => assert!(*answer == found && summary.rows == 7),
+                outcome => assert!(*answer != found && outcome == Outcome::Failed(lost.clone())),
+            }
+        }
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! formats. The caller states the layout, and the job's only publication is a list of its files.
 //! docs/files-out.md describes both as JSON.
 
+use futures::TryStreamExt;
 use lazyjoin_model::{DataFile, FILE_LIST_NAME, Layout, Output, PartitionField, Scalar};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::{ResolvedLayout, plain_layout, scalar_text};
@@ -118,4 +119,29 @@ pub(super) async fn publish(
     }
     // Every worker that gets here writes the same bytes.
     store.put(&list, text.into()).await.map(drop).map_err(fault)
+}
+
+/// Whether the job has published a list, and that is not of these files. It is read a line at a time.
+pub(super) async fn has_other_file_list(folder: &JobFolder, files: &[DataFile]) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct Line {
+        path: String,
+    }
+    let mut pieces = match folder.bucket.store.get(&path(&folder.url.join(FILE_LIST_NAME))?).await {
+        Err(Error::NotFound { .. }) => return Ok(false),
+        outcome => outcome.map_err(fault)?.into_stream(),
+    };
+    let (mut files, mut line) = (files.iter(), Vec::new());
+    while let Some(piece) = pieces.try_next().await.map_err(fault)? {
+        for part in piece.split_inclusive(|&byte| byte == b'\n') {
+            line.extend(part);
+            if line.ends_with(b"\n") {
+                let listed = serde_json::from_slice::<Line>(&std::mem::take(&mut line)).ok();
+                if listed.zip(files.next()).is_none_or(|(listed, own)| listed.path != own.path) {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(!line.is_empty() || files.next().is_some())
 }

@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! lazyjoin-JOB/
+//!     _committed                        left by a job that may have been restored from a backup
 //!     day=2027-01-01/SERIAL-N.parquet   a piece that stands alone, or a file that was merged
 //!     _staging/pack-SERIAL              a task's other pieces, one after another
 //!     _staging/index-SERIAL             where each of the task's pieces is
 //!     _staging/lists/RUN-N              the files that one task of the compaction has yielded
+//!     _staging/flags/NAME               says that a commit or a deletion is under way
 //! ```
 //!
 //! No reader sees any of it until a table names the files. A serial is never used twice, and a list is
@@ -20,15 +22,17 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Checksum, ColumnStats, Commit, DELTA_LOG_FOLDER, DataFile, FILE_LIST_NAME, Failure, FileLists,
-    JobId, OrphanObjects, PartitionTuple, Url,
+    Intent, JobId, OrphanObjects, PartitionTuple, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
+use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::files::has_other_file_list;
 use crate::bucket::{Entry, path};
 use crate::fault::fault;
 use crate::steps::step;
@@ -144,7 +148,25 @@ impl JobFolder {
 
     /// The files that the lists name. It fails unless the store has every one of them, unchanged.
     pub(super) async fn stored_files(&self, lists: FileLists) -> Result<Vec<DataFile>> {
-        let mut files = self.read_lists(lists).await?;
+        self.check_stored(self.read_lists(lists).await?).await
+    }
+
+    /// The same for a commit. No clean-up deletes the files from then on, until the intent is decided.
+    pub(super) async fn claimed_files(
+        &self,
+        lists: FileLists,
+        intent: &Intent,
+    ) -> Result<Vec<DataFile>> {
+        let files = self.read_lists(lists).await?;
+        // The lists may have been deleted and written again.
+        if digest(&files) != intent.files_digest {
+            return Err(Failure::ObjectLost(self.staged("lists")).into());
+        }
+        self.claim(intent).await?;
+        self.check_stored(files).await
+    }
+
+    async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
         let stored = self.bucket.entries(&self.url)?;
         let stored =
             stored.map_ok(|it| (self.url.join(&it.relative), (it.meta.size, it.meta.e_tag)));
@@ -227,8 +249,8 @@ impl Bucket {
     /// Deletes what an ended job has written and not published. Several workers may do so at once.
     ///
     /// The catalog knows only what its own cluster did. Another that was restored from its backup has
-    /// the same job and folder, and may have committed. So `find_commit` asks the table before the
-    /// files of a failed job go.
+    /// the same job and folder, and may commit at any time. So the files of a failed job go only
+    /// [with notice](super::flags), and after `find_commit` has asked the table.
     pub async fn delete_orphans(
         &self,
         orphans: &OrphanObjects,
@@ -236,43 +258,95 @@ impl Bucket {
     ) -> Result<()> {
         let OrphanObjects { job, folder: parent, published, files_digest } = orphans;
         let folder = JobFolder::new(self.clone(), parent, *job);
-        let mut unwanted: Vec<Entry> = self.entries(&folder.url)?.try_collect().await?;
-        let is_staged = |it: &Entry| it.relative.starts_with(STAGING);
-        if let Some(lists) = *published {
-            // The lists go last, so if one is missing, no unpublished data file is left to find. A
-            // worker that lost a race may write its own list in the gap, which names other files.
-            let files = match folder.read_lists(lists).await {
-                Err(Fault::FailsJob(_)) => None,
-                files => Some(files?).filter(|files| Some(digest(files)) == *files_digest),
-            };
+        // The listing has all that is left of the files of these notices.
+        let flags = folder.flags().await?;
+        let stored: Vec<Entry> = self.entries(&folder.url)?.try_collect().await?;
+        let (staged, mut files): (Vec<_>, Vec<_>) =
+            stored.into_iter().partition(|it| it.relative.starts_with(STAGING));
+        let (mut lists, mut unwanted): (Vec<_>, Vec<_>) =
+            staged.into_iter().partition(|it| it.relative.starts_with(LISTS));
+        let has_listed = files.iter().any(|it| it.relative == FILE_LIST_NAME);
+        let has_committed = async {
+            Ok::<_, Fault>(
+                has_listed
+                    || folder.has_mark().await?
+                    || self.exists(&folder.url.join(FILE_LIST_NAME)).await?
+                    || find_commit.await?.is_some(),
+            )
+        };
+        if let Some(own) = *published {
             // The commit that this cluster took for its own may be of another's lists.
-            let own = lists_of_run(lists.run);
-            let is_rival =
-                |it: &Entry| it.relative.starts_with(LISTS) && !it.relative.starts_with(&own);
-            let files = files.filter(|_| !unwanted.iter().any(is_rival));
-            let kept: Option<HashSet<Url>> =
-                files.map(|files| files.iter().map(|it| parent.join(&it.path)).collect());
-            let is_unlisted =
-                |it: &str| kept.as_ref().is_some_and(|kept| !kept.contains(&folder.url.join(it)));
-            unwanted.retain(|it| {
-                is_staged(it) || (it.relative.ends_with(".parquet") && is_unlisted(&it.relative))
-            });
-        } else if unwanted.iter().any(|it| it.relative == FILE_LIST_NAME)
-            || !unwanted.iter().all(is_staged) && find_commit.await?.is_some()
-        {
-            unwanted.retain(is_staged);
+            let is_own = |it: &Entry| it.relative.starts_with(&lists_of_run(own.run));
+            if let Some(digest) = files_digest.filter(|_| lists.iter().all(is_own))
+                && let Some(kept) = folder.published_files(own, digest).await?
+            {
+                files.retain(|Entry { relative, .. }| {
+                    relative.ends_with(".parquet") && !kept.contains(&folder.url.join(relative))
+                });
+                unwanted.append(&mut files);
+            }
+            // Only a job that has committed, and whose past is known, has both lists and a digest.
+            if files_digest.is_some() {
+                self.delete(flags.all()).await?;
+            } else if !flags.is_empty() && has_committed.await? {
+                folder.replace_with_mark(flags).await?;
+            }
         } else {
-            let log: Vec<_> = self.entries(&parent.join(DELTA_LOG_FOLDER))?.try_collect().await?;
-            unwanted
-                .extend(log.into_iter().filter(|it| it.relative.starts_with(&format!("_{job}-"))));
+            let (mut is_committed, mut is_claimed) = (false, !flags.claims.is_empty());
+            if !files.is_empty() {
+                let (is_committed, is_claimed) = (&mut is_committed, &mut is_claimed);
+                let choose = |sees_claim| async move {
+                    (*is_claimed, *is_committed) = (sees_claim, has_committed.await?);
+                    Ok(if sees_claim || *is_committed { Vec::new() } else { locations(files) })
+                };
+                folder.delete_with_notice(choose).await?;
+            }
+            if is_committed {
+                folder.replace_with_mark(flags).await?;
+            } else if is_claimed {
+                // The other cluster needs its lists, and will clean up.
+                return Ok(());
+            } else {
+                self.delete(flags.notices).await?;
+                let log = self.entries(&parent.join(DELTA_LOG_FOLDER))?;
+                let log: Vec<_> = log.try_collect().await?;
+                let probes = format!("_{job}-");
+                unwanted.extend(log.into_iter().filter(|it| it.relative.starts_with(&probes)));
+                unwanted.append(&mut lists);
+            }
         }
-        let (lists, others): (Vec<_>, Vec<_>) =
-            unwanted.into_iter().partition(|entry| entry.relative.starts_with(LISTS));
-        for entries in [others, lists] {
-            self.delete(entries.into_iter().map(|entry| entry.meta.location).collect()).await?;
-        }
-        Ok(())
+        self.delete(locations(unwanted)).await?;
+        folder.delete_lists(lists).await
     }
+}
+
+impl JobFolder {
+    /// The files of a job that has committed, unless it may have committed others than these lists name.
+    async fn published_files(&self, lists: FileLists, sum: u64) -> Result<Option<HashSet<Url>>> {
+        // The lists go last, so if one is missing, no unpublished data file is left to find. A
+        // worker that lost a race may write its own list in the gap, which names other files.
+        let files = match self.read_lists(lists).await {
+            Err(Fault::FailsJob(_)) => return Ok(None),
+            files => files?,
+        };
+        // A job with a layout takes any list of files for its own, and another cluster's may be there.
+        let is_published = digest(&files) == sum && !has_other_file_list(self, &files).await?;
+        Ok(is_published.then(|| files.iter().map(|it| self.data_url(&it.path)).collect()))
+    }
+
+    /// The lists of several merges stay. If one cluster's went first, the other would take its own for
+    /// the only ones, and delete the files that they do not name.
+    pub(super) async fn delete_lists(&self, lists: Vec<Entry>) -> Result<()> {
+        let run = |it: &Entry| it.relative.split('-').next().map(str::to_owned);
+        match HashSet::<_>::from_iter(lists.iter().map(run)).len() {
+            1 => self.bucket.delete(locations(lists)).await,
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn locations(entries: Vec<Entry>) -> Vec<Path> {
+    entries.into_iter().map(|it| it.meta.location).collect()
 }
 
 fn lists_of_run(run: u64) -> String {
@@ -284,12 +358,23 @@ pub(super) fn digest(files: &[DataFile]) -> u64 {
     files.iter().fold(0, |digest, file| xxh3_64_with_seed(file.path.as_bytes(), digest))
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("it is plain data")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::pin::{Pin, pin};
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use futures::future::FusedFuture;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::{sleep, timeout};
+
     use super::*;
     use crate::Buckets;
 
@@ -360,9 +445,182 @@ mod tests {
         assert!(spares_the_other(true, false, None).await);
     }
 
-    #[tokio::test]
+    /// Two clusters that have one job. Each request to their store takes a second of a simulated clock.
+    struct Twins {
+        folder: JobFolder,
+        has_commit: Cell<bool>,
+    }
+
+    impl Twins {
+        /// The cluster that merges as `run` lists the file of that number.
+        async fn new(runs: &[u64]) -> Twins {
+            let (table, second) = (Url::parse("file:///lake").unwrap(), Duration::from_secs(1));
+            let config = ThrottleConfig {
+                wait_delete_per_call: second,
+                wait_get_per_call: second,
+                wait_list_per_call: second,
+                wait_put_per_call: second,
+                ..ThrottleConfig::default()
+            };
+            let mut bucket = Buckets::new(&[]).of(&table).unwrap();
+            bucket.store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+            let folder = JobFolder::new(bucket, &table, JobId(1));
+            let twins = Twins { folder, has_commit: Cell::new(false) };
+            for &run in runs {
+                twins.upload(run).await;
+                twins.list(run).await;
+            }
+            twins
+        }
+
+        fn files(&self, run: u64) -> [DataFile; 1] {
+            let mut sums = Checksummer::new();
+            sums.update(&[0]);
+            let checksum = sums.finish().checksum();
+            data_file(&self.folder, run).map(|it| DataFile { checksum, ..it })
+        }
+
+        fn url(&self, run: u64) -> Url {
+            self.folder.data_url(&self.files(run)[0].path)
+        }
+
+        async fn upload(&self, run: u64) {
+            self.folder.bucket.put(&self.url(run), vec![0]).await.unwrap();
+        }
+
+        async fn list(&self, run: u64) {
+            self.folder.write_list(run, 0, &self.files(run)).await.unwrap();
+        }
+
+        async fn commit(&self, run: u64) {
+            let intent = Intent { files_digest: digest(&self.files(run)), ..Intent::default() };
+            if self.folder.claimed_files(FileLists { run, count: 1 }, &intent).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+                self.has_commit.set(true);
+            }
+        }
+
+        async fn clean_up(&self, run: Option<u64>, files_digest: Option<u64>) {
+            let published = run.map(|run| FileLists { run, count: 1 });
+            let folder = self.folder.parent.clone();
+            let orphans = OrphanObjects { job: JobId(1), folder, published, files_digest };
+            let find_commit = async {
+                sleep(Duration::from_secs(1)).await;
+                Ok(self.has_commit.get().then(Commit::default))
+            };
+            self.folder.bucket.delete_orphans(&orphans, find_commit).await.unwrap();
+        }
+
+        async fn has_file(&self, run: u64) -> bool {
+            self.folder.bucket.exists(&self.url(run)).await.unwrap()
+        }
+
+        async fn names(&self) -> Vec<String> {
+            let all = self.folder.bucket.store.list(None);
+            all.map(|it| it.unwrap().location.filename().unwrap().to_owned()).collect().await
+        }
+    }
+
+    /// Lets the work make so many requests, and pauses it before the next takes effect.
+    async fn advance(work: &mut (impl Future + Unpin), requests: u64) -> bool {
+        timeout(Duration::from_millis(requests * 1000 + 500), work).await.is_ok()
+    }
+
+    /// The original is paused at each of its requests, the copy at each of its own, and either wakes first.
+    /// A second clean-up, as by another worker, may run meanwhile.
+    #[tokio::test(start_paused = true)]
     async fn the_files_that_a_restored_cluster_is_committing_outlast_the_cleanup_of_the_original() {
-        let stays = spares_the_other(false, false, None).await;
-        lazyjoin_testbed::known_issue("Two copies", "it is gone", || assert!(stays, "it is gone"));
+        const REQUESTS: u64 = 20;
+        let mut outcomes = HashSet::new();
+        for order in 0..REQUESTS * REQUESTS * 8 {
+            let (first, second) = (order / 8 / REQUESTS, order / 8 % REQUESTS);
+            let [copy_begins, has_rival, copy_ends] = [1, 2, 4].map(|bit| order & bit > 0);
+            let twins = Twins::new(&[]).await;
+            twins.upload(2).await;
+            let mut original = pin!(twins.clean_up(None, None).fuse());
+            let copy = async {
+                twins.list(2).await;
+                twins.commit(2).await;
+                twins.clean_up(Some(0), None).await;
+            };
+            let mut copy = pin!(copy.fuse());
+            let (mut one, mut other): (Pin<&mut dyn FusedFuture<Output = ()>>, _) =
+                (original.as_mut(), copy.as_mut() as Pin<&mut dyn FusedFuture<Output = ()>>);
+            if copy_begins {
+                std::mem::swap(&mut one, &mut other);
+            }
+            advance(&mut one, first).await;
+            advance(&mut other, second).await;
+            if has_rival {
+                twins.clean_up(None, None).await;
+            }
+            for mut work in if copy_ends == copy_begins { [one, other] } else { [other, one] } {
+                assert!(work.is_terminated() || advance(&mut work, REQUESTS).await);
+            }
+            let outcome = (twins.has_commit.get(), twins.has_file(2).await);
+            assert_ne!(outcome, (true, false), "a committed file is gone, in order {order}");
+            outcomes.insert(outcome);
+        }
+        assert!(outcomes.contains(&(true, true)) && outcomes.contains(&(false, false)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_job_leaves_nothing_wherever_its_first_cleanup_dies() {
+        for requests in 0..20 {
+            let twins = Twins::new(&[1, 2]).await;
+            advance(&mut Box::pin(twins.clean_up(None, None)), requests).await;
+            twins.clean_up(None, None).await;
+            assert_eq!(twins.names().await, [""; 0], "after {requests} requests");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_restored_clusters_files_stay_when_the_table_no_longer_shows_its_commit() {
+        for has_cleaned_up in [false, true] {
+            let twins = Twins::new(&[2]).await;
+            twins.commit(2).await;
+            if has_cleaned_up {
+                twins.clean_up(Some(0), None).await;
+                assert_eq!(twins.names().await, ["0000000000000002-0.parquet", "_committed"]);
+            }
+            assert!(twins.has_commit.replace(false));
+            twins.clean_up(None, None).await;
+            assert!(twins.has_file(2).await);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_whose_past_is_known_leaves_only_its_files() {
+        let twins = Twins::new(&[1]).await;
+        twins.upload(2).await;
+        twins.commit(1).await;
+        twins.clean_up(Some(1), Some(digest(&twins.files(1)))).await;
+        assert_eq!(twins.names().await, ["0000000000000001-0.parquet"]);
+    }
+
+    /// The original takes the copy's commit for its own.
+    #[tokio::test(start_paused = true)]
+    async fn a_cleanup_that_dies_among_the_lists_does_not_hide_the_other_clusters_merge() {
+        for requests in 0..20 {
+            let twins = Twins::new(&[1, 2]).await;
+            twins.commit(1).await;
+            advance(&mut Box::pin(twins.clean_up(Some(0), None)), requests).await;
+            twins.clean_up(Some(2), Some(digest(&twins.files(2)))).await;
+            assert!(twins.has_file(1).await, "after {requests} requests");
+        }
+    }
+
+    /// The copy has published and cleaned up before the original writes its list.
+    #[tokio::test(start_paused = true)]
+    async fn a_job_with_a_layout_deletes_no_file_of_another_clusters_list() {
+        for listed in [1, 2] {
+            let twins = Twins::new(&[1]).await;
+            twins.upload(2).await;
+            let line = serde_json::json!({ "path": twins.files(listed)[0].path });
+            let list = twins.folder.url.join(FILE_LIST_NAME);
+            twins.folder.bucket.put(&list, format!("{line}\n").into()).await.unwrap();
+            twins.clean_up(Some(1), Some(digest(&twins.files(1)))).await;
+            assert_eq!(twins.has_file(2).await, listed == 2);
+        }
     }
 }

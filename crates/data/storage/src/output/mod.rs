@@ -9,6 +9,7 @@
 //!   or that a rival's is, only on the word of something that it has parsed. All else is an error.
 
 mod files;
+mod flags;
 mod job_folder;
 mod receipt;
 mod slice;
@@ -56,7 +57,8 @@ impl Buckets {
             .and_then(|it| it.check(&write.result))
             .map_err(unfit)?;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
-        folder.bucket.probe(&folder.staged("probe")).await?;
+        // This makes the folder of the flags, for which a file system that fills up might have no room later.
+        folder.bucket.probe(&folder.flag_url("probe")).await?;
         Ok(StorageResponse::Prepared(output.into()))
     }
 
@@ -97,8 +99,8 @@ impl Buckets {
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // An adapter looks for its commit before it awaits the files, since their lists are deleted
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
-        let files = folder.stored_files(*lists);
-        match write.format {
+        let files = folder.claimed_files(*lists, intent);
+        let response = match write.format {
             OutputFormat::Delta => {
                 delta::publish(&folder.bucket, write, output, intent, files).await
             }
@@ -106,7 +108,16 @@ impl Buckets {
             OutputFormat::Files(_) => {
                 files::publish(&folder, output, files).await.map(|()| StorageResponse::Published(0))
             }
+        }?;
+        // The job may fail next, and its own claim would keep its files from being deleted.
+        if response == (StorageResponse::LostRace { is_reversible: false }) {
+            match folder.delete(&[folder.claim_url(intent)]).await {
+                // A writer need not be allowed to delete.
+                Ok(()) | Err(Fault::StorageRefused(_)) => {}
+                Err(fault) => return Err(fault),
+            }
         }
+        Ok(response)
     }
 
     /// Plain files have no metadata, and need none. A commit takes it in the `name` of its job, since

@@ -11,7 +11,7 @@ use lazyjoin_model::{DataFile, ICEBERG_PREFIX, OutputFormat};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ForgottenWrite;
 
-use super::job_folder::{JobFolder, LISTS, STAGING};
+use super::job_folder::{JobFolder, LISTS, STAGING, locations};
 use crate::bucket::Entry;
 use crate::{Buckets, Result, delta, iceberg};
 
@@ -44,25 +44,41 @@ impl Buckets {
             write.folder = folder;
         }
         let folder = JobFolder::new(self.of(&write.folder)?, &write.folder, write.job);
+        let flags = folder.flags().await?;
         let stored: Vec<Entry> = folder.bucket.entries(&folder.url)?.try_collect().await?;
-        let (mut lists, mut unwanted): (Vec<_>, Vec<_>) =
+        let (lists, others): (Vec<_>, Vec<_>) =
             stored.into_iter().partition(|it| it.relative.starts_with(LISTS));
-        let kept = match self.files_to_keep(&write, &folder, &lists).await {
-            Err(Fault::Unreadable(_) | Fault::FailsJob(_)) => None,
-            kept => kept?,
+        let (staged, mut files): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|it| it.relative.starts_with(STAGING));
+        let (mut is_final, has_files) = (false, !files.is_empty());
+        let (write, folder, listed, has_commit) = (&write, &folder, &lists, &mut is_final);
+        // The cluster from whose backup this one was restored may still run, and list other files yet.
+        let choose = |is_claimed: bool| async move {
+            let kept = match self.files_to_keep(write, folder, listed).await {
+                Err(Fault::Unreadable(_) | Fault::FailsJob(_)) => None,
+                kept => kept?.filter(|it| it.is_final || !is_claimed),
+            };
+            *has_commit = kept.as_ref().is_some_and(|it| it.is_final);
+            files.retain(|Entry { relative, .. }| {
+                relative.ends_with(".parquet")
+                    && kept.as_ref().is_some_and(|it| !it.names.contains(file_name(relative)))
+            });
+            Ok(locations(files))
         };
-        unwanted.retain(|Entry { relative, .. }| {
-            let is_unnamed =
-                kept.as_ref().is_some_and(|it| !it.names.contains(file_name(relative)));
-            relative.starts_with(STAGING) || (relative.ends_with(".parquet") && is_unnamed)
-        });
-        // No later request will need the lists of a table that is never asked.
-        if !kept.is_some_and(|it| it.is_final) && !write.table.as_str().starts_with(ICEBERG_PREFIX)
-        {
-            lists.clear();
+        match has_files {
+            true => folder.delete_with_notice(choose).await?,
+            false => drop(choose(false).await?),
         }
-        for entries in [unwanted, lists] {
-            folder.bucket.delete(entries.into_iter().map(|it| it.meta.location).collect()).await?;
+        folder.bucket.delete(locations(staged)).await?;
+        // No later request will need the lists of a table that is never asked.
+        let is_in_catalog = write.table.as_str().starts_with(ICEBERG_PREFIX);
+        if is_final
+            || is_in_catalog && !flags.is_empty() && self.find_commit(write).await?.is_some()
+        {
+            folder.replace_with_mark(flags).await?;
+        }
+        if is_final || is_in_catalog {
+            folder.delete_lists(lists).await?;
         }
         Ok(())
     }

@@ -51,7 +51,7 @@ pub async fn compact(
         return Ok(());
     }
     match run(node, task, &folder, watch).await {
-        // A rival that has ended the task deletes what it has merged.
+        // A rival has ended the task, and the job may have been cleaned up since.
         Err(Fault::FailsJob(_)) if is_done().await? => Ok(()),
         outcome => outcome,
     }
@@ -70,9 +70,6 @@ async fn run(
             PlannedFile::Merged { partition, sources } => merges.push((partition, sources)),
         }
     }
-    let sources = merges.iter().flat_map(|(_, sources)| sources);
-    let superseded = sources.filter(|it| it.file.is_some()).map(|it| Url::clone(&it.object));
-    let superseded = Vec::from_iter(superseded);
     if !merges.is_empty() {
         let layout = ResolvedLayout::with_encodings(&task.output.layout, task.encodings);
         let layout = &layout.map_err(|error| Failure::BadJoin(error.to_string()))?;
@@ -107,12 +104,9 @@ async fn run(
         files.extend(written.try_collect::<Vec<_>>().await?);
     }
     folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await?;
-    folder.write_list(task.compaction.run, task.number, &files).await?;
-    // Whatever is left is deleted when the job has ended.
-    if task.deletes_pieces {
-        folder.delete(&superseded).await.ok();
-    }
-    Ok(())
+    // The pieces stay until the job has ended. A cluster that was restored from a backup of this one
+    // may merge otherwise, and commit them as they are.
+    folder.write_list(task.compaction.run, task.number, &files).await
 }
 
 async fn download(
