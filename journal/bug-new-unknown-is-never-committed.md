@@ -63,11 +63,26 @@ An independent review ran it on a real HDFS name node. After two commits, twelve
 Of eight files planted in `metadata/`, the writers deleted those whose paths merely began like an earlier staged file's, such as `.staged-hint.1.dead`. Only the exact form of the name is deleted now (`no_other_file_is_taken_for_a_staged_hint`).
 By reading, a store with no condition must now also allow deletions in `metadata/`. The late-hint test and `a_repeated_attach_notices_a_rewrite_of_the_same_size` both demand more than they did, and both fail without their fixes. So does the test in a shared folder.
 
+## A conditional write that keeps failing
+
+In a store that has the condition, a writer whose conditional write failed through all its retries took that for a store with none, and renamed. In S3 a rename is a copy, which has no condition and can land late.
+Now only a refusal of the condition leads to the rename. Any other error is returned, and the commit's report waits until the hint can be written. So an outage that hits only the hint can end in exit code 3.
+The test is `a_conditional_write_of_the_hint_that_keeps_failing_is_not_made_without_its_condition`. This change has had no independent review yet.
+
 ## What is still open
 
 Another program, such as Spark, deletes no such file when it commits. So a late rename of lazyjoin can still put the hint back behind that program's commit, as a late write of that program can behind any commit.
 No atomic replacement can prevent it: these stores rename without looking at the target, and the other program takes no lock that would keep it out between a check and the rename.
-The second half of the test above is expected to fail for this. By reading, the same can happen in a store that has the condition, to a writer whose conditional write failed through all its retries, since it then renames too.
+The second half of the test above is expected to fail for this.
+
+No fix is possible. The hint can be changed in four ways, and a pause may come between any check and the change:
+
+- A rename over the hint succeeds unless its source is gone, and the other program touches no file but the hint, its own temporary files and the next version's.
+- A deletion and then a creation-if-absent fail only while a hint exists. The deletion has no condition, so both can come after the other program's hint.
+- A write through a handle that was opened before the check would miss a hint that has been replaced. But HDFS cannot overwrite in place, a reader could see half of such a write, and a program that itself writes in place keeps the same file.
+- Never writing the hint would hide every commit of lazyjoin from the same readers.
+
+And whatever lazyjoin does, the other program's own late write has the same effect.
 
 ## A repeat that cannot be judged
 

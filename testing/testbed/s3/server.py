@@ -68,6 +68,10 @@ class Server:
         if self.mode == "createonly" and request["REQUEST_METHOD"] == "PUT" and "HTTP_IF_MATCH" in request:
             request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
             return refuse(respond, "400 Bad Request", "NotImplemented")
+        if self.mode == "contended" and request["REQUEST_METHOD"] == "PUT" and "HTTP_IF_MATCH" in request:
+            request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+            self.refused += 1
+            return refuse(respond, "503 Slow Down", "SlowDown")
         step = step_of(request)
         self.wait_at(step)
         if self.mode == "down":

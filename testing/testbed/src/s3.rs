@@ -46,6 +46,8 @@ pub enum ServerMode {
     /// It refuses a write with `If-Match` before any gate. So, like HDFS and a shared folder, it can
     /// create a file on a condition but cannot replace one so.
     CreateOnly,
+    /// It answers every write with `If-Match` with `SlowDown`, and serves all else.
+    Contended,
     /// It denies every request that does not name the folder `team`, as a narrow policy would.
     Scoped,
     /// A gateway answers each read of a Delta log's entry with status 200 and JSON of its own.

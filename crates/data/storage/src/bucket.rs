@@ -18,7 +18,7 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use crate::Result;
-use crate::fault::{fault, is_below_a_file};
+use crate::fault::{fault, is_below_a_file, is_denial};
 use crate::steps::step;
 use crate::stores::{self, Environment};
 use crate::turns::Turns;
@@ -171,15 +171,23 @@ impl Bucket {
         }
     }
 
-    /// Writes an object only if it is still as it was `seen`. Not every store can.
+    /// Writes an object only if it is still as it was `seen`. Returns false if it is not, or if the store
+    /// has no such condition.
     pub(crate) async fn put_over(
         &self,
         url: &Url,
         seen: Option<UpdateVersion>,
         bytes: Vec<u8>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mode = seen.map_or(PutMode::Create, PutMode::Update).into();
-        self.store.put_opts(&path(url)?, bytes.into(), mode).await.map(|_| step()).map_err(fault)
+        match self.store.put_opts(&path(url)?, bytes.into(), mode).await.inspect(|_| step()) {
+            Ok(_) => Ok(true),
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => match fault(error) {
+                fault @ Fault::StorageRefused(_) if !is_denial(&fault) => Ok(false),
+                fault => Err(fault),
+            },
+        }
     }
 
     /// Makes sure that what has been seen in `folder` outlasts a loss of power. Call it before reporting

@@ -37,8 +37,10 @@ pub(super) async fn update_hint(buckets: &Buckets, table: &Table) -> Result<()> 
             return Ok(());
         }
         let version = latest.unwrap_or(1);
-        // If it is refused and nobody else has written, the store has no such condition.
-        if bucket.put_over(&url, seen.clone(), version.to_string().into()).await.is_err()
+        // A rename has no condition, so a write that merely failed is an error, and is tried again.
+        // If it is turned down and nobody else has written, the store has no such condition.
+        if !bucket.put_over(&url, seen.clone(), version.to_string().into()).await?
+            && seen.is_some()
             && bucket.version(&url).await? == seen
             && let Some(staged) = stage(buckets, folder, version).await?
         {
