@@ -141,7 +141,7 @@ The tests of memory were run ten times on a machine with a load of about 90, and
 
 **A commit lost nothing that Iceberg defines.** An independent review appended to four tables of pyiceberg in folders and replaced four, of versions 1 and 2, with and without gzip. They had tags, branches with retention, statistics, partition statistics,
 several schemas, specs and sort orders, integers up to 2^63 - 1, and quotes, control characters and emoji in names and values. Every such value was kept exactly, no key was written twice, and pyiceberg read the right rows, and the right count from each earlier snapshot.
-Keys that the format does not define are dropped, as are nulls and an empty `identifier-field-ids`, and the list of snapshots is written in no particular order. The binary from before the change gave the same differences. Version 3 and catalogs were not tried.
+Keys that the format does not define are dropped, as are nulls and an empty `identifier-field-ids`, and the list of snapshots is written in no particular order. The binary from before the change gave the same differences. Version 3 and catalogs were not tried. [A later look](bug-new-a-commit-rewrites-iceberg-metadata.md) at version 3 found three faults, and sorted the snapshots.
 
 **No deadlock or wrong report was found.** By reading, no request takes a turn while it holds one. With no cluster, a Delta and an Iceberg table were each joined with themselves and replaced. On one worker of 16 MiB, ten appends to two tables that they also read ran
 beside sixteen attaches, and each committed once. Two joins with a stall timeout of 3 s ran beside six loops of attaches from a store that took 1.2 s to answer. Both committed and said so, after 23 s, of which the commit took 8.

@@ -25,6 +25,8 @@ use crate::schema_size::SchemaSize;
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+/// The ids of partition fields begin at 1000.
+const NO_PARTITION_ID: i64 = 999;
 const FORMAT_VERSION_MAX: u64 = 3;
 /// Each is looked at for every manifest and file, on a thread that the worker cannot spare for long.
 const PARTITION_FIELDS_MAX: usize = 256;
@@ -127,20 +129,30 @@ impl Metadata {
             size.add(&schema).map_err(unreadable)?;
             check_types(&schema, "")
         })?;
+        let mut last_partition_id = NO_PARTITION_ID;
         json.visit("partition-specs", "partition-spec", |spec| {
             let fields = spec.get("fields").unwrap_or(&spec).as_array();
             let fields = fields.map_or(&[][..], Vec::as_slice);
             if fields.len() > PARTITION_FIELDS_MAX {
                 return Err(unsupported(format!("over {PARTITION_FIELDS_MAX} partition fields")));
             }
+            let ids = fields.iter().filter_map(|it| it["field-id"].as_i64());
+            last_partition_id = ids.fold(last_partition_id, i64::max);
             match fields.iter().any(|it| it["source-id"].is_null()) {
                 true => Err(unsupported("a partition transform of several columns")),
                 false => Ok(()),
             }
         })?;
         let refs = json.get::<Option<_>>("refs")?.unwrap_or_default();
+        // Version 1 need not state it. The crate would take the id of a spec, and a commit would write that.
+        let is_missing = !json.0.contains_key("last-partition-id");
+        let completed = (is_missing && json.text("format-version") == "1").then(|| {
+            let start = format!("{{\"last-partition-id\":{last_partition_id},");
+            [start.as_bytes(), &text.trim_ascii_start()[1..]].concat()
+        });
         drop(json);
-        let table = serde_json::from_slice(text).map_err(unreadable)?;
+        let table =
+            serde_json::from_slice(completed.as_deref().unwrap_or(text)).map_err(unreadable)?;
         lazyjoin_rows::make_room_for_metadata();
         let metadata = Metadata { table, location, refs, fields: HashMap::new() };
         let mut fields = HashMap::new();

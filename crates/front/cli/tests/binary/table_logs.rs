@@ -302,6 +302,86 @@ fn a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_
 }
 
 #[test]
+fn a_conditional_write_of_the_hint_that_keeps_failing_is_not_made_without_its_condition() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--append --format iceberg --stall-timeout 10m");
+    lake.shell.ok(&line);
+    lake.s3.set_mode(ServerMode::Contended).unwrap();
+    let mut join = lake.shell.spawn(&line);
+    // The client gives a request up after seven tries.
+    join.until(|_| lake.s3.counts().is_ok_and(|it| it.refused > 7 || it.hint_writes > 1));
+    assert_hint(&lake, 1);
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+    assert_hint(&lake, 2);
+}
+
+const METADATA: &str = "def metadata(version):
+    return json.load(s3.get_object(Bucket='lake', Key=f'out/metadata/v{version}.metadata.json')['Body'])
+table = metadata(1)
+";
+
+/// Makes an Iceberg table in a folder, has Python `change` its metadata, and returns a line that appends.
+fn with_changed_metadata(lake: &Lake, change: &str) -> String {
+    let line = copy_ids("s3://lake/out", "--append --format iceberg");
+    lake.shell.ok(&line);
+    let save =
+        "s3.put_object(Bucket='lake', Key='out/metadata/v1.metadata.json', Body=json.dumps(table))";
+    python(lake, &format!("{METADATA}{change}\n{save}"));
+    line
+}
+
+#[test]
+fn a_commit_in_a_folder_keeps_what_iceberg_defines_in_version_3_and_the_order_of_snapshots() {
+    let lake = with_ids(Lake::alone());
+    let change = "[first] = table['snapshots']
+first |= {'first-row-id': 0, 'added-rows': 2}
+table['snapshots'] += [first | {'snapshot-id': 99 - it, 'sequence-number': it} for it in range(2, 20)]
+id = first['snapshot-id']
+file = {'snapshot-id': id, 'statistics-path': 's3://lake/s', 'file-size-in-bytes': 9}
+blob = {'type': 't', 'snapshot-id': id, 'sequence-number': 1, 'fields': [1], 'properties': {'ndv': '2'}}
+table |= {'format-version': 3, 'next-row-id': 2, 'last-column-id': 2, 'last-sequence-number': 19,
+    'properties': {'owner': 'depot'}, 'partition-statistics': [file],
+    'statistics': [file | {'file-footer-size-in-bytes': 4, 'blob-metadata': [blob]}],
+    'encryption-keys': [{'key-id': 'k', 'encrypted-key-metadata': 'AAEC', 'encrypted-by-id': 'm'}]}
+table['refs']['old'] = {'snapshot-id': id, 'type': 'tag', 'max-ref-age-ms': 7}
+table['schemas'][0]['fields'].append(
+    {'id': 2, 'name': 'day', 'required': False, 'type': 'date', 'doc': 'd', 'initial-default': '1969-01-02'})";
+    lake.shell.ok(&with_changed_metadata(&lake, change));
+    let check = "next = metadata(2)
+for key in ['properties', 'statistics', 'partition-statistics', 'encryption-keys', 'schemas']:
+    assert next[key] == table[key], next[key]
+assert next['refs']['old'] == table['refs']['old']
+assert next['snapshots'][:-1] == table['snapshots'], next['snapshots']
+assert (next['snapshots'][-1]['first-row-id'], next['next-row-id']) >= (2, 4)";
+    python(&lake, &format!("{METADATA}{check}"));
+}
+
+#[test]
+fn a_table_of_version_1_that_states_no_last_partition_id_gets_the_right_one() {
+    let lake = with_ids(Lake::alone());
+    let change = "field = {'source-id': 1, 'field-id': 1000, 'name': 'id', 'transform': 'identity'}
+table |= {'format-version': 1, 'schema': table['schemas'][0], 'partition-spec': []}
+table['partition-specs'].append({'spec-id': 1, 'fields': [field]})
+del table['last-partition-id']";
+    lake.shell.ok(&with_changed_metadata(&lake, change));
+    python(&lake, &format!("{METADATA}assert metadata(2)['last-partition-id'] == 1000"));
+}
+
+#[test]
+fn a_default_that_cannot_be_written_again_refuses_the_join_and_ends_no_process() {
+    for kind in ["timestamptz", "timestamptz_ns"] {
+        let lake = with_ids(Lake::alone());
+        let change = format!(
+            "table |= {{'format-version': 3, 'next-row-id': 2, 'last-column-id': 2}}
+table['schemas'][0]['fields'].append({{'id': 2, 'name': 'seen', 'required': False, 'type': '{kind}',
+    'initial-default': '1969-12-31T23:59:59.999000+00:00'}})"
+        );
+        lake.shell.fails(&with_changed_metadata(&lake, &change), 2, &["`seen`", "before 1970"]);
+    }
+}
+
+#[test]
 fn files_that_are_vacuumed_after_the_intent_are_not_committed() {
     let lake = with_ids(lake_with_catalog());
     let join = held_at(&lake, Gate::Commit, &copy_ids(CATALOG_TABLE, "--stall-timeout 15s"));

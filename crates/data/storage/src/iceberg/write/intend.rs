@@ -18,8 +18,8 @@ use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
 use super::{
-    Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, committed_earlier, conflict, decode, encode,
-    receipt_property, refused, snapshot_id, summary,
+    Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, check_defaults, committed_earlier, conflict,
+    decode, encode, receipt_property, refused, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
@@ -53,6 +53,7 @@ pub(crate) async fn intend(
     }
     let current = metadata.as_ref().map(|it| &it.table);
     check_definition(write, &base, current)?;
+    current.map(|it| check_defaults(write, it)).transpose()?;
     let receipt = Receipt {
         job: write.job,
         fingerprint: fingerprint(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH))),

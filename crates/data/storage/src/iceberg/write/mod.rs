@@ -19,7 +19,10 @@ mod named;
 mod prepare;
 mod publish;
 
-use iceberg::spec::{MAIN_BRANCH, PartitionSpec, Schema, Snapshot, TableMetadata};
+use iceberg::spec::{
+    Literal, MAIN_BRANCH, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Snapshot,
+    TableMetadata,
+};
 use lazyjoin_model::{Commit, Failure, JobId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
@@ -104,6 +107,23 @@ fn receipt(job_name: &str, table: &TableMetadata) -> Option<Receipt> {
 
 fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {
     snapshot.summary().additional_properties.get(key).map(String::as_str)
+}
+
+/// The crate panics when it writes such a default, and a commit may write any of the table's schemas.
+fn check_defaults(write: &TableWrite, table: &TableMetadata) -> Result<()> {
+    for field in table.schemas_iter().flat_map(|it| it.field_id_to_fields().values()) {
+        let per_second = match field.field_type.as_primitive_type() {
+            Some(PrimitiveType::Timestamptz) => 1_000_000,
+            Some(PrimitiveType::TimestamptzNs) => 1_000_000_000,
+            _ => continue,
+        };
+        let is_unwritable = |it: &Literal| matches!(it, Literal::Primitive(PrimitiveLiteral::Long(time)) if time % per_second < 0);
+        if field.initial_default.iter().chain(&field.write_default).any(is_unwritable) {
+            let why = "has a default before 1970 with a fraction of a second, which lazyjoin cannot write";
+            return Err(refused(write, format!("its column `{}` {why}", field.name)));
+        }
+    }
+    Ok(())
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -36,6 +36,7 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
                 let why = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
                 return Err(refused(write, why));
             }
+            super::check_defaults(write, &metadata.table)?;
             let base = existing_table(write, &metadata)?;
             check_right_to_commit(&table).await?;
             (base, metadata.table.properties().get("write.data.path").cloned())

@@ -14,6 +14,7 @@ use lazyjoin_model::{DataFile, Intent, Output, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::hint::update_hint;
@@ -256,6 +257,7 @@ impl Proposal {
         });
         lazyjoin_rows::make_room_for_metadata();
         let mut bytes = encode(&MetadataFile { table: next, refs });
+        sort_snapshots(&mut bytes)?;
         let infix = if is_compressed { ".gz" } else { "" };
         if is_compressed {
             let mut compressed = Vec::new();
@@ -277,6 +279,34 @@ struct MetadataFile {
     table: TableMetadata,
     #[serde(skip_serializing_if = "Option::is_none")]
     refs: Option<Value>,
+}
+
+/// Puts the snapshots of a metadata file in the order of their commits. The crate writes them in none,
+/// but other libraries keep that order, and their users take the last snapshot for the newest.
+fn sort_snapshots(file: &mut [u8]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct File<'a> {
+        #[serde(borrow, default)]
+        snapshots: Vec<&'a RawValue>,
+    }
+    #[derive(Deserialize)]
+    #[serde(rename_all = "kebab-case")]
+    struct Snapshot {
+        sequence_number: Option<i64>,
+        timestamp_ms: i64,
+    }
+    let File { snapshots } = serde_json::from_slice(file).map_err(unreadable)?;
+    let mut texts = Vec::from_iter(snapshots.into_iter().map(RawValue::get));
+    let Some(start) = texts.first().map(|it| it.as_ptr().addr() - file.as_ptr().addr()) else {
+        return Ok(());
+    };
+    texts.sort_by_cached_key(|text| {
+        decode(text.as_bytes()).ok().map(|it: Snapshot| (it.sequence_number, it.timestamp_ms))
+    });
+    // The file has no spaces, so they take the same room in any order.
+    let sorted = texts.join(",");
+    file[start..][..sorted.len()].copy_from_slice(sorted.as_bytes());
+    Ok(())
 }
 
 /// The crate's own constructor would number the fields afresh.
