@@ -7,12 +7,14 @@ import json
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from data import LAKE_TABLES, Joined, Oracle
+from data import LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
 from history import READS, SUBMITS, UNKNOWN, Event, History, is_outdated
 from order import ABSENT, misfits
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
+HOLD_WRITES = ("store: late writes", "store: silent")
+LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
 
@@ -194,13 +196,18 @@ def copies(history, judged):
         yield Violation("P29", f"{len(in_one_rack)} tables had a file in one rack only, though two racks were healthy. The first: {read.copies}.", [version.request, read])
 
 
+def needs_the_store(history, request):
+    tables = {request.table, request.left, request.right} if request.command in (*SUBMITS, "dry run") else set()
+    return history.settings.get("s3") and tables & {*LAKE_TABLES, *STORE_TABLES}
+
+
 def hardship(history, request, begin, versions):
     """How much the cluster lacked at its worst, from `begin` until the request ended: nothing, a machine, a rack, or too much."""
-    settings, worst, attaches = history.settings, 0, [version for version in versions if version.request.command == "attach"]
+    settings, worst, attaches = history.settings, 0, [version for version in versions if version.request.command == "attach" and version.request.table not in STORE_TABLES]
     unlisted = {version: history.unlisted(version, request.end) for version in attaches}
     for nodes in history.troubles(begin, request.end):
-        workers = nodes & set(settings["racks"])
-        if request.client in nodes or 2 * len(nodes & history.coordinators) > len(settings["coordinators"]):
+        workers, nodes = nodes & set(settings["racks"]), nodes if needs_the_store(history, request) else nodes - {STORE}
+        if STORE in nodes or request.client in nodes or 2 * len(nodes & history.coordinators) > len(settings["coordinators"]):
             return "too much"
         if any(set(holders) <= workers | unlisted[version] for version in attaches for holders in version.request.holders):
             return "too much"
@@ -229,7 +236,7 @@ def has_a_reason(history, request):
         return True
     if (request.bad_filter or request.promise) and request.code == 2:
         return True
-    if request.error_kind == "forestalled" and request.replace:
+    if request.error_kind == "forestalled" and request.replace and request.table in LAKE_TABLES:
         return lost_to_an_append(history, request, history.failed_since(request), request.end)
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
@@ -251,7 +258,7 @@ def completion(history, judged):
         tables = [request.table] if request.command in READS else [request.left, request.right] if request.left else []
         versions = [version for table in tables for version in history.current(table, request.begin, request.end)]
         lacked = hardship(history, request, max(request.begin, request.end - history.settings["patience"]), versions)
-        if request.command == "attach" and (lacked != "nothing" or min(map(len, request.holders)) < 2):
+        if request.command == "attach" and request.table not in STORE_TABLES and (lacked != "nothing" or min(map(len, request.holders)) < 2):
             lacked = "too much"
         judged[f"{'reads' if request.command in READS else 'jobs' if request.command in SUBMITS else 'questions'} that had to succeed"] += lacked != "too much"
         judged["requests that had to succeed despite a fault"] += lacked in ("a machine", "a rack")
@@ -283,7 +290,7 @@ def orphans(history, judged):
         if first.command != "join" or not (first.killed or first.code == 3) or first.bad_filter or not job.outcome or any(other.words != first.words for other in job.submissions):
             continue
         versions = [version for table in (first.left, first.right) for version in history.current(table, first.begin, job.outcome.end)]
-        lacked = hardship(history, Event(end=job.outcome.end), first.begin, versions)
+        lacked = hardship(history, Event(**vars(first) | {"client": None, "end": job.outcome.end}), first.begin, versions)
         if lacked == "too much" or job.outcome.request.error_kind == "table_exists" or any(other.command == "cancel" and other.job == name for other in history.events["ask"]):
             continue
         if job.outcome.request.error_kind == "forestalled" and first.table in LAKE_TABLES and lost_to_an_append(history, first, first.begin, job.outcome.end):
@@ -396,6 +403,35 @@ def lake(history, judged):
                 yield Violation(exactly, f"A job was reported committed, and is not in `{table}`.", [missing.pop(name).commit.request, where])
 
 
+def hints(history, judged):
+    """A reader that trusts an Iceberg table's version hint finds each job that was reported committed before it looked."""
+    commits = {name: job.commit for name, job in history.jobs.items() if job.commit and job.submissions and job.submissions[0].table == "iceberg0"}
+    for hint in history.events["hint"]:
+        judged["version hints"] += 1
+        for name in [name for name, commit in commits.items() if commit.end < hint.began and name not in hint.jobs]:
+            yield Violation("P133", f"The version hint is {hint.number}, which lacks a job that was reported committed.", [commits.pop(name).request, Event(**vars(hint) | {"jobs": None})])
+
+
+def store(history, judged):
+    """A data file that no version has may stay only if it landed late, or if its job may have ended as unknown or been forgotten."""
+    judged["requests that the store failed or delayed"] += sum(event.requests for event in history.events["struck"])
+    lasting = [(job.submissions[0].begin, sighting.end) for job in history.jobs.values() for sighting in job.sightings if sighting.state == "unknown"]
+    for end in history.events["end"]:
+        if end.leaks:
+            yield Violation("P64", "The workers' secrets for S3 are in a log, a reply or a node's files.", [Event(**vars(end) | {"leftovers": None})])
+        folders = defaultdict(dict)
+        for key, (time, machine) in (end.leftovers or {}).items():
+            faults = history.faults_during(time - LANDING_SECONDS, time)
+            is_late = any(fault.kind in HOLD_WRITES or machine == "standby" or machine in fault.nodes for fault in faults)
+            if not is_late and not any(fault.lost for fault in history.faults_during(time, time + 60)) and not any(begin < time < until for begin, until in lasting):
+                folders[key[: key.index("/", key.index("/lazyjoin-") + 1)]][key] = time
+        for folder, files in folders.items():
+            faults = history.faults_during(min(files.values()) - LANDING_SECONDS, max(files.values()) + history.settings["patience"])
+            restarted = 2 * len({node for fault in faults for node in fault.nodes} & history.coordinators) > len(history.settings["coordinators"])
+            where = Event(line=end.line, time=max(files.values()), begin=min(files.values()), end=max(files.values()), event="written", folder=folder)
+            yield Violation("P87", f"{len(files)} data files that no version has are still in S3." + " A majority of the coordinators was struck, as in known issue F8." * restarted, [where])
+
+
 def retirements(history, judged):
     exports = [read for read in history.requests if read.fingerprints and read.code == 0]
     for request in history.retirements:
@@ -490,7 +526,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, hints, store, retirements, replacements, nodes]
 
 
 def check(history):

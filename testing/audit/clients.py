@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from cluster import fingerprint
-from data import FILES_OF_A_KIND, LAKE_TABLES, ROWS_AT_MOST, digest, make_file
+from data import FILES_OF_A_KIND, LAKE_TABLES, ROWS_AT_MOST, STORE, STORE_TABLES, digest, make_file
 from lake import Lake
 
 HOWS = ["inner", "left", "right", "full", "semi", "anti"]
@@ -97,19 +97,27 @@ class Client:
         kind = self.rng.choice(kinds or list(TABLES_OF_A_KIND))
         return f"{kind}{self.rng.randrange(to_change and self.rng.random() > 0.02, TABLES_OF_A_KIND[kind])}"
 
+    def source(self, kind):
+        """An input of a join. With S3, every other one lies there."""
+        in_store = [table for table in STORE_TABLES if table[:-1] == kind and self.cluster.store]
+        return self.rng.choice(in_store) if in_store and self.rng.random() < 0.5 else self.table(kind)
+
     def plan(self, command, table, holders=None, inputs=None):
         """A job's own words, and what they mean. Unless `holders` says otherwise, an attached file lies in two racks."""
         kind, rng = table.rstrip("0123456789"), self.rng
         if table in LAKE_TABLES:
-            left, right, how = self.table("scans"), self.table("parcels"), rng.choice(HOWS[:4])  # These kinds give the same columns.
-            words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", Path("lake", table).resolve().as_uri(), "--format", kind, "--how", how]
+            left, right, how = self.source("scans"), self.source("parcels"), rng.choice(HOWS[:4])  # These kinds give the same columns.
+            words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", self.load.lake.url(table), "--format", kind, "--how", how]
             return ["join", *words], {"table": table, "left": left, "right": right, "how": how}
         if command == "join":
-            left, right = inputs or rng.sample([self.table(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)
+            left, right = inputs or rng.sample([self.source(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)
             how, placement = rng.choice(HOWS), rng.choice(["lazy"] * 4 + ["weighted", "even"])
             where = f"{left[:-1]}_id % 3 <> 0" if left[:-1] in ROWS_AT_MOST and rng.random() < 0.2 else None
             words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", table, "--how", how, "--placement", placement]
             return ["join", *words, *(["--left-where", where] if where else [])], {"table": table, "left": left, "right": right, "how": how, "left_where": where}
+        if table in STORE_TABLES:
+            url, numbers = self.cluster.store.source(table, rng.randrange(3))
+            return ["attach", table, url], {"table": table, "kind": kind, "numbers": numbers, "holders": [[STORE]] * len(numbers)}
         numbers = sorted(rng.sample(range(FILES_OF_A_KIND), len(holders) if holders else rng.choice([1, 3, 6, 10] if command == "load" else [6, 12])))
         turn = int(table[len(kind) :]) % TABLES_OF_A_KIND[kind]
         paths, meaning = [f"pool/{kind}{turn}-{number}.parquet" for number in numbers], {"table": table, "kind": kind, "numbers": numbers}
@@ -140,9 +148,15 @@ class Client:
             code, _ = self.ask(words, **meaning)
         if code not in (0, 1, 2):
             self.ask(["job", job], job=job)
-        if code == 0 and self.rng.random() < read:
+        if code == 0 and self.rng.random() < read and table not in STORE_TABLES:
             self.read(table)
         return code
+
+    def repeat_if_unknown(self, job):
+        """Only a repeat looks for the commit of a job that has ended as unknown."""
+        if self.ask(["job", job], job=job)[1].get("state") == "unknown":
+            for words, meaning in [entry for entry in self.load.jobs if entry[1]["job"] == job]:
+                self.ask(words, **meaning)
 
     def join_in_vain(self):
         """A dry run, or a join whose filter fails on every row. Neither may publish anything."""
@@ -199,6 +213,13 @@ class Client:
             (3, lambda: self.read(self.table())),
             (0.7, self.join_in_vain),
         ]
+        if self.cluster.store:
+            steps += [
+                (4, lambda: self.write("join", self.rng.choice(LAKE_TABLES), self.rng.random() < 0.5)),
+                (1.5, lambda: self.write("attach", self.rng.choice(list(STORE_TABLES)))),
+                (0.5, lambda: self.load.lake.look(self.rng.choice(LAKE_TABLES))),
+                (1, lambda: self.load.lake.hinted("iceberg0")),
+            ]
         self.rng.choices([step for _, step in steps], [weight for weight, _ in steps])[0]()
 
     def watch(self):

@@ -69,7 +69,7 @@ class Cluster:
         self.nodes, self.spare = self.coordinators + self.workers, settings["spare"]
         self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare], 1)}
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
-        self.stood_in_for, self.blocks = None, {}
+        self.stood_in_for, self.blocks, self.store = None, {}, None
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
         self.processes, self.started, self.peaks, self.full, self.lock = {}, {}, {}, set(), threading.RLock()
         shell(binary, "keygen", "keys")
@@ -176,7 +176,8 @@ class Cluster:
             clock = ["env", f"LD_PRELOAD={Path('clock.so').resolve()}", f"AUDIT_CLOCK={self.machine(name)}/clock"]
             with self.lock, open(self.logs / f"{name}.log", "a") as log:
                 print(f"--- started at {self.record.now()} on {self.machine(name)}", file=log, flush=True)
-                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], stdout=log, stderr=log, start_new_session=True)
+                env = self.store.credentials if self.store and name in self.workers else None
+                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], env=env, stdout=log, stderr=log, start_new_session=True)
                 self.started[name] = time.monotonic()
 
     def send(self, names, number):

@@ -7,9 +7,13 @@ They run while at most one worker and a minority of the coordinators are trouble
 import datetime
 import hashlib
 import json
+import os
 import shutil
+import signal
 import subprocess
+import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -24,6 +28,7 @@ from clients import Client
 from data import digest
 
 ERRANDS = []
+PORTABLE = {"PLAIN", "RLE", "RLE_DICTIONARY", "PLAIN_DICTIONARY", "DELTA_BINARY_PACKED", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"}
 
 
 def an_errand(function):
@@ -413,3 +418,133 @@ def a_local_folder(it):
     pq.write_table(it.parcels, out / "part-99999.parquet")
     before = sorted(path.name for path in out.iterdir())
     it.claim("P113", "the exit code and the files of a folder with a stranger's file", [start(0).wait(), sorted(path.name for path in out.iterdir())], [2, before])
+
+
+@an_errand
+def other_kinds_of_keys(it):
+    """Two of the keys have a wider type on the right."""
+    keys = {
+        "day": ["DATE '1960-01-01' + id::INTEGER"] * 2,
+        "moment": ["make_timestamp((id - 4000) * 1000003)"] * 2,
+        "price": [f"((id - 4000) / 100)::DECIMAL({size})" for size in ("9, 2", "30, 4")],
+        "count": ["(id + 2000000000)::UINTEGER", "id + 2000000000"],
+        "code": ["unhex(printf('ff00%08x', id))"] * 2,
+        "is_odd": ["id % 2 = 1"] * 2,
+    }
+    chosen = it.rng.sample(list(keys)[:-1], it.rng.randint(1, 3)) + ["is_odd"] * it.rng.randint(0, 1)
+    left, right = (it.sql(f"SELECT {', '.join(f'{keys[key][side]} AS {key}' for key in chosen)}, {own} FROM {table}") for side, own, table in [(0, "scan, scan / 7 AS weight", "scans"), (1, "parcel", "parcels")])
+    truth = it.sql(f"SELECT scan, weight, parcel FROM l FULL JOIN r USING ({', '.join(chosen)})", l=left, r=right)
+    table = it.join("P6", f"a join on {chosen}", truth, it.upload("left", left), it.upload("right", right), "--on", ",".join(chosen), "--how", "full", "--select", "scan,weight,parcel")
+    it.ask("P118", "export", table, it.folder / "result")
+    groups = [file.row_group(number) for file in map(pq.read_metadata, (it.folder / "result").glob("*.parquet")) for number in range(file.num_row_groups)]
+    it.claim("P118", "the encodings that not every reader knows", sorted({name for group in groups for number in range(group.num_columns) for name in group.column(number).encodings} - PORTABLE), [])
+
+
+@an_errand
+def no_true_copy(it):
+    """Every copy of an attached file gets other values, and keeps its size and its time."""
+    (path := it.folder / "scans" / "0.parquet").parent.mkdir()
+    write = lambda more: pq.write_table(it.sql(f"SELECT id, scan + {more} AS scan FROM scans"), path, compression="none", use_dictionary=False, write_statistics=False)
+    write(0)
+    it.spread()
+    parcels, before = it.upload("parcels", it.parcels), path.stat()
+    it.ask("P106", "attach", it.table("scans"), f"{it.name}/scans", "--min-copies", 2)
+    write(1)  # The workers' copies are links to it.
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    for words in ["join", it.table("scans"), parcels, "--on", "id", "--into", it.table("changed")], ["cat", it.table("scans")]:
+        it.client.ask([*words, "--patience", "6s"], errand=it.name, expected=("P12", [1, 2, 3]))
+    it.client.ask(["describe", it.table("changed")], errand=it.name, expected=("P12", [2]))
+
+
+def run_python(it, code, *words):
+    """Starts a program that uses the package of this repository."""
+    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2] / "python" / "src"), "LAZYJOIN_BINARY": str(it.cluster.binary)}
+    words = [*it.cluster.inside("operator"), sys.executable, "-c", f"import sys, lazyjoin\n{code}", *map(str, words)]
+    return subprocess.Popen(words, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, start_new_session=True)
+
+
+@an_errand
+def a_task_that_is_retried(it):
+    """A Python task appends to a Delta table. It is killed, or its job is cancelled, at random moments."""
+    task = """client = lazyjoin.Client(sys.argv[1], keys="keys")
+print(job := client.job_id_for(sys.argv[2]), flush=True)
+try:
+    client.join(*sys.argv[3:5], on="id", into=sys.argv[5], append=True, job_id=job, progress=False)
+except lazyjoin.LazyjoinError as error:
+    print(type(error).__name__)"""
+    tables = [it.upload("scans", it.scans), it.upload("parcels", it.parcels)]
+    start = lambda: run_python(it, task, it.cluster.flags()[-1], it.name, *tables, (it.lake / "joined").as_uri())
+    for _ in range(4):
+        job = (process := start()).stdout.readline().strip()
+        time.sleep(it.rng.uniform(0, 0.6))
+        if it.rng.random() < 0.5:
+            it.client.ask(["cancel", job], errand=it.name, expected=("P21", [0, 1, 2, 3]))
+        with suppress(ProcessLookupError):
+            it.rng.choice([os.kill, os.killpg])(process.pid, signal.SIGKILL)
+        process.communicate()
+    for _ in range(2):
+        out, err = start().communicate()
+        it.claim("P59", "the errors of a task that was left to run", out.split()[1:] + err.splitlines()[-1:], [])
+    if (it.lake / "joined" / "_delta_log" / f"{0:020}.json").exists():
+        it.claim("P59", "the table to which a retried task appends", DeltaTable(it.lake / "joined").to_pyarrow_table(), it.sql("FROM scans JOIN parcels USING (id)"))
+    else:
+        it.claim("P59", "whether a task that ended made its table", False, True)
+    out = run_python(it, task, it.cluster.flags()[-1], f"{it.name}-bad", tables[0], "missing", (it.lake / "joined").as_uri()).communicate()[0]
+    it.claim("P59", "the error for a table that is missing", out.split()[1:], ["BadInputError"])
+
+
+@an_errand
+def a_local_join_in_python(it):
+    inputs, out = [it.save("scans.parquet", it.scans), it.save("parcels.parquet", it.parcels)], it.folder / "out"
+    start = lambda: run_python(it, "print(flush=True)\nlazyjoin.join(*sys.argv[1:3], on='id', how='left', into=sys.argv[3], progress=False)", *inputs, out)
+    truth = it.sql("FROM scans LEFT JOIN parcels USING (id)")
+    for is_killed in False, True, True, True:
+        (process := start()).stdout.readline()
+        began = time.monotonic()
+        if is_killed:
+            time.sleep(it.rng.uniform(0.5, 1.2) * seconds)
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        process.communicate()
+        seconds = seconds if is_killed else time.monotonic() - began
+        if out.exists() or not is_killed:
+            it.claim("P159", "the folder of a join in Python", any(out.glob("*.parquet")) and it.sql(f"FROM '{out}/*.parquet'"), truth)
+        shutil.rmtree(out, ignore_errors=True)
+
+
+@an_errand
+def a_cluster_for_one_job(it):
+    """Its coordinator crashes during a join, and one of its three workers goes. Then the host is gone, or its supervisors are killed."""
+    prefix, work, hosts = [*it.cluster.inside("operator"), it.cluster.binary], it.folder / "hosted", []
+
+    def start(*words):
+        hosts.append(subprocess.Popen([*prefix, "hosted", *words, "--host", "127.0.0.1", "--work-dir", work], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
+        print(hashlib.sha1(it.name.encode()).hexdigest(), file=hosts[-1].stdin, flush=True)
+        return json.loads(hosts[-1].stdout.readline())
+
+    work.mkdir()
+    coordinator = start("coordinator")
+    workers = [start("worker", "--coordinators", coordinator["address"], "--memory", "32MiB", "--threads", "1") for _ in range(3)]
+    run = lambda *words: subprocess.Popen([*prefix, *words, "--coordinators", coordinator["address"], "--keys", coordinator["keys"]], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    complaint = lambda process: process.communicate()[1][-300:].decode(errors="replace") * bool(process.returncode)
+    complaints = [complaint(run("load", name, it.save(f"{name}.parquet", rows))) for name, rows in (("scans", it.scans), ("parcels", it.parcels))]
+    join = run("join", "scans", "parcels", "--on", "id", "--how", "full", "--into", "joined")
+    for pid in it.rng.sample([coordinator["pid"], it.rng.choice([hosts[-1].pid, workers[-1]["pid"]])], 2):
+        time.sleep(it.rng.uniform(0, 0.4))
+        os.kill(pid, signal.SIGKILL)
+    complaints += [complaint(join), complaint(run("export", "joined", it.folder / "joined"))]
+    it.claim("P150", "the errors of two loads, a join and an export", complaints, [""] * 4)
+    if not any(complaints):
+        it.claim("P150", "the result of a cluster for one job", it.sql(f"FROM '{it.folder}/joined/*.parquet'"), it.sql("FROM scans FULL JOIN parcels USING (id)"))
+    for host in hosts:
+        it.rng.choice([host.kill, host.stdin.close])()
+        host.wait()
+
+    def remains():
+        found = subprocess.run(["grep", "-lsF", f"{work.parent.name}/{work.name}", *Path("/proc").glob("[0-9]*/cmdline")], capture_output=True, text=True)
+        return [path.name for path in work.iterdir()] + found.stdout.split()
+
+    deadline = time.monotonic() + 30
+    while remains() and time.monotonic() < deadline:
+        time.sleep(0.5)
+    it.claim("P151", "the files and processes that such a cluster left", remains(), [])

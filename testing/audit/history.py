@@ -82,7 +82,7 @@ class History:
         if not job.commit or not any(submission.table in LAKE_TABLES for submission in job.submissions):
             return None
         first = next((sighting for sighting in job.sightings if sighting.state == "unknown" and sighting.begin < job.commit.end), None)
-        repeats = [submission for submission in job.submissions[1:] if submission.error_kind != "job_name_taken"]
+        repeats = [later for place, later in enumerate(job.submissions) if later.error_kind != "job_name_taken" and any(earlier.words == later.words for earlier in job.submissions[:place])]
         return first if first and any(repeat.end > first.begin and repeat.begin < job.commit.end for repeat in repeats) else None
 
     def loss_before(self, request):

@@ -15,17 +15,19 @@ from pathlib import Path
 
 from clients import TABLES, Client, Workload
 from cluster import Cluster, Recorder, shell
-from data import LAKE_TABLES
-from nemesis import NEED_MANY_WORKERS, ROUNDS, Nemesis
+from data import LAKE_TABLES, STORE_TABLES
+from nemesis import NEED_MANY_WORKERS, NEED_S3, ROUNDS, Nemesis
+from store import Store
 
 JOBS_REMEMBERED = 9_000  # The promise is for the last 10,000.
 
 
-def draw_settings(seed, small):
+def draw_settings(seed, small, s3):
     rng = random.Random(f"settings {seed}")
     workers = range(rng.choice([3, 4, 5] if small else [8, 10]))
     return {
         "seed": seed,
+        "s3": s3,
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
         "racks": {f"w{number}": f"rack{number % 4}" for number in workers},
@@ -74,14 +76,25 @@ def require_fields(operator):
         sys.exit(2)
 
 
-def record(binary, seed, minutes, out, rounds, small):
+def look_at_store(operator):
+    """What is left in S3 once every job has ended, and whether the workers' secrets got out."""
+    cluster, lake = operator.cluster, operator.load.lake
+    published = {table: lake.published(table) for table in LAKE_TABLES}
+    leftovers = lambda: {key: written for table in LAKE_TABLES for key, written in lake.leftovers(table, published[table]).items()}
+    wait_until(lambda: not leftovers(), 60)
+    files = [*cluster.logs.iterdir(), Path(cluster.record.file.name), *(path for node in cluster.nodes for path in cluster.files(node))]
+    return {"leftovers": leftovers(), "leaks": cluster.store.leaks(files)}
+
+
+def record(binary, seed, minutes, out, rounds, small, s3):
     threading.excepthook = give_up
     shell("mount", "-t", "tmpfs", "-o", "size=4g", "audit", out / "work")
     os.chdir(out / "work")
     binary = Path(shutil.copy(binary, "lazyjoin")).resolve()  # So that a build in the meantime changes nothing.
-    history, settings = Recorder(out / "history.jsonl"), draw_settings(seed, small)
+    history, settings = Recorder(out / "history.jsonl"), draw_settings(seed, small, s3)
     history.add("begin", settings=settings, clock=time.time())
     cluster = Cluster(binary, settings, history, out / "logs")
+    cluster.store = Store(cluster) if s3 else None
     workload = Workload(cluster)
     nemesis = Nemesis(workload)
     operator = nemesis.operator
@@ -90,6 +103,8 @@ def record(binary, seed, minutes, out, rounds, small):
     shell(*cluster.inside("operator"), binary, "init", *cluster.flags())
     nemesis.settle()
     require_fields(operator)
+    for table in STORE_TABLES if s3 else []:
+        operator.write("attach", table)
     for table in [*TABLES, *LAKE_TABLES]:
         operator.write("join" if "joined" in table or table in LAKE_TABLES else "attach" if table.endswith("1") else "load", table)
 
@@ -108,6 +123,7 @@ def record(binary, seed, minutes, out, rounds, small):
     if fit:
         wait_until(lambda: not operator.ask(["status"])[1].get("jobs"), 6 * settings["patience"])
         with ThreadPoolExecutor(4) as pool:
+            list(pool.map(operator.repeat_if_unknown, {meaning["job"] for _, meaning in workload.jobs if meaning["table"] in LAKE_TABLES and s3}))
             list(pool.map(lambda job: operator.ask(["job", job], job=job, last=True), set(workload.job_ids[-JOBS_REMEMBERED:])))
         nemesis.read_everything()
         for table in TABLES:
@@ -116,8 +132,9 @@ def record(binary, seed, minutes, out, rounds, small):
     for table in LAKE_TABLES:
         workload.lake.look(table, last=True)
     garbage = [str(path) for worker in cluster.workers for path in cluster.stored(worker) if fit]
+    in_store = look_at_store(operator) if s3 and fit else {}
     cluster.stop(cluster.nodes)
-    history.add("end", garbage=garbage, changed_inputs=workload.changed_inputs())
+    history.add("end", garbage=garbage, changed_inputs=workload.changed_inputs(), **in_store)
 
 
 def main():
@@ -129,6 +146,7 @@ def main():
     cli.add_argument("--only", nargs="+", choices=ROUNDS, default=[name for name, (_, weight) in ROUNDS.items() if weight], metavar="ROUND", help=f"play only these of: {', '.join(ROUNDS)}")
     cli.add_argument("--skip", nargs="+", choices=ROUNDS, default=[], metavar="ROUND")
     cli.add_argument("--small", action="store_true", help="three to five workers, three clients and small tables, without the rounds that need more")
+    cli.add_argument("--s3", action="store_true", help="the Delta and Iceberg results and half of the inputs lie in S3, which has faults and rounds of its own")
     cli.add_argument("--check", metavar="HISTORY", help="check this record, and run nothing")
     cli.add_argument("--all", action="store_true", help="show every violation, and not only the first of each kind")
     cli.add_argument("--self-test", action="store_true", help="show that each check can fail")
@@ -136,7 +154,7 @@ def main():
     args = cli.parse_args()
     out = Path(args.out or f"{tempfile.gettempdir()}/lazyjoin-audit-{args.seed}-{time.strftime('%Y%m%d-%H%M%S')}").resolve()
     if args.inside:
-        return record(args.binary, args.seed, args.minutes, out, [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small], args.small)
+        return record(args.binary, args.seed, args.minutes, out, [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small + NEED_S3 * (not args.s3)], args.small, args.s3)
     if args.self_test:
         from selftest import self_test
         return self_test()

@@ -18,11 +18,14 @@ from pathlib import Path
 
 from clients import TABLES, Client
 from cluster import PORT, fingerprint, shell
-from data import LAKE_TABLES, ROWS_AT_MOST
+from data import LAKE_TABLES, ROWS_AT_MOST, STORE
 from errands import ERRANDS, Errand, every_copy_away
+from store_errands import STORE_ERRANDS
 
 ROUNDS = {}
 NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder"]
+NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands"]
+OUTAGES, FLAWS = ["down", "throttling", "silent", "lost replies"], ["down", "throttling", "lost replies", "late writes", "slow answers", "short bodies", "conflicts"]
 DAMAGES = ["delete", "truncate", "flip bits"]
 
 
@@ -223,6 +226,21 @@ class Nemesis:
             for node in nodes:
                 self.cluster.set_clock(node, 0)
 
+    @contextmanager
+    def in_store(self, mode, troubled=(), workers=None, share=1):
+        """The store fails this share of the requests, of some workers or of all."""
+        with self.fault(f"store: {mode}", troubled, share=share, workers=workers) as line:
+            self.cluster.store.order("begin", label=line, mode=mode, machines=workers, share=share)
+            yield line
+            self.record.add("struck", fault=line, requests=self.cluster.store.order("end", label=line))
+
+    @contextmanager
+    def flawed_store(self):
+        """Each of two flaws strikes one request in ten. That excuses nothing."""
+        first, second = self.rng.sample(FLAWS, 2)
+        with self.in_store(first, share=0.1), self.in_store(second, share=0.1):
+            yield
+
     def damage(self, paths, how, share=0.8):
         for path in [path for path in paths if self.rng.random() < share]:
             with suppress(OSError, ValueError):  # The file may have been removed meanwhile, or be empty.
@@ -321,7 +339,8 @@ class Nemesis:
             if not Path(node, "backup").exists() or self.rng.random() < 0.3:
                 self.cluster.back_up(node, "backup")
         self.record.add("round", name=name, leader=self.find_leader())
-        ROUNDS[name][0](self)
+        with self.flawed_store() if self.cluster.store and name not in NEED_S3 and self.rng.random() < 0.4 else ExitStack():
+            ROUNDS[name][0](self)
         away, short = self.settle()
         self.read_everything()
         for table in LAKE_TABLES:
@@ -856,12 +875,12 @@ class Nemesis:
         self.operator.ask(["drop", "depots10"], table="depots10")
 
     @a_round(1)
-    def errands(self):
+    def errands(self, stories=ERRANDS * 3):
         """Every errand is run three times, while one worker and a minority of the coordinators are struck again and again."""
         doomed = self.rng.choice(self.workers)
         spared = [worker for worker in self.workers if worker != doomed]
         with ThreadPoolExecutor(3) as pool:
-            runs = [pool.submit(Errand(self.load, spared).run, story) for story in self.rng.sample(ERRANDS * 3, 3 * len(ERRANDS))]
+            runs = [pool.submit(Errand(self.load, spared).run, story) for story in self.rng.sample(stories, len(stories))]
             while not all(run.done() for run in runs):
                 self.find_leader()
                 coordinators = self.minority()
@@ -1107,3 +1126,50 @@ class Nemesis:
             time.sleep(self.rng.uniform(0, 1.5))
         for stack in active.values():
             stack.close()
+
+    @a_round(3)
+    def store_outage(self):
+        """The store fails every request, while a machine or a minority may be struck too. An outage of a few seconds excuses nothing."""
+        is_long = self.rng.random() < 0.4
+        with self.in_store(self.rng.choice(OUTAGES), [STORE] * is_long), self.any_fault(self.rng.choice([self.minority(), self.sharing("machines")])) if is_long and self.rng.random() < 0.6 else ExitStack():
+            self.hold(long=is_long)
+
+    @a_round(2)
+    def store_out_of_reach(self):
+        """The store fails every request of one machine, which is otherwise sound."""
+        workers = self.sharing("machines")
+        with self.in_store(self.rng.choice(OUTAGES), workers, workers):
+            self.hold(long=0.6)
+
+    @a_round(3)
+    def flaky_store(self):
+        with self.flawed_store():
+            self.rng.choice([lambda: time.sleep(20), self.one_machine, self.a_minority, self.at_the_commit, self.dying_clients])()
+
+    @a_round(6)
+    def at_the_stores_commit(self):
+        """The write that commits a job, or its answer, is held up. Meanwhile its writer or the coordinators are struck, or the job is cancelled."""
+        with self.in_store(self.rng.choice(["held commit", "late commit", "unanswered commit"]), [STORE]) as line:
+            deadline = time.monotonic() + 20
+            while not (writer := self.cluster.store.order("caller", label=line)) and time.monotonic() < deadline:
+                time.sleep(0.005)
+            jobs = {meaning["job"] for _, meaning in self.load.jobs[-8:] if meaning["table"] in LAKE_TABLES}
+            mishap = self.rng.choice(["writer", "writer", "leader", "everyone", "old disks", "cancel", "cancel by force"])
+            self.record.add("mishap", what=mishap, writer=writer)
+            if mishap == "old disks":
+                self.roll_back()
+            elif mishap in ("cancel", "cancel by force"):
+                for job in jobs:
+                    self.operator.ask(["cancel", job, *["--force"] * (mishap != "cancel")], job=job, force=mishap != "cancel")
+            elif writer:
+                with self.any_fault([writer]) if mishap == "writer" else self.interruption(self.cluster.nodes if mishap == "everyone" else [self.leader or self.coordinators[0]]):
+                    self.hold(long=0.1)
+            self.hold(long=0.1)
+        time.sleep(1)
+        for job in jobs:
+            self.operator.repeat_if_unknown(job)
+
+    @a_round(1)
+    def store_errands(self):
+        with self.flawed_store():
+            self.errands(STORE_ERRANDS * 2)

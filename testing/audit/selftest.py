@@ -45,8 +45,21 @@ class Story:
     def attach(self, job, **options):
         return self.submit("attach", job, PARCELS, table="parcels0", kind="parcels", numbers=PARCELS.numbers, holders=[["w0", "w1"], ["w2", "w3"]], **options)
 
-    def join(self, job, result, table="joined0", **options):
-        return self.submit("join", job, result, table=table, left="scans0", right="parcels0", how="left", **options)
+    def join(self, job, result, table="joined0", right="parcels0", **options):
+        return self.submit("join", job, result, table=table, left="scans0", right=right, how="left", **options)
+
+    def in_s3(self):
+        """The Delta and Iceberg results lie in S3, and so does `parcels7`."""
+        self.lines[0]["settings"] = SETTINGS | {"s3": True}
+        return self.submit("attach", "s", PARCELS, table="parcels7", kind="parcels", numbers=PARCELS.numbers, holders=[["store"]] * 2)
+
+    def hint(self, *jobs):
+        return self.wait(1).add("hint", table="iceberg0", began=self.time, number=len(jobs), jobs=jobs)
+
+    def leftover(self):
+        """Worker `w0` writes a file now, which is still there in the end."""
+        written = self.wait(1).time
+        return self.wait(200).add("end", leftovers={"delta0/lazyjoin-1/0.parquet": [written, "w0"]})
 
     def read(self, content, command="export", table="joined0", copies=(("w0", "w1"),), changed=None, **options):
         seen = content and {"found": ORACLE.digest(content) | (changed or {})} | ({"folder": True, "fingerprints": [table], "copies": copies, "counted": self.time + 1} if command == "export" else {})
@@ -157,6 +170,7 @@ STORIES = {
     "a repeat finds the commit of a job that was unknown": lambda s: s.lose_track(**DELTA).job("k", "unknown").join("k", RESULT, **DELTA).job("k", "committed").look(("k", RESULT)),
     "P21 an unknown job commits with no repeat": lambda s: s.lose_track(**DELTA).job("k", "unknown").job("k", "committed"),
     "P21 an unknown job commits after another job was refused its id": lambda s: s.lose_track(**DELTA).job("k", "unknown").join("k", RESULT, code=2, error="job_name_taken").job("k", "committed"),
+    "P21 an unknown job commits after other arguments were refused": lambda s: s.lose_track(**DELTA).job("k", "unknown").join("k", RESULT, code=2, error="usage").job("k", "committed"),
     "P21 an unknown job fails before its commit is found": lambda s: s.lose_track(**DELTA).job("k", "unknown").job("k", "failed").join("k", RESULT, **DELTA),
     "P21 an unknown job runs before its commit is found": lambda s: s.lose_track(**DELTA).job("k", "unknown").job("k", "running").join("k", RESULT, **DELTA),
     "P21 a job is unknown again after its commit was found": lambda s: s.lose_track(**DELTA).job("k", "unknown").join("k", RESULT, **DELTA).job("k", "unknown"),
@@ -256,12 +270,26 @@ STORIES = {
     "a replacement whose client died conflicts with an append": lambda s: s.join("d", RESULT, replace=False, **DELTA).join("e", RESULT, ago=0.5, code=-9, **DELTA).kill_the_client().job("e", None, error="forestalled"),
     "P26 a replacement whose client died conflicts with an earlier append": lambda s: s.join("d", RESULT, replace=False, **DELTA).join("e", RESULT, code=-9, **DELTA).kill_the_client().job("e", None, error="forestalled"),
     "P26 a join whose client died conflicts with a drop": lambda s: s.drop().join("e", RESULT, ago=0.5, code=-9).kill_the_client().job("e", None, error="forestalled"),
+    "P37 P43 a join into the cluster conflicts with a drop": lambda s: s.drop().join("e", RESULT, ago=0.5, **CONFLICT),
     "a cancel is too late for a job that writes a log": lambda s: s.join("d", RESULT, **DELTA).ask("cancel", {}, code=1, error="too_late", ago=0.5, job="d"),
     "P37 a cancel is too late for a job that is cancelled afterwards": lambda s: s.join("d", RESULT, code=-9, **DELTA).kill_the_client().ask("cancel", {}, code=1, error="too_late", job="d").ask("cancel", {"state": "cancelled"}, job="d"),
     "P37 a cancel is too late for a job that has no log to write": lambda s: s.join("k", RESULT).ask("cancel", {}, code=1, error="too_late", ago=0.5, job="k"),
     "P37 P43 a replacement conflicts with nothing": lambda s: s.join("e", RESULT, **DELTA, **CONFLICT),
     "P128 a job commits twice": lambda s: s.join("d", RESULT, **DELTA).look(("d", RESULT), ("d", RESULT)),
     "P133 a snapshot has other rows": lambda s: s.join("d", RESULT, table="iceberg0").look(("d", NEW_RESULT), table="iceberg0"),
+    "a join into S3 fails while the store is down": lambda s: s.in_s3().fault("store", kind="store: down").join("d", RESULT, **DELTA, **STUCK),
+    "a join from S3 fails while the store is down": lambda s: s.in_s3().fault("store", kind="store: down").join("k", RESULT, right="parcels7", **STUCK),
+    "P37 a join that needs no store fails while it is down": lambda s: s.in_s3().fault("store", kind="store: down").join("k", RESULT, **STUCK),
+    "P37 a join into S3 fails because some replies are lost": lambda s: s.in_s3().fault(kind="store: lost replies").join("d", RESULT, **DELTA, **STUCK),
+    "P37 a join from S3 fails because one worker cannot reach it": lambda s: s.in_s3().fault("w0", kind="store: down").join("k", RESULT, right="parcels7", **STUCK),
+    "P37 an attach from S3 fails while one worker is away": lambda s: s.in_s3().fault("w0").ask("attach", None, table="parcels7", kind="parcels", numbers=(1,), holders=[["store"]], job="t", **STUCK).job("t", "failed"),
+    "P43 a join into S3 gives up early": lambda s: s.in_s3().fault("store", kind="store: down").join("d", RESULT, code=1, error="stuck", seconds=5, **DELTA),
+    "P64 a secret is in a log": lambda s: s.in_s3().add("end", leaks=["w0.log"]),
+    "P87 an unpublished file stays": lambda s: s.in_s3().leftover(),
+    "P87 an unpublished file stays, and another worker was paused": lambda s: s.in_s3().fault("w1", kind="pause").leftover(),
+    "the file of a paused worker stays": lambda s: s.in_s3().fault("w0", kind="pause").leftover(),
+    "the version hint has a job": lambda s: s.in_s3().join("d", RESULT, table="iceberg0").hint("d"),
+    "P133 the version hint lacks a job": lambda s: s.in_s3().join("d", RESULT, table="iceberg0").hint(),
     "P111 an errand finds other rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 1}, truth={"rows": 2}),
     "an errand finds the true rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 2}, truth={"rows": 2}),
     "P9 an errand's bad request is accepted": lambda s: s.ask("join in an errand", {"state": "committed"}, promise="P9", refused=True),
