@@ -226,6 +226,13 @@ def was_publishing(history, job, cancel):
     return not job.outcome or job.outcome.state == "committed" or job.outcome.request.error_kind in ("forestalled", "table_exists")
 
 
+def was_given_up(history, request):
+    """Whether a forced cancel had ended a job that writes to a table's log, and its commit had not been found since."""
+    job = history.jobs[request.job]
+    forced = any(other.force and other.job == request.job and other.code == 3 and other.begin < request.end for other in history.events["ask"])
+    return forced and any(submission.table in LAKE_TABLES for submission in job.submissions) and not (job.commit and job.commit.end < request.begin)
+
+
 def lost_to_an_append(history, request, begin, end):
     return request.replace and any(not change.request.replace and change.begin < end and change.end > begin for change in history.changes(request.table))
 
@@ -238,6 +245,8 @@ def has_a_reason(history, request):
         return True
     if request.error_kind == "forestalled" and request.replace and request.table in LAKE_TABLES:
         return lost_to_an_append(history, request, history.failed_since(request), request.end)
+    if request.code == 3 and request.command in ("join", "cancel") and was_given_up(history, request):
+        return True
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
     if request.command in READS:

@@ -205,11 +205,16 @@ class Nemesis:
                 self.cluster.limit_inodes(node, False)
 
     @contextmanager
-    def out_of_descriptors(self, nodes):
+    def out_of_descriptors(self, nodes, spare=None):
+        """With `spare`, each node can open just so many more."""
+        def limit_for(process):
+            used = set(map(int, os.listdir(f"/proc/{process.pid}/fd")))
+            return [number for number in range(len(used) + spare + 1) if number not in used][spare]
+
         with self.fault("no descriptors", nodes):
             limits = {process: resource.prlimit(process.pid, resource.RLIMIT_NOFILE) for process in map(self.cluster.processes.get, nodes)}
             for process, (_, hard) in limits.items():
-                resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (self.rng.choice([3, 16, 32]), hard))
+                resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (limit_for(process) if spare else self.rng.choice([3, 16, 32]), hard))
             yield
             for process, limit in limits.items():
                 if process.returncode is None:
@@ -1112,6 +1117,19 @@ class Nemesis:
         with self.out_of_descriptors(self.rng.choice([self.workers, self.coordinators, self.some(self.cluster.nodes, 8)])):
             self.hold(long=0.5)
 
+    @a_round(1)
+    def last_descriptors(self):
+        """Workers have only a few descriptors left as they open a Delta or Iceberg table. The clients rest, so that the number stays the same."""
+        with ExitStack() as resting:
+            for turn in self.load.turns.values():
+                resting.enter_context(turn)
+            for table, spare in self.rng.sample([(table, spare) for table in LAKE_TABLES for spare in range(1, 6)], 10):
+                with self.out_of_descriptors(self.workers, spare):
+                    self.operator.ask(["attach", "opened", self.load.lake.url(table), "--replace", "--patience", "3s"], errand="last descriptors", expected=("P42", [0, 1, 3]))
+                time.sleep(1)
+        self.settle()
+        self.operator.ask(["drop", "opened"], errand="last descriptors")
+
     @a_round(3)
     def storm(self):
         """Faults begin and end at random, several at a time."""
@@ -1154,7 +1172,7 @@ class Nemesis:
             while not (writer := self.cluster.store.order("caller", label=line)) and time.monotonic() < deadline:
                 time.sleep(0.005)
             jobs = {meaning["job"] for _, meaning in self.load.jobs[-8:] if meaning["table"] in LAKE_TABLES}
-            mishap = self.rng.choice(["writer", "writer", "leader", "everyone", "old disks", "cancel", "cancel by force"])
+            mishap = self.rng.choice(["writer", "leader", "everyone", "old disks", "cancel", "cancel by force"])
             self.record.add("mishap", what=mishap, writer=writer)
             if mishap == "old disks":
                 self.roll_back()

@@ -155,7 +155,7 @@ def one_job_id_with_and_without_a_cluster(it, store, inputs):
 def outputs_that_are_unfit(it, store, inputs):
     """The store ignores `If-None-Match` for every key with `unconditional` in it."""
     for format in "delta", "iceberg":
-        it.ask("P137", "join", *inputs, "--on", "id", "--into", url(f"{it.name}/unconditional"), "--format", format, refused=True)
+        it.ask("P137", "join", *inputs, "--on", "id", "--into", url(f"{it.name}/unconditional-{format}"), "--format", format, refused=True)
         it.ask("P85", "join", *inputs, "--on", "id", "--into", inputs[0], "--format", format, "--replace", refused=True)
     it.ask("P86", "join", *inputs, "--on", "id", "--into", "s3://missing/joined", refused=True)
     it.join("P85", "a join of objects that were refused as an output", it.sql(JOINED), *inputs, "--on", "id")
