@@ -38,6 +38,8 @@ and founded an era a moment before it could offer its log. The same happened eve
 `a_coordinator_that_has_shown_a_later_state_is_not_outvoted_once_it_has_restarted` fails without that, and both tests passed 240 runs of 240 with it.
 The cost is that a majority on old disks also waits for a coordinator that has restarted and cannot read its disk, as it does for one that is dead.
 A further review read that fix, and found that it only keeps an objection for longer. It also accepted the harness's second call of `init` after a measured stall. The quorum's cluster tests then passed 40 runs of 40.
+A last review ran it on real processes, with three and with five coordinators, in eight runs. With every other node on an old disk, the commit survived a leader that stayed dead or restarted eight times.
+It was forgotten once that leader's own log had been destroyed too, which is outside the promise, since no disk had it. With the workers' disks intact, `recover` brought it back after that log was damaged, emptied or put back.
 
 The changed test of a backup is stricter than the old one,
 and the old one's check of a late worker lives on in `a_backup_from_before_the_first_worker_is_exposed_by_a_worker_that_arrives_late`.

@@ -63,7 +63,7 @@ the stores. Worker ids are positions in one roster, so manifests name their work
 
 - None of this is in the model check or the simulator. The chaos run ends most clusters with the loss of all coordinators, but
   with no job running. Its first 19 such recoveries, from empty disks and from backups, each gave exactly the versions that there were.
-- The roster is taken from the newest manifest that is found. A worker that joined later and is absent is not missed.
+- The roster was taken from the newest manifest that is found, so an absent worker that had joined later was not missed. That has [since been fixed](bug-new-a-recovery-overlooks-a-new-worker.md).
 - A table whose three keepers have all lost their disks before one was replaced is reported only as files of no table, since
   it cannot be told from a job that never committed. Nothing deletes such files.
 - In an era founded on trust, a worker that did not witness the missing commit raises no doubt. If the old leader has already

@@ -2,7 +2,7 @@
 //!
 //! A disk that failed to mount looks just like a folder with no files, and an attach would silently
 //! miss its files. Only the folder's history tells the two apart. That history is kept in the
-//! catalog, because the worker's own `--data` may be wiped.
+//! catalog, because the worker's own `--data` may be wiped, and there too, because the catalog may be lost.
 
 use std::collections::BTreeMap;
 
@@ -67,6 +67,16 @@ impl InputHistory {
     /// The history after a recovered manifest has shown that the input once held files.
     pub fn including_files(self) -> InputHistory {
         InputHistory { was_given: true, was_occupied: true, ..self }
+    }
+
+    /// All that either of two histories of one input has seen.
+    pub fn merged(self, other: InputHistory) -> InputHistory {
+        InputHistory {
+            was_given: self.was_given || other.was_given,
+            was_mount_point: self.was_mount_point || other.was_mount_point,
+            was_occupied: self.was_occupied || other.was_occupied,
+            occupied_path: self.occupied_path.or(other.occupied_path),
+        }
     }
 
     /// The folder that held the worker's files, if `path` is not that one.
@@ -134,6 +144,10 @@ impl Inputs {
     /// The id of a retired worker is reused, and its next owner must not inherit this history.
     pub fn forget(&mut self, worker: WorkerId) {
         self.histories.remove(&worker);
+    }
+
+    pub fn has_history(&self, worker: WorkerId) -> bool {
+        self.histories.contains_key(&worker)
     }
 
     pub fn history(&self, worker: WorkerId) -> InputHistory {

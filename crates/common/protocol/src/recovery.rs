@@ -17,11 +17,11 @@ pub enum RecoveryStep {
     /// Forms a quorum of coordinators that have lost their state. Answered like `Status`, by the
     /// leader.
     FormQuorum,
-    /// Enrols the workers that are known only from manifests, and withdraws the versions that
+    /// Enrols the workers that are known only from the workers' disks, and withdraws the versions that
     /// workers know to have been dropped or replaced.
     Prepare { workers: Vec<(Address, Site)>, dropped: Vec<JobId> },
     /// Publishes the table of this manifest. A version that has the name already is given its
-    /// [`fallback_name`](lazyjoin_model::fallback_name).
+    /// [`fallback_name`](lazyjoin_model::fallback_name), unless it is a later one in a catalog that works.
     Restore(String),
     /// The same for a job that has other manifests, with other files. If the catalog has one of those,
     /// and that lacks files, this one takes its place if it is whole.
@@ -80,4 +80,6 @@ pub struct StoreListing {
     pub manifests: Vec<JobId>,
     /// What the worker has witnessed.
     pub facts: Vec<Fact>,
+    /// The roster as the worker last heard it, and the cluster whose roster that is.
+    pub workers: Option<(ClusterId, Vec<Address>)>,
 }

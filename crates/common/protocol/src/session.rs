@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use lazyjoin_model::{
     Address, Checksum, ClusterId, Cover, Deletes, Estimate, Extent, Fact, FileStats, Incarnation,
-    InputState, JobId, JoinSpec, KeyId, KeySample, Location, Output, Part, PartitionValues,
-    Partitioning, Racks, Roster, RowChecksum, Schema, SegmentId, Side, Sides, Site, Span, SplitId,
-    SplitTotals, Traffic, WitnessedPosition, WorkerId,
+    InputHistory, InputState, JobId, JoinSpec, KeyId, KeySample, Location, Output, Part,
+    PartitionValues, Partitioning, Racks, Roster, RowChecksum, Schema, SegmentId, Side, Sides,
+    Site, Span, SplitId, SplitTotals, Traffic, WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +174,11 @@ pub enum Order {
     /// The next order reads input that a worker was reading when it was lost. Its files are to be
     /// tried in a child process first.
     IsolateNext,
+    /// As [`Order::Peers`], but the whole roster. A worker keeps both on its disk for a recovery, and
+    /// only this takes an address off that list.
+    Members(Arc<[(WorkerId, Address)]>),
+    /// For a worker with an empty disk: what others have witnessed, to be recorded if there is room.
+    EarlierRecords(Vec<Fact>),
 }
 
 /// What a worker needs to know about a join.
@@ -260,6 +265,8 @@ pub enum Event {
     Uploaded(JobId),
     /// Sent when a session begins, and whenever the state changes.
     Input(InputState),
+    /// What the worker's own disk remembers of its input. It comes before a session's first `Input`.
+    InputHistory(InputHistory),
     /// Files of the answer that will follow with this number.
     AnswerPart(u64, AnswerPart),
     Answer(u64, Answer),

@@ -29,6 +29,10 @@ impl Forgotten {
         self.chosen.insert(name, ForgottenState::Committed);
     }
 
+    pub fn committed(&self) -> impl Iterator<Item = NameHash> {
+        self.chosen.iter().filter(|it| *it.1 == ForgottenState::Committed).map(|it| *it.0)
+    }
+
     /// How the job of this name ended, if a user chose the name.
     pub fn state(&self, name: &str) -> Option<ForgottenState> {
         self.chosen.get(&key(name)).copied()

@@ -44,6 +44,8 @@ const SUSPECTS_MAX: usize = 4096;
 /// Beyond this many jobs, the oldest orphans are left in object storage. No reader sees them, and
 /// `VACUUM` removes them.
 const ORPHANS_MAX: usize = 64;
+/// As many as a worker keeps of one kind.
+const EARLIER_RECORDS_MAX: usize = 20_000;
 
 /// The Raft state machine. It is deterministic: the same commands give every replica the same state
 /// and the same verdicts.
@@ -428,6 +430,14 @@ impl Catalog {
     pub fn unrecorded_requested_drops(&self, sequence: u64) -> Vec<Fact> {
         let is_requested = |version| self.drops.is_dropped_by(version, sequence);
         self.mark_generated(self.recovery.unrecorded_drops_of(sequence, is_requested))
+    }
+
+    /// The records that a worker with an empty disk takes over, so that they outlast the workers that
+    /// witnessed them. A recovery has put the names that it found among the forgotten ones.
+    pub fn earlier_records(&self) -> Vec<Fact> {
+        let names = self.jobs.forgotten.committed().map(Fact::Spent);
+        let facts = self.recovery.recorded_drops().chain(names);
+        self.mark_generated(facts.take(EARLIER_RECORDS_MAX).collect())
     }
 
     fn mark_generated(&self, mut facts: Vec<Fact>) -> Vec<Fact> {

@@ -40,6 +40,12 @@ struct Dropped {
     name: Option<NameHash>,
 }
 
+impl Dropped {
+    fn facts(&self) -> impl Iterator<Item = Fact> + use<> {
+        [Fact::Dropped(self.version)].into_iter().chain(self.name.map(Fact::Spent))
+    }
+}
+
 impl Recovery {
     pub fn state(&self) -> RecoveryState {
         self.state
@@ -69,12 +75,16 @@ impl Recovery {
         is_meant: impl Fn(JobId) -> bool,
     ) -> Vec<Fact> {
         let recent = self.dropped.iter().rev().take_while(|it| it.sequence > self.drops_recorded);
-        let facts = |it: &Dropped| [Some(Fact::Dropped(it.version)), it.name.map(Fact::Spent)];
         recent
             .filter(|it| it.sequence <= sequence && is_meant(it.version))
-            .flat_map(facts)
-            .flatten()
+            .flat_map(Dropped::facts)
             .collect()
+    }
+
+    /// The drops that a majority of the workers has recorded, latest first.
+    pub(crate) fn recorded_drops(&self) -> impl Iterator<Item = Fact> {
+        let recorded = self.dropped.iter().rev().filter(|it| it.sequence <= self.drops_recorded);
+        recorded.flat_map(Dropped::facts)
     }
 
     pub fn has_unrecorded_revocation(&self) -> bool {

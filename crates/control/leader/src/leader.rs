@@ -22,7 +22,7 @@ use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::workers::departures::Departures;
 use crate::workers::heartbeats::Heartbeats;
-use crate::workers::sessions::Sessions;
+use crate::workers::sessions::{Sessions, members};
 use crate::workers::suspects::ReadsInFlight;
 use crate::{Action, Cluster, Input, Settings, Ticket, recovery};
 
@@ -281,6 +281,7 @@ impl Leader {
                 self.hang_up(worker);
                 self.cluster.arrivals.stop_awaiting(worker);
                 self.cluster.log.must_apply(Command::Retire(worker));
+                self.cluster.outbox.broadcast(members(self.cluster.log.catalog()));
             }
         }
     }
@@ -308,6 +309,7 @@ impl Leader {
                 _ => maintenance.copied(worker, segment, result, cluster),
             },
             Event::Input(state) => note_input_state(worker, &state, cluster),
+            Event::InputHistory(history) => recovery::recall_input(worker, history, cluster),
             Event::ManifestLost => self.keepers.ask_for_list(worker, cluster),
             Event::Lost(segment) => self.lost(worker, [segment]),
             Event::Uploaded(job) if jobs.get(job).is_some() => {}

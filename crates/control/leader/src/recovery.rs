@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use lazyjoin_catalog::{Command, Job, Past, Version};
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{Failure, Table, Timestamp, WorkerId};
+use lazyjoin_model::{Failure, InputHistory, Table, Timestamp, WorkerId, fallback_name};
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 
@@ -102,6 +102,10 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
             format!("a join is waiting for files of `{name}`; cancel it, and run this again");
         return Err(Failure::CannotRecover(reason));
     }
+    // The command chose the name some time ago, and a cluster that works may have committed to it since.
+    let holder = catalog.tables().named(&name).filter(|_| !catalog.needs_recovery());
+    let is_taken = holder.is_some_and(|it| it.table.job != table.job && it.order > order);
+    let name = if is_taken { fallback_name(&name, table.job) } else { name };
     let roster = catalog.roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));
     let present_id = |holder: &WorkerId| *ids.get(holder.0 as usize)?;
@@ -121,6 +125,16 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
     let version = Box::new(Version { name, order, table, redundancy });
     let restored = cluster.log.apply(Command::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
+}
+
+/// Takes a worker's word on what its `--input` has been, if the catalog may have lost that. Otherwise
+/// the catalog knows better, since only it hears of `--accept-input`.
+pub fn recall_input(worker: WorkerId, history: InputHistory, cluster: &mut Cluster) {
+    let catalog = cluster.catalog();
+    let was_absent = catalog.recovery().epoch() > 0 && !catalog.inputs().has_history(worker);
+    if catalog.needs_recovery() || was_absent {
+        set_history(worker, catalog.inputs().history(worker).merged(history), cluster);
+    }
 }
 
 /// Records that the holders of an attached table have had files under `--input`, so that a later

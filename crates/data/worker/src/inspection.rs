@@ -34,5 +34,6 @@ fn list(node: &Node) -> io::Result<StoreListing> {
         segments: node.store.list(None)?,
         manifests: node.store.manifests.list()?,
         facts: node.store.drop_records.list()?,
+        workers: node.members.saved()?,
     })
 }

@@ -29,6 +29,7 @@ mod filtering;
 mod folder_pool;
 mod input;
 mod inspection;
+mod members;
 mod metrics;
 mod mount;
 mod node;

@@ -1,7 +1,8 @@
 //! Watches whether the `--input` folder is there, is a mount point and holds anything.
 //!
 //! The leader records each change, so that an attach can tell a disk that is no longer mounted from
-//! a worker that has no files, even if nothing on that disk was ever attached.
+//! a worker that has no files, even if nothing on that disk was ever attached. The worker keeps that
+//! history in `--data` too, for a catalog that has to be recovered.
 
 use std::ffi::OsStr;
 use std::os::unix::fs::MetadataExt;
@@ -10,17 +11,20 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use lazyjoin_model::{InputContents, InputState, is_hidden};
+use lazyjoin_model::{InputContents, InputHistory, InputState, is_hidden};
 use lazyjoin_protocol::Fault;
 
 use crate::node::{Node, Notice};
 use crate::pool::{Pool, lock};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+const HISTORY_FILE: &str = "input-history";
+const RETRY_GAP: Duration = Duration::from_secs(30);
 
 pub struct Mount {
     root: Option<PathBuf>,
     state: Mutex<InputState>,
+    history: Mutex<InputHistory>,
     /// The folder that was last seen to hold files. The lock is held throughout a refresh, so that
     /// an older result never overwrites a newer one.
     occupied: Mutex<Option<FolderId>>,
@@ -33,13 +37,14 @@ pub struct FolderId {
 }
 
 impl Mount {
-    /// It is unreadable until the first [`Mount::refresh`] has ended.
-    pub fn new(root: Option<PathBuf>) -> Mount {
+    /// It is unreadable until the first [`Mount::refresh`] has ended. Blocks.
+    pub fn new(root: Option<PathBuf>, data: &Path) -> Mount {
         let state = match root {
             Some(_) => InputState::Unreadable("it does not answer".into()),
             None => InputState::NotGiven,
         };
-        Mount { root, state: state.into(), occupied: Mutex::default() }
+        let history = saved_history(data).into();
+        Mount { root, state: state.into(), history, occupied: Mutex::default() }
     }
 
     /// `HOSTNAME:PATH`, which identifies the input whatever address its worker advertises.
@@ -53,12 +58,19 @@ impl Mount {
         lock(&self.state).clone()
     }
 
+    /// All that this `--data` has seen of the folder. Does not block.
+    pub fn history(&self) -> InputHistory {
+        lock(&self.history).clone()
+    }
+
     /// Examines the folder now. Blocks.
     pub fn refresh(&self) -> InputState {
         let Some(root) = &self.root else { return InputState::NotGiven };
         let mut occupied = lock(&self.occupied);
         let state = inspect(root, &mut occupied)
             .unwrap_or_else(|error| InputState::Unreadable(format!("{}: {error}", root.display())));
+        let history = self.history().including(&state);
+        *lock(&self.history) = history;
         *lock(&self.state) = state.clone();
         state
     }
@@ -88,6 +100,39 @@ impl Mount {
 /// Refreshes the state periodically, and reports each change. It has a thread of its own, since a
 /// network file system can hang for ever.
 pub async fn watch(node: &Arc<Node>) -> ! {
+    tokio::select! {
+        never = report_changes(node) => never,
+        never = keep_history(node) => never,
+    }
+}
+
+/// A history that cannot be read counts as none, just as a wiped one does. Blocks.
+fn saved_history(data: &Path) -> InputHistory {
+    let bytes = fs::read(data.join(HISTORY_FILE)).unwrap_or_default();
+    postcard::from_bytes(&bytes).unwrap_or_default()
+}
+
+async fn keep_history(node: &Arc<Node>) -> ! {
+    let mut saved = InputHistory::default();
+    loop {
+        let (disk, history) = (node.disk.clone(), node.mount.history());
+        if history != saved {
+            let bytes = postcard::to_extend(&history, Vec::new()).expect("it has no unsized part");
+            let write = move || {
+                let path = disk.data.join(HISTORY_FILE);
+                let is_there = fs::read(&path).is_ok_and(|it| it == bytes);
+                is_there || disk.replace(&path, &*bytes).is_ok()
+            };
+            match node.disk.file_ops.run(write).await {
+                true => saved = history,
+                false => tokio::time::sleep(RETRY_GAP).await,
+            }
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+async fn report_changes(node: &Arc<Node>) -> ! {
     let (pool, mut reported) = (Pool::new("input", 1, 0), node.mount.state());
     loop {
         tokio::time::sleep(INTERVAL).await;

@@ -14,6 +14,7 @@ use crate::budget::Budget;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
+use crate::members::Members;
 use crate::metrics::Metrics;
 use crate::mount::Mount;
 use crate::objects::Objects;
@@ -48,6 +49,7 @@ pub struct Node {
     pub program: Option<PathBuf>,
     pub store: Arc<Store>,
     pub witness: Witness,
+    pub members: Members,
     pub authorizer: Authorizer,
     pub sums: SumsCache,
     pub runs: Arc<Runs>,
@@ -98,13 +100,14 @@ impl Node {
             merges: Pool::new("merge", budget.merges, 0).counted_in(&processors),
             processors,
             buffers: Quota::new(budget.buffer_bytes),
-            mount: Mount::new(input.clone()).into(),
+            mount: Mount::new(input.clone(), &disk.data).into(),
             input_threads: InputThreads::default(),
             input: Input(input),
             program: None,
             store: Arc::new(Store::new(disk.clone(), notices.clone())),
             authorizer: Authorizer::default(),
             witness: Witness::load(disk.clone())?,
+            members: Members::new(disk.clone()),
             sums: SumsCache::new(budget.sums_bytes),
             spools: Arc::new(Spools::new(budget.blocks, runs.clone(), disk.clone())),
             runs,

@@ -69,7 +69,9 @@ pub async fn answer(
             let witness = move || {
                 let recorded = shared.store.drop_records.record(&dropped).map_err(write_fault);
                 // The position exposes old coordinators even if this worker does not count as a witness.
-                shared.witness.sync(position).and(recorded)
+                shared.witness.sync(position)?;
+                shared.members.save(position.cluster);
+                recorded
             };
             file_ops.run(witness).await.map(synced)
         }

@@ -328,10 +328,10 @@ impl Process {
             // No simulated input crashes a worker, so there is nothing to isolate.
             Order::IsolateNext => {}
             Order::DrainComplete => self.is_drain_complete = true,
-            Order::Coordinators(_) | Order::Revoked(_) => {}
+            Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
-            Order::Peers(peers) => {
+            Order::Peers(peers) | Order::Members(peers) => {
                 self.roster.extend(peers.iter().map(|(worker, at)| (*worker, host_at(at))));
             }
             Order::Open(descriptor) => {

@@ -22,7 +22,8 @@ use crate::handover::coordinators;
 #[derive(Default)]
 pub(crate) struct Sessions {
     /// The workers that were welcomed, and have yet to report what they hold.
-    welcomed: BTreeMap<WorkerId, Capacity>,
+    /// Each comes with whether its disk was empty.
+    welcomed: BTreeMap<WorkerId, (Capacity, bool)>,
     /// The members of the roster whose addresses the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
     pub addresses: Addresses,
@@ -55,7 +56,7 @@ impl Sessions {
         worker
     }
 
-    /// Enrols a worker that a recovery knows only from manifests. It then shows as down, so that an
+    /// Enrols a worker that a recovery knows only from other disks. It then shows as down, so that an
     /// attach does not overlook the files that it has.
     pub fn enrol_absent(&mut self, address: Address, site: Site, cluster: &mut Cluster) {
         let roster = cluster.catalog().roster();
@@ -67,14 +68,14 @@ impl Sessions {
     }
 
     pub fn welcome(&mut self, worker: WorkerId, hello: Hello, cluster: &mut Cluster) {
-        self.welcomed.insert(worker, hello.capacity);
+        self.welcomed.insert(worker, (hello.capacity, hello.witnessed_position.is_none()));
         self.addresses.assign(worker, hello.input_path, cluster);
     }
 
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
     pub fn begin(&mut self, worker: WorkerId, cluster: &mut Cluster) -> bool {
-        let Some(capacity) = self.welcomed.remove(&worker) else { return false };
+        let Some((capacity, is_empty)) = self.welcomed.remove(&worker) else { return false };
         self.announce_newcomers(cluster);
         // A hosted worker retires because it was down. One that means to leave asks again.
         if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
@@ -94,9 +95,13 @@ impl Sessions {
             worker,
             Order::LeaderHeartbeat { every: fleet.heartbeat_interval(), sent_at: fleet.now() },
         );
-        outbox.order(worker, peers(catalog, catalog.roster().iter().map(|(id, _)| id)));
+        outbox.order(worker, members(catalog));
         if let Some(order) = catalog.membership().map(coordinators) {
             outbox.order(worker, order);
+        }
+        let records = if is_empty { catalog.earlier_records() } else { Vec::new() };
+        if !records.is_empty() {
+            outbox.order(worker, Order::EarlierRecords(records));
         }
         log.send_position(worker, outbox);
         true
@@ -114,6 +119,12 @@ impl Sessions {
             cluster.outbox.broadcast(peers(cluster.log.catalog(), self.newcomers.drain(..)));
         }
     }
+}
+
+/// A catalog that awaits recovery may lack workers, and must not erase the record of them.
+pub(crate) fn members(catalog: &Catalog) -> Order {
+    let all = catalog.roster().iter().map(|(id, it)| (id, it.address.clone())).collect();
+    if catalog.needs_recovery() { Order::Peers(all) } else { Order::Members(all) }
 }
 
 fn peers(catalog: &Catalog, workers: impl Iterator<Item = WorkerId>) -> Order {

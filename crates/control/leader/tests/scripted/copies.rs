@@ -1,15 +1,17 @@
 //! When a copy counts: one that a listing has shown, and those that must outlive a retiring worker.
 
-use lazyjoin_catalog::Command;
-use lazyjoin_leader::Input;
-use lazyjoin_model::{Address, DataLoss, FileStats, SegmentId, Work, WorkerId};
+use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_leader::{Input, Ticket};
+use lazyjoin_manifest::Manifest;
+use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Request, Response, Retirement};
+use lazyjoin_protocol::recovery::RecoveryStep;
 use lazyjoin_protocol::session::{
     Answer, Arrival, Event, Heartbeat, Question, RetainedWork, StoredCopy,
 };
 
-use crate::script::{Script, ask, submit};
+use crate::script::{Script, ask, schema, submit};
 use crate::trimming::{SOUND, verifies, wait};
 use crate::{confirms, keeps, uploaded};
 
@@ -323,4 +325,28 @@ fn a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests() {
     assert_eq!(script.asked_of(keeps), None);
     script.read_slowly(3, 20);
     assert_eq!(script.asked_of(keeps), Some(2));
+}
+
+#[test]
+fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
+    let (mut script, segment) = loaded();
+    let lost = JobId(7);
+    let manifest = Manifest {
+        name: Some("t".into()),
+        cluster: None,
+        order: Default::default(),
+        table: Table::new(lost, schema(), Vec::new()),
+        workers: Vec::new(),
+        redundancy: None,
+        request: None,
+        input_digests: None,
+    };
+    let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
+    script.feed([step(RecoveryStep::Restore(manifest.encode())), Input::Tick]);
+    settle(&mut script);
+
+    let mut catalog = Catalog::default();
+    script.logged.iter().for_each(|batch| assert!(catalog.apply_batch(batch.clone())));
+    assert_eq!(catalog.tables().name_of(segment.job), Some("t"));
+    assert_eq!(catalog.tables().name_of(lost), Some(&*fallback_name("t", lost)));
 }

@@ -168,6 +168,7 @@ impl Dispatcher {
                 let unsent = self.context.outbox.connect(events);
                 let jobs = self.jobs.values().map(Job::retained_work).collect();
                 retained_work.send(RetainedWork { jobs }).ok();
+                self.context.outbox.send(Event::InputHistory(self.context.node.mount.history()));
                 self.handle_notice(Notice::InputChanged);
                 // The retained work does not tell a task that is being joined from one being fetched.
                 let joining = self.jobs.values().flat_map(|job| job.tasks.joins());
@@ -207,7 +208,21 @@ impl Dispatcher {
                     Some(HeartbeatTimes { leader_sent_at, received_at: now, sent_at: now });
             }
             Order::Peers(peers) => {
-                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address))
+                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
+                // The newcomer's entry among the witnesses has this saved.
+                node.members.add(peers.iter().map(|it| it.1.clone()));
+            }
+            Order::Members(peers) => {
+                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
+                node.members.replace(peers.iter().map(|it| it.1.clone()));
+                if let Some(position) = node.witness.newest() {
+                    let shared = node.clone();
+                    node.disk.file_ops.detach(move || shared.members.save(position.cluster));
+                }
+            }
+            Order::EarlierRecords(facts) => {
+                let shared = node.clone();
+                node.disk.file_ops.detach(move || shared.store.drop_records.take_over(&facts));
             }
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,

@@ -59,6 +59,13 @@ impl DropRecords {
         Err(error)
     }
 
+    /// Records what other workers have witnessed. Nothing waits for that, so it uses up no spare.
+    pub fn take_over(&self, facts: &[Fact]) {
+        if let (_, Err(error)) = self.write(facts) {
+            tracing::warn!(%error, "cannot record the earlier drops");
+        }
+    }
+
     pub fn list(&self) -> io::Result<Vec<Fact>> {
         let _moving = lock(&self.moving);
         let mut facts = Vec::from_iter(self.stand_ins()?.into_iter().map(|it| it.0));

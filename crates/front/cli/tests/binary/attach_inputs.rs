@@ -56,6 +56,24 @@ pub fn assert_attaches_all_rows(shell: &Shell, arguments: &str) {
 }
 
 #[test]
+fn an_input_that_was_never_attached_is_missed_after_a_recovery_too() {
+    let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
+    shell.ok("load parcels parcels");
+    wait_until(|| cluster.data_dir(Node::Worker(2)).join("input-history").exists());
+    cluster.kill(Node::Worker(2));
+    unmount(&cluster, 2);
+    crate::recovering::lose_coordinators(&cluster);
+    cluster.start_node(Node::Worker(2)).unwrap();
+    shell.ok("recover");
+
+    let emptied = address(&cluster, 2);
+    shell.fails("attach scans scans", 1, &[&emptied, "is now empty"]);
+    shell.ok(&format!("attach scans scans --accept-input {emptied}"));
+    cluster.restart(Node::Worker(2)).unwrap();
+    assert_eq!(shell.json("attach again scans")["rows"], 2 * THIRD_ROWS);
+}
+
+#[test]
 fn a_worker_that_returns_with_another_input_folder_stops_an_attach() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
     assert_attaches_all_rows(&shell, "first scans");

@@ -334,6 +334,36 @@ fn absent_workers_are_not_assumed_empty_and_a_second_run_finds_their_tables() {
 }
 
 #[test]
+fn a_recovery_waits_for_a_worker_that_came_after_the_last_commit_until_it_is_retired() {
+    let (cluster, shell) = cluster(4);
+    let (late, early) = (Node::Worker(3), || (0..3).map(Node::Worker));
+    let address = cluster.address(late).to_string();
+    let knows = |node| {
+        let list = fs::read_to_string(cluster.data_dir(node).join("workers"));
+        list.is_ok_and(|it| it.lines().any(|line| line == address))
+    };
+    cluster.kill(late);
+    shell.ok(&format!("retire {address}"));
+    shell.ok("load parcels parcels");
+    cluster.wipe(late).unwrap();
+    start(&cluster, [late]);
+    cluster.wait_until_up().unwrap();
+    wait_until(|| early().all(knows));
+    cluster.kill(late);
+    lose_coordinators(&cluster);
+
+    // Nothing may be deleted, and no attach may go on, without the files that only it has.
+    shell.fails("recover --stall-timeout 3s", 3, &["again"]);
+    assert!(shell.json("status")["workers"].to_string().contains(&format!("\"{address}\"")));
+
+    shell.ok(&format!("retire {address} --force"));
+    wait_until(|| !early().any(knows));
+    shell.ok("load scans scans");
+    lose_coordinators(&cluster);
+    assert_eq!(states(&shell.json("recover")), ["parcels", "scans"].map(|it| (it, "recovered")));
+}
+
+#[test]
 fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_has() {
     // With two away the table lacks files, and with three it is unknown.
     for away in [2, 3] {
@@ -695,6 +725,32 @@ fn the_id_of_a_job_whose_table_was_replaced_does_not_run_again_after_a_recovery(
         shell.fails(dropped, 2, &["`night.1` committed"]);
         shell.ok("load t parcels --replace --job-id tuesday");
         assert_eq!(shell.tables(), ["t"]);
+        assert!(exports(&shell, &["t"]) == before);
+    }
+}
+
+#[test]
+fn the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it() {
+    let (cluster, shell) = cluster(2);
+    let monday = "load t scans --replace --job-id monday";
+    shell.ok(monday);
+    shell.ok("load t parcels --replace");
+    let (before, table) = (exports(&shell, &["t"]), version(&shell, "t"));
+    // The second time, the catalog knows the id only from the first recovery.
+    for _ in 0..2 {
+        for worker in cluster.workers() {
+            let files = parquet_files(&job_folder(&cluster, worker, &table)).len();
+            cluster.wipe(worker).unwrap();
+            start(&cluster, [worker]);
+            let spent = cluster.data_dir(worker).join("spent");
+            wait_until(|| fs::read_dir(&spent).is_ok_and(|mut it| it.next().is_some()));
+            wait_until(|| manifest_holders(&cluster, &table).len() == 2);
+            wait_until(|| parquet_files(&job_folder(&cluster, worker, &table)).len() == files);
+            wait_until_whole(&shell, "t");
+        }
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+        shell.fails(monday, 2, &["`monday` committed"]);
         assert!(exports(&shell, &["t"]) == before);
     }
 }

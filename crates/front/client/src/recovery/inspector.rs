@@ -55,7 +55,9 @@ impl<'a> Inspector<'a> {
             };
             manifests.push((job, manifest));
         }
-        Ok(Store { segments: listing.segments, facts: listing.facts, manifests })
+        let workers =
+            listing.workers.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
+        Ok(Store { segments: listing.segments, facts: listing.facts, manifests, workers })
     }
 
     /// Which of these copies are missing or damaged.

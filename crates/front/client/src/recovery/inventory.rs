@@ -3,13 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_manifest::Manifest;
+use lazyjoin_manifest::{Manifest, default_site};
 use lazyjoin_model::{Address, Fact, FileStats, JobId, RecoveryState, SegmentId, Site};
 use lazyjoin_protocol::recovery::RecoveryStatus;
 use lazyjoin_protocol::session::StoredCopy;
 
 /// The listing of one worker's store.
 pub(super) struct Store {
+    /// The roster as this worker last heard it.
+    pub workers: Vec<Address>,
     pub segments: Vec<StoredCopy>,
     pub facts: Vec<Fact>,
     /// Each manifest, or why it cannot be read.
@@ -27,6 +29,8 @@ pub(super) struct StoredFile {
 pub(super) struct Inventory {
     /// The workers that have been inspected.
     present: BTreeSet<Address>,
+    /// The workers that any of those has on its list.
+    on_record: BTreeSet<Address>,
     /// The workers that could not be looked at, and why.
     pub absent: BTreeMap<Address, String>,
     /// The holders of each stored file. Copies of different length or checksum count as different
@@ -48,7 +52,7 @@ pub(super) struct Inventory {
 
 impl Inventory {
     pub fn add(&mut self, worker: Address, store: Result<Store, String>) {
-        let Store { segments, facts, manifests } = match store {
+        let Store { workers, segments, facts, manifests } = match store {
             Ok(store) => store,
             Err(reason) => return drop(self.absent.insert(worker, reason)),
         };
@@ -72,6 +76,7 @@ impl Inventory {
                 Ok(manifest) => self.add_manifest(job, manifest),
             }
         }
+        self.on_record.extend(workers);
         self.absent.remove(&worker);
         self.present.insert(worker);
     }
@@ -116,20 +121,24 @@ impl Inventory {
 
     /// The workers that are known of, and have not answered.
     pub fn awaited(&self, status: &RecoveryStatus) -> BTreeSet<Address> {
-        let known = status.workers.iter().map(|(worker, _)| worker);
-        let named = self.workers_in_manifest(status).map(|(worker, _)| worker);
-        known.chain(named).filter(|worker| !self.present.contains(worker)).cloned().collect()
+        let known = status.workers.iter().map(|(worker, _)| worker.clone());
+        let named = self.workers_on_disks(status).map(|(worker, _)| worker);
+        known.chain(named).filter(|worker| !self.present.contains(worker)).collect()
     }
 
-    /// The workers that the newest manifest lists. Empty unless the catalog's own list may be
-    /// stale.
-    pub fn workers_in_manifest(
+    /// The workers that the newest manifest or any worker lists. Empty unless the catalog's own list
+    /// may be stale.
+    pub fn workers_on_disks(
         &self,
         status: &RecoveryStatus,
-    ) -> impl Iterator<Item = &(Address, Site)> {
+    ) -> impl Iterator<Item = (Address, Site)> {
         let newest = self.manifests.values().max_by_key(|it| it.rank_in(status.cluster));
-        let wanted = newest.filter(|_| status.state == RecoveryState::Required);
-        wanted.into_iter().flat_map(|manifest| manifest.workers.iter().flatten())
+        let named = newest.into_iter().flat_map(|it| it.workers.iter().flatten().cloned());
+        let recorded = self.on_record.iter().map(|it| (it.clone(), default_site(it)));
+        (status.state == RecoveryState::Required)
+            .then(|| named.chain(recorded))
+            .into_iter()
+            .flatten()
     }
 
     /// Whether the full list of workers is known. If the catalog is lost and no manifest was found,
@@ -236,8 +245,10 @@ mod tests {
             let copy = |&serial| StoredCopy::new(segment(serial), &FileStats::default());
             let segments = serials.iter().map(copy).collect();
             let manifests = vec![(JOB, Ok(manifest.clone()))];
-            inventory
-                .add(Address(worker.into()), Ok(Store { segments, facts: Vec::new(), manifests }));
+            inventory.add(
+                Address(worker.into()),
+                Ok(Store { segments, facts: Vec::new(), manifests, workers: Vec::new() }),
+            );
         }
         inventory
     }
@@ -272,7 +283,10 @@ mod tests {
         };
         assert_eq!(restored(&inventory), None);
         let segments = vec![StoredCopy::new(segment(2), &FileStats::default())];
-        inventory.add(away, Ok(Store { segments, facts: Vec::new(), manifests: Vec::new() }));
+        inventory.add(
+            away,
+            Ok(Store { segments, facts: Vec::new(), manifests: Vec::new(), workers: Vec::new() }),
+        );
         assert_eq!(restored(&inventory), Some(5));
     }
 

@@ -81,6 +81,8 @@ impl Client {
         if options.verifies && !is_healthy {
             on_progress("the workers are reading their files against the checksums".into());
             self.verify(&status, &mut inventory).await;
+            // That can take hours, in which a cluster that works may have committed other versions.
+            status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
         }
 
         let (mut steps, report) = plan::plan(&status, &inventory);
@@ -108,8 +110,8 @@ impl Client {
         expect_response!(response, Response::RecoveryStatus(status) => status)
     }
 
-    /// Inspects workers until every known one has answered, or `until` passes. A manifest that is
-    /// found can name further workers.
+    /// Inspects workers until every known one has answered, or `until` passes. Each that answers
+    /// can name further workers.
     async fn inspect_workers(
         &self,
         status: &mut RecoveryStatus,

@@ -164,7 +164,7 @@ pub(super) fn plan(
 
     let present = inventory.present().map(|worker| (worker.clone(), default_site(worker)));
     let prepare = RecoveryStep::Prepare {
-        workers: inventory.workers_in_manifest(status).cloned().chain(present).collect(),
+        workers: inventory.workers_on_disks(status).chain(present).collect(),
         dropped: dropped.keys().chain(&inventory.dropped_by_manifest).copied().collect(),
     };
     let finish = RecoveryStep::Finish { is_complete: report.is_conclusive() };

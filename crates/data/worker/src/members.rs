@@ -1,0 +1,117 @@
+//! The addresses of the cluster's workers, kept in `--data` so that `lazyjoin recover` knows whom to wait for.
+//! A manifest names only the workers that there were when it was stored.
+//!
+//! The file has the cluster's id, one address on each line, and a checksum.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::{fs, io};
+
+use lazyjoin_model::{Address, ClusterId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::disk::{Disk, unless_absent};
+use crate::pool::lock;
+
+const FILE_NAME: &str = "workers";
+
+pub struct Members {
+    disk: Arc<Disk>,
+    heard: Mutex<Heard>,
+    /// Held across a write, so that an older list never overwrites a newer one.
+    writing: Mutex<()>,
+}
+
+#[derive(Clone, Default)]
+struct Heard {
+    addresses: BTreeSet<Address>,
+    /// Whether a leader has named all workers. One whose catalog is lost can only add to the file.
+    is_whole: bool,
+    is_unsaved: bool,
+}
+
+impl Members {
+    pub fn new(disk: Arc<Disk>) -> Members {
+        Members { disk, heard: Mutex::default(), writing: Mutex::default() }
+    }
+
+    pub fn add(&self, addresses: impl IntoIterator<Item = Address>) {
+        let mut heard = lock(&self.heard);
+        heard.addresses.extend(addresses);
+        heard.is_unsaved = true;
+    }
+
+    pub fn replace(&self, addresses: impl IntoIterator<Item = Address>) {
+        let addresses = BTreeSet::from_iter(addresses);
+        *lock(&self.heard) = Heard { addresses, is_whole: true, is_unsaved: true };
+    }
+
+    /// A failure is only tried again at the next call, since a full disk must still be a witness. Blocks.
+    pub fn save(&self, cluster: ClusterId) {
+        let _writing = lock(&self.writing);
+        if !std::mem::take(&mut lock(&self.heard).is_unsaved) {
+            return;
+        }
+        let heard = lock(&self.heard).clone();
+        if let Err(error) = self.write(cluster, heard) {
+            tracing::debug!(%error, "cannot keep the list of workers");
+            lock(&self.heard).is_unsaved = true;
+        }
+    }
+
+    fn write(&self, cluster: ClusterId, mut heard: Heard) -> io::Result<()> {
+        let saved = self.saved()?.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
+        if !heard.is_whole {
+            heard.addresses.extend(saved.iter().cloned());
+        }
+        if heard.addresses.iter().eq(&saved) {
+            return Ok(());
+        }
+        let lines: String = heard.addresses.iter().map(|it| format!("{it}\n")).collect();
+        let text = format!("{cluster}\n{lines}");
+        let text = format!("{text}{:016x}", xxh3_64(text.as_bytes()));
+        self.disk.replace(&self.disk.data.join(FILE_NAME), text.as_bytes())
+    }
+
+    /// A damaged list counts as none, just as a wiped one does. Blocks.
+    pub fn saved(&self) -> io::Result<Option<(ClusterId, Vec<Address>)>> {
+        let read = || unless_absent(fs::read(self.disk.data.join(FILE_NAME)));
+        Ok(self.disk.watch(read)?.and_then(|bytes| decode(&bytes)))
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<(ClusterId, Vec<Address>)> {
+    let (text, checksum) = bytes.split_at(bytes.len().checked_sub(16)?);
+    (format!("{:016x}", xxh3_64(text)).as_bytes() == checksum).then_some(())?;
+    let mut lines = str::from_utf8(text).ok()?.lines();
+    let cluster = ClusterId(u64::from_str_radix(lines.next()?, 16).ok()?);
+    Some((cluster, lines.map(|line| Address(line.into())).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hosts(names: &str) -> Vec<Address> {
+        names.chars().map(|it| Address(format!("{it}:1"))).collect()
+    }
+
+    #[test]
+    fn only_a_whole_list_or_another_cluster_takes_a_worker_off_the_record() {
+        let data = tempfile::tempdir().unwrap();
+        let after_start = |cluster, hear: &dyn Fn(&Members)| {
+            let members = Members::new(Arc::new(Disk::new(data.path().into())));
+            hear(&members);
+            members.save(ClusterId(cluster));
+            members.saved().unwrap().map(|it| it.1)
+        };
+        assert_eq!(after_start(1, &|it| it.replace(hosts("ab"))), Some(hosts("ab")));
+        assert_eq!(after_start(1, &|it| it.add(hosts("c"))), Some(hosts("abc")));
+        assert_eq!(after_start(1, &|it| it.replace(hosts("bc"))), Some(hosts("bc")));
+        assert_eq!(after_start(2, &|it| it.add(hosts("d"))), Some(hosts("d")));
+
+        let path = data.path().join(FILE_NAME);
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("d:1", "e:1")).unwrap();
+        assert_eq!(after_start(2, &|_| ()), None);
+    }
+}
