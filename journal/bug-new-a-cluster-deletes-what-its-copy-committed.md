@@ -41,7 +41,7 @@ Reading every deletion in a job's folder found four more ways to the same loss, 
 | The way | The fix |
 |---|---|
 | A merge deleted its small pieces, which the other cluster may commit as they are. | Pieces stay until the job has ended. |
-| The original woke when the table no longer showed the copy's commit, as after a rename or an expiry. | A job that has outlasted a restart of the quorum leaves the empty object `_committed` in the place of its claim. |
+| The original woke when the table no longer showed the copy's commit, as after a rename or an expiry. | A job that has outlasted a restart of the quorum leaves the empty object `_committed` in the place of its claim, or else keeps its claim and its lists. The original then deletes no data file, whether it fails or commits. |
 | With `--layout`, the original took the copy's list of files for its own, and deleted the files that its own merge did not name. | The published list is compared with the job's own. |
 | A clean-up had deleted one cluster's lists and not yet the other's, so that the other saw no rival. | The lists of several merges stay. |
 
@@ -52,7 +52,6 @@ The first way has no test, since its code is gone.
 It costs each commit a write, a listing and a deletion, and a clean-up a few requests more. The request to merge has one field less, and no stored type has changed. Both clusters must have this fix.
 Merged pieces take room in the store until the job's clean-up, and are among the files that [F8](bug-f8-leftovers-and-early-deaths.md) can leave. A failed job's data files stay if the store refuses to write an empty object,
 or if a worker wrote a claim after its race was lost and then died. A commit that meets the notice of a clean-up that has died ends as unknown, unless another clean-up removes the notice in time.
-A caller that deletes the list of a `--layout` job at once, while both clusters publish it, removes the evidence for the third way.
 
 ## The report of the original
 

@@ -290,6 +290,9 @@ impl Bucket {
                 self.delete(flags.all()).await?;
             } else if !flags.is_empty() && has_committed.await? {
                 folder.replace_with_mark(flags).await?;
+            } else if !flags.claims.is_empty() {
+                // They show another cluster that commits the job that there may be two commits.
+                lists.clear();
             }
         } else {
             let (mut is_committed, mut is_claimed) = (false, !flags.claims.is_empty());
@@ -330,7 +333,9 @@ impl JobFolder {
             files => files?,
         };
         // A job with a layout takes any list of files for its own, and another cluster's may be there.
-        let is_published = digest(&files) == sum && !has_other_file_list(self, &files).await?;
+        let is_published = digest(&files) == sum
+            && !has_other_file_list(self, &files).await?
+            && !self.has_mark().await?;
         Ok(is_published.then(|| files.iter().map(|it| self.data_url(&it.path)).collect()))
     }
 
@@ -607,6 +612,22 @@ mod tests {
             advance(&mut Box::pin(twins.clean_up(Some(0), None)), requests).await;
             twins.clean_up(Some(2), Some(digest(&twins.files(2)))).await;
             assert!(twins.has_file(1).await, "after {requests} requests");
+        }
+    }
+
+    /// The copy's commit is no longer shown, as when a caller has deleted its list, so both commit.
+    #[tokio::test(start_paused = true)]
+    async fn a_second_commit_of_a_job_does_not_cost_the_files_of_a_restored_clusters_first() {
+        for is_seen_by_the_copy in [false, true] {
+            let twins = Twins::new(&[2]).await;
+            twins.commit(2).await;
+            twins.has_commit.set(is_seen_by_the_copy);
+            twins.clean_up(Some(0), None).await;
+            twins.upload(1).await;
+            twins.list(1).await;
+            twins.commit(1).await;
+            twins.clean_up(Some(1), Some(digest(&twins.files(1)))).await;
+            assert!(twins.has_file(1).await && twins.has_file(2).await);
         }
     }
 

@@ -70,17 +70,16 @@ impl Buckets {
             false => drop(choose(false).await?),
         }
         folder.bucket.delete(locations(staged)).await?;
-        // No later request will need the lists of a table that is never asked.
+        // No later request will need the lists of a table that is never asked, unless a claim stays.
         let is_in_catalog = write.table.as_str().starts_with(ICEBERG_PREFIX);
         if is_final
             || is_in_catalog && !flags.is_empty() && self.find_commit(write).await?.is_some()
         {
             folder.replace_with_mark(flags).await?;
+        } else if !is_in_catalog || !flags.claims.is_empty() {
+            return Ok(());
         }
-        if is_final || is_in_catalog {
-            folder.delete_lists(lists).await?;
-        }
-        Ok(())
+        folder.delete_lists(lists).await
     }
 
     /// `None` if that cannot be told.
