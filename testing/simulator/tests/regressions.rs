@@ -139,10 +139,30 @@ fn a_draining_worker_stops_once_those_to_whom_it_could_hand_over_are_down() {
 
 #[test]
 fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_a_worker_that_serves_nobody() {
+    let script = fs::read_to_string(format!("{FOLDER}/source-serves-nobody.txt")).unwrap();
+    lines_with(&script.replace("stall_timeout=9s", "stall_timeout=5s"), ["LOG Commit"]);
+}
+
+#[test]
+fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_two_workers_in_turn() {
     known_issue("F1", "no progress for", || {
-        let script = fs::read_to_string(format!("{FOLDER}/source-serves-nobody.txt")).unwrap();
-        lines_with(&script.replace("stall_timeout=9s", "stall_timeout=5s"), ["LOG Commit"]);
+        lines_with(&timed("two-cuts-within-a-stall-timeout-of-five-seconds"), ["LOG Commit"]);
     });
+}
+
+#[test]
+fn a_scan_that_has_lost_its_race_gives_up_its_thread() {
+    let report = run_script(&timed("overdue-scan-ends-first"), true).unwrap();
+    assert_eq!(report.violation, None);
+    let first = |words: [&str; 2]| {
+        let line = report.trace.iter().find(|line| words.iter().all(|word| line.contains(word)));
+        line.unwrap().split_whitespace().next().unwrap().parse::<f64>().unwrap()
+    };
+    let (raced_at, won_at) = (first(["-> w0", "side: Left"]), first(["<- w1", "side: Left"]));
+    assert!(raced_at < won_at, "there was no race");
+    // No join takes over 30 s, and the other scan had 50 s to go.
+    let written_at = first(["<- w0", "Written("]);
+    assert!(written_at - won_at < 30.0, "from {won_at} s to {written_at} s");
 }
 
 #[test]
@@ -170,6 +190,18 @@ fn a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout() {
     known_issue("A7", "fails late", || {
         let [(full_at, _), (failed_at, _)] =
             lines_with(&timed("only-holder-has-a-full-disk"), ["FAULT", "LOG Fail"]);
+        assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
+    });
+}
+
+#[test]
+fn a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_timeout() {
+    let script = timed("second-machine-is-lost")
+        .replace("into=out", "into=s3://lake/out")
+        .replace("LostForGood", "DiskFull")
+        + "fault kind=DiskFull worker=0 at=JoinSubmitted+5s";
+    let [(full_at, _), (failed_at, _)] = lines_with(&script, ["FAULT", "LOG Fail"]);
+    known_issue("A7", "fails late", || {
         assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
     });
 }

@@ -207,10 +207,15 @@ fn a_load_is_not_held_up_by_a_commit_whose_second_witness_is_briefly_down() {
 
 #[test]
 fn a_weighted_join_on_very_slow_processors_ends_in_time() {
-    is_known_to_fail("A8", "too slow", 1_031_003_805);
+    assert_eq!(run(1_031_003_805, false).violation, None);
 }
 
 #[test]
 fn a_weighted_join_beside_hung_threads_ends_in_time() {
-    is_known_to_fail("A8", "hangs", 1_031_004_421);
+    assert_eq!(run(1_031_004_421, false).violation, None);
+}
+
+#[test]
+fn a_join_with_a_short_stall_timeout_goes_around_two_workers_that_serve_nobody() {
+    assert_eq!(run(831_002_579, false).violation, None);
 }

@@ -192,6 +192,13 @@ impl History {
         }
     }
 
+    /// A worker drops its running scans when it turns to a new leader, which can be seconds after the election.
+    /// What they did in between is lost like the rest.
+    pub fn record_new_leader_of(&mut self, worker: usize) {
+        self.computed
+            .retain(|it, _| !matches!(it.1, ComputeUnit::Scan { host, .. } if host == worker));
+    }
+
     /// The time since a ledger last changed, or anything disturbed the cluster.
     pub(super) fn unlogged_for(&self, now: Duration) -> Duration {
         now - self.disturbed_at.max(self.entered_at)

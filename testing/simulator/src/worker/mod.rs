@@ -241,6 +241,9 @@ impl Process {
             return;
         }
         let session = term.welcome(hello, env);
+        if session.term > self.term_followed {
+            env.history.record_new_leader_of(hardware.spec.number);
+        }
         self.begin_session(session, env);
     }
 

@@ -190,6 +190,9 @@ impl StallDetector {
         if !can_deliver {
             let wait = self.timer.wait_max(None, cluster) / 2;
             cluster.fleet.forget_verdicts_older_than(wait);
+        } else {
+            let wait = self.timer.wait_max(self.risen_at, cluster);
+            cluster.fleet.hasten_verdicts(wait);
         }
         // The other workers may be the ones that are cut off, if to go round this one has not helped.
         if !can_deliver || self.timer.is_half_spent(cluster) {

@@ -26,6 +26,8 @@ struct EmptyWait {
     first_at: Duration,
     last_at: Duration,
     total: Duration,
+    /// Whether a join that stands still has found this wait long enough.
+    is_enough: bool,
 }
 
 impl Cuts {
@@ -56,13 +58,21 @@ impl Cuts {
             if bytes > 0 {
                 self.senders[from] = None;
             } else {
-                let (peers, total) = Default::default();
-                let first = EmptyWait { peers, first_at: now, last_at: now, total };
+                let (peers, total, is_enough) = Default::default();
+                let first = EmptyWait { peers, first_at: now, last_at: now, total, is_enough };
                 let wait = self.senders[from].get_or_insert(first);
                 wait.peers.insert(peer);
                 wait.last_at = now;
                 wait.total += Duration::from_micros(waited_micros.into());
             }
+        }
+    }
+
+    /// Gives the verdict against each worker for which several peers have waited in vain for over `wait_max`.
+    pub fn hasten_verdicts(&mut self, wait_max: Duration) {
+        for wait in self.senders.values_mut().flatten() {
+            wait.is_enough |=
+                wait.peers.len() > 1 && wait.total.min(wait.last_at - wait.first_at) > wait_max;
         }
     }
 
@@ -92,7 +102,9 @@ impl Cuts {
     /// Whether its peers have waited in vain, for as long as makes two of them suspect a cut.
     pub fn serves_nobody(&self, worker: WorkerId) -> bool {
         self.senders[worker].as_ref().is_some_and(|wait| {
-            wait.total > 2 * SUSPECTED_AFTER && wait.last_at - wait.first_at > SUSPECTED_AFTER
+            wait.is_enough
+                || (wait.total > 2 * SUSPECTED_AFTER
+                    && wait.last_at - wait.first_at > SUSPECTED_AFTER)
         })
     }
 
@@ -125,6 +137,23 @@ mod tests {
         assert!(cuts.may_be_cut(A, B) && cuts.may_be_cut(B, A));
         cuts.hear(B, SECOND, &second_of(A, 1), &[]);
         assert!(!cuts.may_be_cut(A, B));
+    }
+
+    #[test]
+    fn a_verdict_is_hastened_only_by_several_peers_and_ends_with_the_first_byte() {
+        let (mut cuts, other) = (Cuts::default(), WorkerId(2));
+        for seconds in 1..=3 {
+            cuts.note_senders(B, &second_of(A, 0), seconds * SECOND);
+        }
+        cuts.hasten_verdicts(SECOND);
+        assert!(!cuts.serves_nobody(A), "it may be the one peer that is cut off");
+        cuts.note_senders(other, &second_of(A, 0), 3 * SECOND);
+        cuts.hasten_verdicts(2 * SECOND);
+        assert!(!cuts.serves_nobody(A), "they have not waited for long enough");
+        cuts.hasten_verdicts(SECOND);
+        assert!(cuts.serves_nobody(A));
+        cuts.note_senders(other, &second_of(A, 1), 4 * SECOND);
+        assert!(!cuts.serves_nobody(A));
     }
 
     #[test]

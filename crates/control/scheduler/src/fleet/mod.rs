@@ -274,6 +274,11 @@ impl Fleet {
         self.cuts.serves_nobody(worker)
     }
 
+    /// A join with a short stall timeout has no time for the usual evidence that a worker serves nobody.
+    pub fn hasten_verdicts(&mut self, wait_max: Duration) {
+        self.cuts.hasten_verdicts(wait_max);
+    }
+
     /// Lets a worker that seems to serve nobody be tried again, if some peer has yet to try.
     pub fn doubt_verdicts(&mut self) {
         self.cuts.doubt_senders(&Vec::from_iter(self.live()), self.now);

@@ -10,7 +10,7 @@ use super::{Senders, SplitState};
 use crate::fleet::STUCK_AFTER;
 use crate::resources::{CRAWLING, MARGIN, SLOW};
 use crate::stragglers::OVERDUE_MIN;
-use crate::{ByWorker, Shares, View, cheapest};
+use crate::{ByWorker, Shares, Step, View, cheapest};
 
 /// A split is taken from its owner only while this part of the owner's load is yet to be scanned.
 const STEAL_FROM_LOCAL_HOT_ABOVE: f64 = 0.3;
@@ -62,7 +62,10 @@ impl Senders {
                 let live = || state.holders(view).filter(|&w| view.fleet.is_live(w));
                 let last_resort =
                     || live().find(|&w| view.fleet.is_fit(w)).or_else(|| live().next());
-                self.assign(at, best.or_else(last_resort));
+                let assignee = best.or_else(last_resort);
+                let is_raced = state.scans.iter().any(|scan| Some(scan.1) < overdue_before);
+                self.assign(at, assignee);
+                self.splits[at].is_raced = is_raced;
             }
         }
         for _ in 0..SWEEPS_MAX {
@@ -78,6 +81,30 @@ impl Senders {
             if !moved {
                 break;
             }
+        }
+    }
+
+    /// An overdue scan that ends first keeps its split. The scan that raced it would be of no use, and
+    /// could hold the only thread of a worker whose tasks are now ready to be joined.
+    pub(super) fn end_race(
+        &mut self,
+        winner: WorkerId,
+        at: usize,
+        view: View,
+        shares: &Shares,
+        out: &mut Vec<Step>,
+    ) {
+        let state = &self.splits[at];
+        let is_enough = view.fleet.takes_work(winner)
+            && shares.speed(view.fleet, winner, Direction::Outbound) >= SLOW
+            && !self.workers[winner].is_unreachable_for_some
+            && !self.scans_everywhere();
+        let loser = state.assignee.filter(|it| !state.scanned_by.contains(it));
+        if let Some(loser) = loser.filter(|_| state.is_raced && is_enough) {
+            if state.is_begun_by(loser) {
+                self.discard(loser, at, out);
+            }
+            self.assign(at, Some(winner));
         }
     }
 
@@ -153,6 +180,7 @@ impl Senders {
 
     fn assign(&mut self, at: usize, assignee: Option<WorkerId>) {
         let state = &mut self.splits[at];
+        state.is_raced = false;
         if let Some(old) = std::mem::replace(&mut state.assignee, assignee) {
             self.workers[old].load -= state.bytes;
             self.moves += u64::from(state.is_begun_by(old) && assignee != Some(old));

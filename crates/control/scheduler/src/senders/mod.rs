@@ -73,6 +73,8 @@ struct SplitState {
     /// Scans under way, and when each was ordered.
     scans: Vec<(WorkerId, Duration)>,
     scanned_by: FewWorkers,
+    /// Whether it has its assignee because a scan of it was overdue.
+    is_raced: bool,
     /// Holders whose copy is missing or changed.
     barred: Vec<WorkerId>,
     /// Those who stand in for holders, if its file is in S3 or has been replicated.
@@ -112,6 +114,7 @@ impl Senders {
                 assignee: None,
                 scans: Vec::new(),
                 scanned_by: FewWorkers::new(),
+                is_raced: false,
                 barred: Vec::new(),
                 readers: Vec::new(),
                 sources: FewWorkers::new(),
@@ -272,6 +275,7 @@ impl Senders {
             self.workers[worker].has_begun = true;
             self.workers[worker].scanned_bytes += state.bytes;
         }
+        self.end_race(worker, at, view, shares, out);
         self.list_sources(at, view, shares);
     }
 
