@@ -72,8 +72,11 @@ A join still does what it can first, with each piece of that work counted at mos
 
 - The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784). `a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout` is expected to fail: that join fails after 315 s.
 - A disk takes 4 KiB, but no segment.
-- The result goes to object storage, where a disk may be full only until an upload has ended.
+- The result goes to object storage, where a disk may be full only until an upload has ended. `a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_timeout` is expected to fail: that join fails after about 300 s.
 - Every cell of a lost split is with a task that has yet to fetch it.
+- Some workers can write and connect, but cuts, full disks or hung threads leave none that has both the input and a partner. Of 2,000 random scripts with up to seven lasting faults, 43 failed after more than three stall timeouts, the latest after 14.
+
+The second case has no test, since the simulator's disks are either full or not. Nor have the last two.
 
 ## The attempt to break it
 

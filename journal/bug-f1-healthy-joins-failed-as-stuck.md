@@ -324,9 +324,9 @@ On the last code, 42,000 fresh seeds ran, from 31,000,000 past the first of each
 | Seed | What happens |
 |---|---|
 | 631003903 | A load waits behind a commit while one of two workers has a hung disk. That is N4. |
-| 831002579 | A join with a stall timeout of 13 s is failed beside workers that deliver no data. That is the open part of F1. |
-| 1031003805 | With no fault, a join with `--placement weighted` on very slow processors is still advancing after 3,352 s. It was not traced, and is an expected failure under A8. |
-| 1031004421 | A join with that placement logs nothing for too long, after the threads of two of four workers have hung. It was not traced, and is an expected failure under A8. |
+| 831002579 | A join with a stall timeout of 13 s is failed beside workers that deliver no data. It was [fixed later](#the-last-three-seeds). |
+| 1031003805 | With no fault, a join with `--placement weighted` on very slow processors is still advancing after 3,352 s. It was [fixed later](#the-last-three-seeds). |
+| 1031004421 | A join with that placement logs nothing for too long, after the threads of two of four workers have hung. That was [a fault of the oracle](#the-last-three-seeds). |
 
 ## The review of those three fixes
 
@@ -335,3 +335,37 @@ The shorter wait for lists lets nothing be deleted sooner, since a doubtful tomb
 
 The narrowed limit on repairs is sound. It is put off only for a file that is short of copies, by that file's time on the fastest links, where the old one took the largest file and the slowest link.
 A file with no sound holder or no target gets no more time. The four seeds that became expected failures each name the violation that they accept, so any other still fails them.
+
+## The last three seeds
+
+Each seed is now an ordinary test, and has a script that shows its cause. Each of those shows its fault on `0e7bf43`. No format or message changes.
+
+| Seed | The cause | The fix | The test |
+|---|---|---|---|
+| 831002579 | To find that a worker serves nobody took 8 s of waiting by its peers, whatever the stall timeout. The task of one such worker went to a second, and 13 s were not enough to find both. | While a join stands still and has enough other workers, it is enough that several peers have waited in vain for a quarter of its stall timeout. | `two-workers-serve-nobody-in-turn` and `worker-serves-nobody-under-a-short-stall-timeout` |
+| 1031003805 | The one large split seemed overdue beside the small ones, and its other holder scanned it too. The first scan ended first, but the second went on, on that worker's only thread. Its task waited behind that until it was taken for stuck, in nearly every one of eleven passes. | An overdue scan that ends first keeps its split, and the other scan is stopped, unless the winner is slow, leaving or hard to reach. | `a_scan_that_has_lost_its_race_gives_up_its_thread`, whose join took 208 s and now takes 172 s |
+| 1031004421 | The join did not hang. A worker drops its running scans when it turns to a new leader, 2 s after the election in this seed. The oracle began its records afresh at the election, so the last steps of a dropped scan set a record that the next scan needed minutes to pass. | The oracle forgets a worker's records of scans when that worker turns to a later leader, which happens once for each election. | `long-scan-under-a-leader-that-is-cut-off` |
+
+So neither the placement nor the hung threads were the cause of the last two. The change to the oracle corrects what it takes for a fact, and changes no limit.
+
+The first fix was tried on random scripts of four to eight workers, with one or two data ports cut for good and stall timeouts of 5 to 20 s. Of 1,500, 22 failed before it and none after.
+Two more changes were tried and not kept, since 2,500 such scripts ended the same without them. One never counted a task again whose copies had only failed, and the other counted as progress the scan that replaces a source which serves nobody.
+Another 2,000 scripts had up to seven lasting faults of any kind, and stall timeouts of 6 to 30 s. None ended worse than before, and three ended better.
+With 40 modelled workers and 200 GB, nine scenarios took the same seconds and moves as before.
+
+**The cost.** With a stall timeout under 32 s, a worker that sends nothing for a quarter of it, while the whole join stands still, loses its work sooner. That verdict holds for other jobs too, until a peer gets a byte from it or it lapses.
+If the winner of a race is lost afterwards, the other holder scans its split from the start.
+
+**What is still open.** Each fault takes a part of the stall timeout to find, so enough of them in turn still use it up. Both of these tests are expected to fail.
+
+- `a_join_with_a_stall_timeout_of_five_seconds_goes_around_two_workers_in_turn`. Three of 4,500 further scripts with cut data ports failed, each with two cuts and a stall timeout of 5 s.
+- `a_join_goes_around_a_worker_whose_partners_are_all_cut_from_it_or_full`. A copy goes back and forth between a target that is cut from its writer and targets whose disks are full, before the segment is joined again elsewhere.
+  Three of the 2,000 scripts with mixed faults failed so, with stall timeouts of 10, 15 and 30 s. The last commits with 120 s.
+
+The earlier expected failure of this issue, with one such worker and 5 s, already passed on `0e7bf43`, and is now an ordinary test.
+
+The seeds of late retirements and of joins on slow disks or uplinks still fail as they did, and no fix was tried for them.
+
+### The attempt to break these fixes
+
+Not yet made.

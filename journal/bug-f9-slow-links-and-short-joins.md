@@ -76,6 +76,19 @@ In seed 1 that file has 182 kB, which needs 7.3 s on one link of 25 kB/s, where 
 We infer that they were still sending what had been queued before. So the file explains a part of the time, and not all of it. Seed 2 was not traced.
 The nights with 400 workers and with one shared disk were not run again.
 
+### What the simulator still shows
+
+The real leader was projected with 72 seeds for each of three sizes, with the links slowing at six moments between 25% and 85% of the join. These are the mean and the worst time over the same seed's calm run.
+
+| Join | Inbound, from the start | Inbound, midway | Both ways, midway |
+|---|--:|--:|--:|
+| 20 workers at 8 Mbit/s, 6 MB in all | 1.03, 1.48 | 1.08, 1.40 | 1.21, **2.14** |
+| The same, 12 MB | 1.01, 1.41 | 1.00, 1.22 | 1.07, **1.57** |
+| 40 workers at 2 Mbit/s, 80 MB | 1.04, 1.19 | 1.06, 1.25 | 1.11, 1.42 |
+
+No projection passes the bound when only receivers are slow. Five of the 144 joins of a second or two pass it when the link slows both ways.
+The night with 40 workers keeps it, so the simulator does not show what made the real one take 2.37 times as long. It has no packets and no sockets, which fits the inference above but does not prove it. Nothing was changed.
+
 ## The tests
 
 These are in the simulator's `models.rs`. They run the real leader on a virtual clock, so a machine's load does not change them.

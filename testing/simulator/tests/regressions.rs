@@ -151,6 +151,15 @@ fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_two_workers_in_turn()
 }
 
 #[test]
+fn a_join_goes_around_a_worker_whose_partners_are_all_cut_from_it_or_full() {
+    let script = timed("only-partners-are-cut-or-full");
+    lines_with(&script.replace("stall_timeout=30s", "stall_timeout=120s"), ["LOG Commit"]);
+    known_issue("F1", "has no `LOG Commit`", || {
+        lines_with(&script, ["LOG Commit"]);
+    });
+}
+
+#[test]
 fn a_scan_that_has_lost_its_race_gives_up_its_thread() {
     let report = run_script(&timed("overdue-scan-ends-first"), true).unwrap();
     assert_eq!(report.violation, None);
