@@ -365,6 +365,8 @@ If the winner of a race is lost afterwards, the other holder scans its split fro
 The earlier expected failure of this issue, with one such worker and 5 s, already passed on `0e7bf43`, and is now an ordinary test.
 
 The seeds of late retirements and of joins on slow disks or uplinks still fail as they did, and no fix was tried for them.
+With these fixes, 42,000 fresh seeds ran, from 41,000,000 past the first of each family. None broke a promise of safety, and no join failed as stuck or ran over its time.
+In 541003758 and 841004024 a retirement is late, as it is without these fixes. Neither was traced.
 
 ### The attempt to break these fixes
 
