@@ -24,15 +24,18 @@ While a join runs, the leader dismisses no silent worker. It takes the others fo
 ## What it cost
 
 A worker that drains during a join, just as the last of those that could take over has died, stops up to 11 s later, and still within `--drain-time`. No format or message has changed.
-A draining worker with an open join and no leader waits for up to `--drain-time`, unless its calls to every coordinator end in errors. It used to stop after 3 s.
+A draining worker with an open join and no leader waits for up to `--drain-time`. It used to stop after 3 s.
 
-## What is still open
+## When every coordinator is down
 
-A draining worker stops after 3 s in which every coordinator is down or refuses connections. That breaks promise P83, which makes no such exception, and is the known issue "Early drains".
-`a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down` is expected to fail for it, and did so in ten runs of ten.
+A draining worker still stopped after 3 s in which every coordinator was down or refused connections, which it took for the stop of the whole cluster. The restart of a lone coordinator looks the same, and promise P83 makes no such exception.
+That rule is gone (`has_drained` in `worker/src/dispatch/mod.rs`). A coordinator's farewell would be no proof either, since one that gets SIGTERM does not know whether it will be started again.
 
-No fix was tried. The worker cannot tell this from the stop of the whole cluster, so the only fix is to drop the rule (`has_drained` in `worker/src/dispatch/mod.rs`). Stopping a whole cluster during a join
-would then take all of `--drain-time`, and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`, which demands the opposite, would have to be replaced.
+`a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down` was the expected failure. It now starts the coordinators again, and demands the right result.
+`a_worker_in_a_join_stops_once_every_coordinator_has_stopped` demanded the bug, with a `--drain-time` of an hour, and no promise asks for that.
+It is replaced by `a_worker_in_a_join_stops_in_its_drain_time_once_every_coordinator_has_stopped`, which demands what P46 promises.
+
+The cost is that stopping a whole cluster during a join takes `--drain-time`, 25 s by default, unless the workers get a second signal. `lazyjoin local` ends its nodes after 5 s, as before, so it then takes 5 s where it took 3.
 
 ## The attempt to break it
 
@@ -41,9 +44,8 @@ The worker stayed and the join committed with the right count of rows in eight r
 a worker restarted, the leader killed, and the leader killed while the draining worker or another was paused.
 
 Two runs broke the promise by another route. With the leader killed and a second coordinator paused for 4 s, or with the draining worker paused for 4 s just after the leader's death,
-the worker stopped by itself, since it had had no leader for 3 s, and the join failed. It now stops so only if its latest call to every coordinator has ended in an error, as when the whole cluster is stopped
-(`worker/src/session/search.rs`). Both runs then committed. The tests are `a_worker_stays_for_its_only_copy_through_a_slow_election` and `a_worker_in_a_join_stops_once_every_coordinator_has_stopped`.
-A draining worker still stops if all coordinators are down for over 3 s, which the restart of a lone one can take. No existing test was changed.
+the worker stopped by itself, since it had had no leader for 3 s, and the join failed. It was then made to stop so only if its latest call to every coordinator has ended in an error, as when the whole cluster is stopped
+(`worker/src/session/search.rs`). Both runs then committed. The test is `a_worker_stays_for_its_only_copy_through_a_slow_election`. No existing test was changed.
 
 A second review read that change. A coordinator that is silent or does not lead keeps the worker, and `--drain-time` still bounds the wait. A network cut that refuses connections, rather than dropping them,
-looks like a stopped cluster, so a draining worker still stops after 3 s of it.
+looked like a stopped cluster, until [the rule was dropped](#when-every-coordinator-is-down).

@@ -10,7 +10,7 @@ The other holder of that port was not seen.
 ## What caused it
 
 `lazyjoin local` takes a run of free ports from a random place among 12,000. It only probes them, so they are free again until its nodes listen.
-Two clusters of eight ports that choose in that gap overlap once in 800 times, and eight that start together make 28 pairs.
+Two clusters of eight ports that choose in that gap overlap once in 800 times, and the four that the Python tests can start together make six pairs.
 
 ## The fix
 
@@ -24,6 +24,11 @@ The command holds the UDP ports of the same numbers for as long as it runs, and 
 
 One descriptor for each port. No format or message changed.
 
+## What is still open
+
+A stopped cluster holds no claims, so a new one can take its ports, and it cannot start again until that one ends. That is the known issue "Local ports", and `a_new_cluster_leaves_the_ports_of_a_stopped_one_alone` is expected to fail.
+No fix was tried. A process that has ended can hold no port, and a record outside `--data` would bind only other local clusters. To move to free ports would change the address of every coordinator at once, by which its quorum knows it.
+
 ## The attempt to break it
 
 An independent review did not break the fix. Every cluster below was `lazyjoin local --workers 2 --memory 32MiB`.
@@ -33,4 +38,4 @@ An independent review did not break the fix. Every cluster below was `lazyjoin l
 - It restarted a cluster in the same `--data` as soon as the command had ended, five times after SIGKILL and five times after SIGTERM. Each came up with the same addresses.
 - The five binary tests `local::` passed, in one run.
 
-One gap remains, as before the fix. A stopped cluster holds no claims, so a new cluster can take its ports, and it cannot start again until that one ends. The review showed this in the narrowed range, with both binaries, and the error names the port. In the whole range, the chance is about one in 800 for each cluster that starts meanwhile.
+The review showed [the gap that remains](#what-is-still-open) in the narrowed range, with both binaries, and the error names the port. In the whole range, the chance is about one in 800 for each cluster that starts meanwhile.

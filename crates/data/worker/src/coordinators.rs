@@ -1,7 +1,6 @@
 //! The coordinators that a leader last named, kept in `--data`. A worker calls them as well as
 //! those on its command line, which may all have been replaced since.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
@@ -18,7 +17,6 @@ pub struct Coordinators {
     named: Arc<Mutex<Vec<Address>>>,
     /// Held across a write, so that an older list never overwrites a newer one.
     writing: Arc<Mutex<()>>,
-    are_gone: Arc<AtomicBool>,
 }
 
 impl Coordinators {
@@ -34,22 +32,11 @@ impl Coordinators {
             text = "".into();
         }
         let named = Mutex::new(text.lines().map(|line| Address(line.into())).collect());
-        let (writing, are_gone) = Default::default();
-        Ok(Coordinators { disk, named: named.into(), writing, are_gone })
+        Ok(Coordinators { disk, named: named.into(), writing: Arc::default() })
     }
 
     pub fn named(&self) -> Vec<Address> {
         lock(&self.named).clone()
-    }
-
-    /// Whether the latest call to each coordinator has ended in an error, as it does once they have all
-    /// stopped. One that is silent, or that does not lead, may yet be part of a quorum.
-    pub fn are_gone(&self) -> bool {
-        self.are_gone.load(Ordering::Relaxed)
-    }
-
-    pub fn set_gone(&self, are_gone: bool) {
-        self.are_gone.store(are_gone, Ordering::Relaxed);
     }
 
     /// Uses the list at once. If it has changed, the returned future saves it for the next start.

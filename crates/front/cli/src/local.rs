@@ -295,4 +295,14 @@ mod tests {
         let ((first, _claims), (second, _)) = (choose(), choose());
         assert!(first.iter().all(|it| !second.contains(it)), "{first:?} {second:?}");
     }
+
+    #[test]
+    fn a_new_cluster_leaves_the_ports_of_a_stopped_one_alone() {
+        let (stopped, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (first, _) = addresses(stopped.path(), 8, PORTS.start + 100).unwrap();
+        let (second, _) = addresses(new.path(), 8, PORTS.start + 100).unwrap();
+        lazyjoin_testbed::known_issue("Local ports", "it took them", || {
+            assert!(first.iter().all(|it| !second.contains(it)), "it took them");
+        });
+    }
 }

@@ -53,8 +53,6 @@ use spawner::{Done, Spawned};
 const HEARTBEAT_INTERVAL_DEFAULT: Duration = Duration::from_millis(500);
 const HEARTBEAT_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const HEARTBEAT_INTERVAL_MAX: Duration = Duration::from_secs(60);
-/// A draining worker that has had no leader for this long stops if every coordinator is gone too.
-const LEADERLESS_MAX: Duration = Duration::from_secs(3);
 
 pub struct Dispatcher {
     context: Context,
@@ -151,12 +149,9 @@ impl Dispatcher {
     }
 
     /// Readers and repairs are not waited for, since they move on to the other copy.
+    /// Coordinators that are all down may be back in a moment, so only `--drain-time` ends that wait.
     fn has_drained(&self) -> bool {
-        let is_leaderless = self.context.outbox.disconnected_for() > LEADERLESS_MAX
-            && self.context.node.coordinators.are_gone();
-        (self.jobs.is_empty() && self.resolving.is_none())
-            || self.is_drain_complete
-            || is_leaderless
+        (self.jobs.is_empty() && self.resolving.is_none()) || self.is_drain_complete
     }
 
     fn handle_signal(&mut self, signal: Signal) {

@@ -4,7 +4,6 @@
 //! most events are dropped, because the next leader learns the state of each job from its retained work.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use lazyjoin_protocol::session::Event;
 use tokio::sync::mpsc;
@@ -14,17 +13,11 @@ const BACKLOG_MAX: usize = 16;
 /// Beyond this the oldest unsent event is dropped, and the leader finds out from an inventory.
 const UNSENT_MAX: usize = 4096;
 
+#[derive(Default)]
 pub struct Outbox {
     session: Option<mpsc::Sender<Event>>,
-    disconnected_at: Instant,
     /// Events about stored segments that came between sessions. The retained work does not cover those.
     unsent: VecDeque<Event>,
-}
-
-impl Default for Outbox {
-    fn default() -> Outbox {
-        Outbox { session: None, disconnected_at: Instant::now(), unsent: VecDeque::new() }
-    }
 }
 
 impl Outbox {
@@ -35,7 +28,7 @@ impl Outbox {
     }
 
     pub fn disconnect(&mut self) {
-        (self.session, self.disconnected_at) = (None, Instant::now());
+        self.session = None;
     }
 
     /// For events that must stay within this session. It does not keep the session from ending.
@@ -45,10 +38,6 @@ impl Outbox {
 
     pub fn is_connected(&self) -> bool {
         self.session.is_some()
-    }
-
-    pub fn disconnected_for(&self) -> Duration {
-        if self.is_connected() { Duration::ZERO } else { self.disconnected_at.elapsed() }
     }
 
     pub fn is_congested(&self) -> bool {

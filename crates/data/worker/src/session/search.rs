@@ -2,7 +2,7 @@
 //! that is paused or cut off delays nothing. Every hello carries this worker's witnessed log
 //! position, which coordinators without a leader need in order to form a quorum again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,8 +62,6 @@ enum Reply {
     Refusal(String),
     /// Every coordinator would give the same answer, so the search ends.
     Final(WorkerError),
-    /// The call ended in an error.
-    Failed,
     Nothing,
 }
 
@@ -82,13 +80,7 @@ impl Search {
         let mut refusals: BTreeMap<_, _> = listed.map(|address| (address.clone(), None)).collect();
         let mut probes: FuturesUnordered<_> =
             refusals.keys().map(|address| probe(address.clone(), Duration::ZERO)).collect();
-        let mut failing = BTreeSet::new();
         while let Some((asked, reply)) = probes.next().await {
-            match reply {
-                Reply::Failed | Reply::Refusal(_) => failing.insert(asked.address.clone()),
-                _ => failing.remove(&asked.address),
-            };
-            self.node.coordinators.set_gone(failing.len() == refusals.len());
             let pause = (PAUSE_MIN + began.elapsed() / 50).min(PAUSE_MAX);
             let pause = pause.mul_f64(rand::random_range(0.5..1.5));
             match reply {
@@ -111,7 +103,7 @@ impl Search {
                     }
                 }
                 Reply::Final(error) => return Err(error),
-                Reply::Hint(_) | Reply::Failed | Reply::Nothing => {}
+                Reply::Hint(_) | Reply::Nothing => {}
             }
             probes.push(self.probe(asked, pause));
         }
@@ -123,7 +115,7 @@ impl Search {
         let reply = match timeout(probe.wait, self.say_hello(&mut probe)).await {
             Ok(Ok((reply, connection))) => self.classify(reply, connection, &mut probe).await,
             Ok(Err(error)) if error.is_misconfiguration() => Reply::Refusal(error.to_string()),
-            Ok(Err(_)) => Reply::Failed,
+            Ok(Err(_)) => Reply::Nothing,
             Err(_) => {
                 probe.wait = (probe.wait + WAIT_STEP).min(CONNECT_TIMEOUT);
                 Reply::Nothing

@@ -51,21 +51,26 @@ fn a_worker_stays_for_its_only_copy_through_a_slow_election() {
 }
 
 #[test]
-fn a_worker_in_a_join_stops_once_every_coordinator_has_stopped() {
-    let busy = endless_drain(NO_LIMIT);
+fn a_worker_in_a_join_stops_in_its_drain_time_once_every_coordinator_has_stopped() {
+    let busy = endless_join("--drain-time=4s");
     busy.cluster.coordinators().for_each(|node| busy.cluster.kill(node));
+    busy.cluster.terminate(DEPARTING);
     assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
+    assert!(busy.cluster.log(DEPARTING).contains("--drain-time is up"));
 }
 
 /// The worker cannot tell this from the stop of the whole cluster, in the test above.
 #[test]
 fn a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down() {
-    let busy = endless_drain(NO_LIMIT);
+    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
+    let join = busy.begin_join("out");
     busy.cluster.coordinators().for_each(|node| busy.cluster.kill(node));
-    // This is the fault's length.
+    busy.cluster.terminate(DEPARTING);
+    // This is the fault's length. A worker used to give up after 3 s.
     std::thread::sleep(std::time::Duration::from_secs(5));
-    let check = || assert!(busy.cluster.is_running(DEPARTING), "it has left");
-    lazyjoin_testbed::known_issue("Early drains", "it has left", check);
+    busy.cluster.coordinators().for_each(|node| busy.cluster.start_node(node).unwrap());
+    assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
+    busy.finish(join, "out");
 }
 
 #[test]
@@ -77,15 +82,20 @@ fn an_idle_worker_stops_without_a_coordinator() {
     assert_eq!(cluster.wait_for_exit(DEPARTING), Some(0));
 }
 
-/// Starts a drain that cannot finish: the join needs the draining worker's files, and also those of
-/// a frozen worker.
 fn endless_drain(flag: &str) -> Busy {
+    let busy = endless_join(flag);
+    busy.cluster.terminate(DEPARTING);
+    busy
+}
+
+/// Starts a join that cannot finish: it needs the departing worker's files, and also those of a
+/// frozen worker.
+fn endless_join(flag: &str) -> Busy {
     let busy = Busy::start(spec(4), 1, &[flag]);
     busy.cluster.pause(Node::Worker(1));
     let _join = busy.cluster.spawn_join(&busy.data, "out", &["--stall-timeout", "1h"]).unwrap();
     // How far the join gets depends on whether the frozen worker seemed lost before it began.
     wait_until(|| busy.cluster.log(DEPARTING).contains("a join is opened"));
-    busy.cluster.terminate(DEPARTING);
     busy
 }
 
