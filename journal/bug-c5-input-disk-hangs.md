@@ -91,7 +91,7 @@ No file appeared or changed, and only the new job's staging files went. No worke
 
 ## What is still open
 
-The limit of 64 top folders or 32 neighbours remains, and one file server with a mount for each of dozens of folders can reach it. It is a known issue again, and `so_do_a_hundred_folders` is expected to fail.
+The limit of 64 top folders or 32 neighbours remains, and one file server with a mount for each of dozens of folders can reach it. It is a known issue again, and `so_do_a_hundred_folders` is expected to fail for each of the two limits.
 No fixed number of threads can serve any number of dead mounts.
 
 Only read: a write that hangs keeps its part of up to 5 MiB after its job has ended, a Delta checkpoint that is being written when its folder dies keeps its threads, and a suspect table keeps one of the 64 that connect to stores.

@@ -50,7 +50,7 @@ An independent review then had checkpoints [read by our own reader](bug-new-meta
 
 ## What is still open
 
-These still grow on a worker, outside its budget. The first has a test that is expected to fail, `the_memory_of_scanned_splits_has_a_bound`.
+These still grow on a worker, outside its budget. Two tests are expected to fail for them, `the_memory_of_scanned_splits_has_a_bound` and `a_level_of_hdfs_is_listed_a_page_at_a_time`.
 
 - About 80 bytes for each scanned file, and 16 or more for each file of the join. A worker that greets a new leader also builds the list of its scans whole, at about 150 bytes each. Less would need another protocol,
   in which a worker is not told of every split.

@@ -33,9 +33,9 @@ That rule is gone (`has_drained` in `worker/src/dispatch/mod.rs`). A coordinator
 
 `a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down` was the expected failure. It now starts the coordinators again, and demands the right result.
 `a_worker_in_a_join_stops_once_every_coordinator_has_stopped` demanded the bug, with a `--drain-time` of an hour, and no promise asks for that.
-It is replaced by `a_worker_in_a_join_stops_in_its_drain_time_once_every_coordinator_has_stopped`, which demands what P46 promises.
+It is replaced by `a_worker_in_a_join_stops_in_its_drain_time_once_every_coordinator_has_stopped`, which demands what P46 promises. Both tests fail without the fix.
 
-The cost is that stopping a whole cluster during a join takes `--drain-time`, 25 s by default, unless the workers get a second signal. `lazyjoin local` ends its nodes after 5 s, as before, so it then takes 5 s where it took 3.
+The cost is that stopping a whole cluster during a join takes `--drain-time`, 25 s by default, unless the workers get a second signal. `lazyjoin local` ends its nodes after 5 s, as before, so by reading it then takes 5 s where it took 3.
 
 ## The attempt to break it
 

@@ -60,9 +60,29 @@ The tests are `the_partition_fields_of_an_iceberg_table_are_looked_up_in_linear_
 It costs the attach of a table that is too wide to be joined with that `--memory`, and of a checkpoint with 12 to 36 MiB of dictionaries in random order at 16 MiB. A third table waits for the listings of two others on its worker, and on a small worker a second does.
 A folder or a store that hangs delays the tables elsewhere by 2 s, and each table that hangs delays its neighbours by as much. No format or message changed.
 
+## Slow stores
+
+A table whose store was silent for 2 s gave up its turn but kept its metadata, so [eight of them took a worker of 16 MiB to 146 MiB](#the-attack-on-rewritten-metadata-and-on-commits-in-turn). Silence was taken for proof that nothing was held.
+
+Each request now states what it is about to fetch, inflate or parse (`storage/room.rs`). Small requests share an allowance, and any other needs one of the worker's one or two places, which it keeps until it has ended.
+To wait for a place would let one dead store hold up every large table. So a holder that is silent while another waits is dropped with all that it holds, and the leader asks again, as after any failure of a store.
+A request that finds no place is dropped too, and its repeat waits before it reads anything. A table's patience doubles with each silence, so a store that is only late still gets to the end. [limits.md](../docs/limits.md) has the numbers.
+Since turns no longer guard the memory alone, one now counts for at most 10 s, and a small table does not wait for the whole listing of a slow one.
+
+`tables_whose_store_answers_late_are_not_all_held_at_once` and `a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing` were the expected failures. They now say how large their tables are.
+So does `a_table_waits_with_steps_for_as_long_as_another_is_being_read`, which demands a wait of a minute only of a large table behind another, and one of 9 s of small ones.
+The new tests are `large_tables_that_hang_give_way_to_a_sound_one_however_long_they_have_hung` and, on real processes, `large_iceberg_tables_that_hang_neither_fill_a_worker_nor_hold_up_another`. Without the fix, the worker of the latter took 93 MiB of the 80 that it may.
+That test failed once while its processes were stopped every few seconds. Each stop changed the leader, which asked anew, so a hung table's patience never ran out. Its silence is now carried over to its next request,
+and the test of that is `they_also_do_if_every_request_is_made_anew_each_few_seconds`.
+
+The cost is that a listing or a step of a commit may be done several times in a store that is late, and that a large table waits for 4 to 16 s behind one that hangs, where it waited for 2. No format or message changed.
+No independent review has attacked this yet.
+
 ## What is still open
 
-Tables in a slow store [are held at once, or hold up others](#the-attack-on-rewritten-metadata-and-on-commits-in-turn). That is the known issue "Slow stores".
+A large table in a store that is slow but not silent holds up the other large ones on its worker. That is the known issue "Slow stores", and `nor_does_a_large_one_hold_up_another_large_one` is expected to fail.
+Both do not fit in memory, and a listing cannot be put aside and resumed. By reading, a large table whose store is silent for over 16 s at a time is dropped again for as long as other large tables keep coming,
+and the thread of a Delta log that has been dropped keeps its memory until its next read.
 
 Delta tables just within the new limits were attached, joined with a filter and appended to, in seven shapes, at `--memory 16MiB`. A worker peaked at 76 MiB or less, but for one at 82, after which the limit on properties was lowered.
 Those are builds for tests, of which 25 to 35 MiB are code, and no release build was measured.
@@ -124,11 +144,11 @@ The cost is a [lower limit](../docs/limits.md) on workers of less than about 80 
 
 **Tables that hung held up sound ones for long.** With 24 attaches of twelve Iceberg tables in a dead folder, a sound attach waited for 47 s, and so did a join of plain files, whose output needlessly took a turn. The next turn now goes to the table whose URL is
 farthest from the silent ones, and such an output takes none. The same two then took 1.0 and 1.3 s. By reading, a pause of the worker also counted as the silence of a store, and let a second table in. The tests are `so_do_any_number_of_tables_in_a_folder_that_hangs` and
-`a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store`. A table that is slow but not silent still makes the others on a small worker wait for its whole listing.
+`a_pause_of_the_worker_is_not_taken_for_the_silence_of_a_store`. A table that was slow but not silent still made the others on a small worker wait for its whole listing.
 
 **Commits took no turn.** Eight joins at once, each into its own table, took a worker of 16 MiB to 189 MiB with Iceberg tables of 5,800 snapshots, and to 81 with Delta tables of 1,500 columns. Inspecting and publishing now take turns too,
 and the same runs peaked at 65 and 62. The test is `every_step_of_a_write_takes_a_turn_unless_it_writes_plain_files`. The cost is that a commit waits for the listings and commits ahead of it on its worker, and they for it.
-A store that pauses for over 2 s still lets a second table in, and the two together can pass the bound. [A later review](#the-attack-on-rewritten-metadata-and-on-commits-in-turn) measured it.
+A store that paused for over 2 s still let a second table in, and the two together could pass the bound. [A later review](#the-attack-on-rewritten-metadata-and-on-commits-in-turn) measured it.
 
 **The streamed dictionaries gave no wrong row.** Thirty-five checkpoints had dictionaries of up to 30 MB, of statistics or of partition values, with repeats and nulls, in six codecs and both versions of pages. Thirty-one filtered joins matched `deltalake`.
 The other four, which were of the largest size and repeated three values in ten, were refused as documented. Tables of 1,700 to 20,000 columns, from `deltalake` and pyiceberg, were joined or refused just as before these limits.
@@ -155,5 +175,4 @@ Only read: while one table is silent, its neighbours are passed over for as long
 | 3 s | 65 |
 | 15 s | 146 |
 
-A table keeps its parsed metadata while it waits, and every 2 s another begins. This is not fixed, and no fix was tried. To keep the turn would let one dead store hold up every table again, so a fix has to count the bytes that silent tables hold, or make them let go.
-The expected failures are `tables_whose_store_answers_late_are_not_all_held_at_once` and `a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing`, in `storage/turns.rs`. They show the rule and not the memory, on a simulated clock.
+A table kept its parsed metadata while it waited, and every 2 s another began. That [has since been fixed](#slow-stores).

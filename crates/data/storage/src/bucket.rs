@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::Result;
 use crate::fault::{fault, is_below_a_file, is_denial};
-use crate::steps::step;
+use crate::steps::{hold_fetched, step};
 use crate::stores::{self, Environment};
 use crate::turns::Turns;
 
@@ -133,6 +133,7 @@ impl Bucket {
             ))),
             outcome => {
                 let found = outcome.map_err(fault)?;
+                hold_fetched(found.meta.size)?;
                 let bytes = Some(found.meta.size);
                 let pieces = found.into_stream().inspect_ok(|_| step());
                 object_store::collect_bytes(pieces, bytes).await.map(Some).map_err(fault)
@@ -309,4 +310,19 @@ fn read_fault(error: Error) -> Fault {
 
 pub(crate) fn path(url: &Url) -> Result<Path> {
     Path::parse(url.key()).map_err(|error| Fault::StorageRefused(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Connecting makes no request.
+    #[tokio::test]
+    async fn a_level_of_hdfs_is_listed_a_page_at_a_time() {
+        let bucket = Buckets::new(&[]).of(&Url::parse("hdfs://127.0.0.1:1/t").unwrap()).unwrap();
+        let has_pages = bucket.pages.is_some();
+        lazyjoin_testbed::known_issue("C8", "held whole", || {
+            assert!(has_pages, "it is held whole")
+        });
+    }
 }

@@ -18,6 +18,7 @@ mod formats;
 mod found;
 mod iceberg;
 mod output;
+mod room;
 mod schema_size;
 mod steps;
 mod stores;

@@ -6,6 +6,8 @@
 use lazyjoin_rows::{COLUMN_BYTES, columns_bytes_max, json_memory_bytes, metadata_bytes_max};
 use serde_json::Value;
 
+use crate::steps::hold;
+
 /// How often each part is in memory at once, as measured on a worker.
 const NAME_COPIES: usize = 16;
 const PATH_COPIES: usize = 4;
@@ -26,11 +28,12 @@ const TOO_LARGE: &str =
 pub(crate) struct SchemaSize {
     largest_bytes: usize,
     other_bytes: usize,
+    counted_bytes: usize,
 }
 
 impl SchemaSize {
     pub fn beside(other_bytes: usize) -> SchemaSize {
-        SchemaSize { largest_bytes: 0, other_bytes }
+        SchemaSize { other_bytes, ..SchemaSize::default() }
     }
 
     /// Fails unless this schema, in Delta's or Iceberg's JSON, can be held too.
@@ -40,10 +43,15 @@ impl SchemaSize {
         if size.is_malformed {
             return Err("its schema is malformed");
         }
+        let earlier_bytes = self.counted_bytes;
         self.largest_bytes = self.largest_bytes.max(size.column_bytes);
         self.other_bytes += PATH_COPIES * size.path_bytes;
         let bytes_max = (columns_bytes_max() + MARGIN_BYTES).min(2 * metadata_bytes_max());
-        (self.largest_bytes + self.other_bytes <= bytes_max).then_some(()).ok_or(TOO_LARGE)
+        self.counted_bytes = self.largest_bytes + self.other_bytes;
+        match self.counted_bytes <= bytes_max {
+            true => hold(self.counted_bytes - earlier_bytes),
+            false => Err(TOO_LARGE),
+        }
     }
 }
 

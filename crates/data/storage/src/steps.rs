@@ -10,6 +10,7 @@ use object_store::Result;
 use tokio_util::sync::CancellationToken;
 
 use crate::fault::transient;
+use crate::room::{Claim, FETCHED_EXPANSION, NO_ROOM};
 
 tokio::task_local! {
     static CURRENT: StepCounter;
@@ -21,7 +22,7 @@ pub fn counting_steps<F: Future>(
     steps: &Arc<AtomicU64>,
     work: F,
 ) -> impl Future<Output = F::Output> + use<F> {
-    let counter = StepCounter { steps: Some(steps.clone()), abandoned: CancellationToken::new() };
+    let counter = StepCounter { steps: Some(steps.clone()), ..StepCounter::default() };
     let on_drop = counter.abandoned.clone().drop_guard();
     CURRENT.scope(counter, work).inspect(|_| drop(on_drop.disarm()))
 }
@@ -31,6 +32,7 @@ pub fn counting_steps<F: Future>(
 pub(crate) struct StepCounter {
     steps: Option<Arc<AtomicU64>>,
     abandoned: CancellationToken,
+    claim: Option<Claim>,
 }
 
 impl StepCounter {
@@ -46,6 +48,49 @@ impl StepCounter {
 
     pub fn count(&self) -> u64 {
         self.steps.as_ref().map_or(0, |it| it.load(Relaxed))
+    }
+
+    /// The same count, for a part of the work that can be abandoned alone.
+    pub fn inner(self) -> StepCounter {
+        StepCounter { abandoned: self.abandoned.child_token(), ..self }
+    }
+
+    pub fn with_claim(self, claim: Claim) -> StepCounter {
+        StepCounter { claim: Some(claim), ..self }
+    }
+
+    pub fn claim(&self) -> Option<&Claim> {
+        self.claim.as_ref()
+    }
+
+    pub fn abandon(&self) {
+        self.abandoned.cancel();
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned.is_cancelled()
+    }
+
+    /// Runs `work` with this counter. Once that is abandoned, it is not polled again and has no outcome.
+    pub async fn unless_abandoned<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.abandoned.cancelled() => None,
+            outcome = CURRENT.scope(self.clone(), work) => (!self.is_abandoned()).then_some(outcome),
+        }
+    }
+
+    /// Call it before taking so much more memory for a table's metadata. After an error, the request
+    /// [gives way](crate::room) whatever the caller does.
+    pub fn hold(&self, bytes: usize) -> Result<(), &'static str> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        claim.grow(bytes);
+        if self.is_abandoned() { Err(NO_ROOM) } else { Ok(()) }
+    }
+
+    /// The same, before so many bytes are fetched or inflated.
+    pub fn hold_fetched(&self, bytes: u64) -> Result<()> {
+        self.hold((bytes as usize).saturating_mul(FETCHED_EXPANSION)).map_err(transient)
     }
 
     /// For a read that a library waits for on a thread. Dropping its caller does not stop that thread.
@@ -76,4 +121,12 @@ impl StepCounter {
 
 pub(crate) fn step() {
     CURRENT.try_with(StepCounter::step).ok();
+}
+
+pub(crate) fn hold(bytes: usize) -> Result<(), &'static str> {
+    StepCounter::current().hold(bytes)
+}
+
+pub(crate) fn hold_fetched(bytes: u64) -> crate::Result<()> {
+    StepCounter::current().hold_fetched(bytes).map_err(crate::fault::fault)
 }

@@ -1,8 +1,9 @@
 //! Has the requests that read a Delta or Iceberg table's metadata take turns.
 //!
 //! The limits on metadata hold for one table, and a worker may be asked for dozens at once. A request
-//! whose store has fallen silent stops counting, so that it holds up no other table for long. Its neighbours
-//! will most likely hang too, so the next turn goes to the table that is farthest from it.
+//! that lasts, or whose store has fallen silent, stops counting, so that it holds up no other table for long. The
+//! [`Room`] still counts what it holds. The neighbours of a silent table will most likely hang too, so the next
+//! turn goes to the table that is farthest from it.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use std::time::Duration;
 use lazyjoin_model::Url;
 use tokio::time::{Instant, sleep};
 
+use crate::Result;
+use crate::room::Room;
 use crate::steps::StepCounter;
 
 /// A worker that sets this much aside for long rows and lists has room for a second table.
@@ -17,13 +20,19 @@ const RESERVE_FOR_TWO: usize = 16 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Another request for the same table would most likely hang too, and take a turn to find that out.
 const OWN_TABLES_SILENCE_MAX: Duration = Duration::from_secs(10);
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const TURN_MAX: Duration = Duration::from_secs(10);
+/// The small requests may together hold this part of what one listing may.
+const SMALL_DIVISOR: usize = 3;
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer time between two looks shows that this process stood still, and not that a store did.
 const LOOK_GAP_MAX: Duration = Duration::from_millis(200);
 
 /// The requests that have a turn or wait for one, in the order of asking.
-#[derive(Default)]
-pub(crate) struct Turns(Mutex<Vec<Asker>>);
+pub(crate) struct Turns {
+    count: usize,
+    askers: Mutex<Vec<Asker>>,
+    room: Room,
+}
 
 struct Asker {
     number: u64,
@@ -34,22 +43,56 @@ struct Asker {
 }
 
 /// A count of steps, when it was last looked at, and for how long it has been seen to stay the same.
-#[derive(Clone, Copy)]
-struct Seen {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seen {
     steps: u64,
     at: Instant,
-    silence: Duration,
+    pub silence: Duration,
+    /// For how long it has been watched.
+    age: Duration,
 }
 
-pub(crate) struct Turn<'a>(&'a Turns, u64);
-
-impl Turns {
-    /// To wait behind a request that gets further counts as a step.
-    pub async fn take(&self, table: &Url) -> Turn<'_> {
-        let turns = 1 + usize::from(lazyjoin_rows::oversized_reserve() >= RESERVE_FOR_TWO);
-        self.take_one_of(turns, table).await
+impl Seen {
+    pub fn afresh(steps: &StepCounter) -> Seen {
+        let (silence, age) = Default::default();
+        Seen { steps: steps.count(), at: Instant::now(), silence, age }
     }
 
+    /// Returns whether the count has moved.
+    pub fn look(&mut self, steps: &StepCounter) -> bool {
+        let now = Seen::afresh(steps);
+        let (gap, has_moved) = ((now.at - self.at).min(LOOK_GAP_MAX), now.steps != self.steps);
+        let silence = if has_moved { Duration::ZERO } else { self.silence + gap };
+        *self = Seen { silence, age: self.age + gap, ..now };
+        has_moved
+    }
+}
+
+struct Turn<'a>(&'a Turns, u64);
+
+impl Default for Turns {
+    fn default() -> Turns {
+        let count = 1 + usize::from(lazyjoin_rows::oversized_reserve() >= RESERVE_FOR_TWO);
+        Turns::new(count, lazyjoin_rows::list_bytes_max() / SMALL_DIVISOR)
+    }
+}
+
+impl Turns {
+    fn new(count: usize, small_bytes_max: usize) -> Turns {
+        Turns { count, askers: Mutex::default(), room: Room::new(count, small_bytes_max) }
+    }
+
+    /// Runs `work` in its turn, as [`Room::run`] does.
+    pub async fn run<T>(&self, table: &Url, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let work = Box::pin(work);
+        let in_turn = async {
+            let _turn = self.take_one_of(self.count, table).await;
+            work.await
+        };
+        self.room.run(table, in_turn).await
+    }
+
+    /// To wait behind a request that gets further counts as a step.
     async fn take_one_of(&self, turns: usize, table: &Url) -> Turn<'_> {
         let turn = {
             let mut askers = self.askers();
@@ -65,26 +108,20 @@ impl Turns {
     }
 
     fn askers(&self) -> MutexGuard<'_, Vec<Asker>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.askers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// Gives out the turns that are free, and returns whether the asker of this number has one.
 fn admit(askers: &mut [Asker], turns: usize, number: u64) -> bool {
-    let (now, mut has_moved) = (Instant::now(), false);
-    let afresh =
-        |steps: &StepCounter| Seen { steps: steps.count(), at: now, silence: Duration::ZERO };
+    let mut has_moved = false;
     for Asker { steps, seen, .. } in &mut *askers {
-        match seen {
-            Some(seen) if seen.steps != steps.count() => (*seen, has_moved) = (afresh(steps), true),
-            Some(Seen { at, silence, .. }) => {
-                (*at, *silence) = (now, *silence + (now - *at).min(LOOK_GAP_MAX));
-            }
-            None => {}
-        }
+        has_moved |= seen.as_mut().is_some_and(|it| it.look(steps));
     }
     let is_heard = |it: &Asker, within| it.seen.is_some_and(|it| it.silence < within);
-    for _ in askers.iter().filter(|it| is_heard(it, SILENCE_MAX)).count()..turns {
+    let counts =
+        |it: &&Asker| is_heard(it, SILENCE_MAX) && it.seen.is_some_and(|it| it.age < TURN_MAX);
+    for _ in askers.iter().filter(counts).count()..turns {
         let holders = Vec::from_iter(askers.iter().filter(|it| it.seen.is_some()));
         let is_held_back = |table: &Url| {
             holders.iter().any(|it| it.table == *table && is_heard(it, OWN_TABLES_SILENCE_MAX))
@@ -97,7 +134,7 @@ fn admit(askers: &mut [Asker], turns: usize, number: u64) -> bool {
             .filter(|&at| askers[at].seen.is_none() && !is_held_back(&askers[at].table))
             .min_by_key(|&at| nearness_to_silence(&askers[at].table));
         let Some(at) = next else { break };
-        askers[at].seen = Some(afresh(&askers[at].steps));
+        askers[at].seen = Some(Seen::afresh(&askers[at].steps));
         let has_moved_up = |it: &&Asker| it.seen.is_none() && it.table != askers[at].table;
         askers.iter().filter(has_moved_up).for_each(|it| it.steps.step());
     }
@@ -120,73 +157,159 @@ impl Drop for Turn<'_> {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-    use futures::future::{join, join_all, join3, pending, select};
+    use futures::future::{join, join_all, join3, pending, select, select_all};
     use lazyjoin_model::{FileLists, Intent, JobId, Layout, Output, OutputFormat, WriteMode};
+    use lazyjoin_protocol::Fault;
     use lazyjoin_protocol::objects::{Publication, TableWrite};
-    use lazyjoin_testbed::known_issue;
+    use tokio::time::timeout;
 
     use super::*;
+    use crate::steps::{hold, step};
     use crate::{Buckets, counting_steps};
 
     fn table(name: &str) -> Url {
         Url::parse(&format!("s3://lake/{name}")).unwrap()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_table_waits_with_steps_for_as_long_as_another_is_being_read() {
-        let (turns, [first, second]) = (Turns::default(), <[Arc<AtomicU64>; 2]>::default());
-        let reading = counting_steps(&first, async {
-            let _turn = turns.take_one_of(1, &table("a")).await;
-            for _ in 0..60 {
-                sleep(Duration::from_secs(1)).await;
-                crate::steps::step();
-            }
-            Instant::now()
-        });
-        let waiting = counting_steps(&second, async {
-            let _turn = turns.take_one_of(1, &table("b")).await;
-            Instant::now()
-        });
-        let (ended_at, began_at) = join(reading, waiting).await;
-        assert!(began_at >= ended_at && second.load(Relaxed) > 50);
-        assert!(turns.askers().is_empty());
+    const SMALL_BYTES_MAX: usize = 100;
+    const LARGE: usize = SMALL_BYTES_MAX + 1;
+
+    /// One turn, and what its requests hold.
+    struct Worker {
+        turns: Turns,
+        held: AtomicUsize,
+        peak: AtomicUsize,
     }
 
-    /// Each table would keep its parsed metadata while it waits for its store.
+    struct Held<'a>(&'a AtomicUsize, usize);
+
+    impl Drop for Held<'_> {
+        fn drop(&mut self) {
+            self.0.fetch_sub(self.1, Relaxed);
+        }
+    }
+
+    impl Worker {
+        fn new() -> Worker {
+            Worker { turns: Turns::new(1, SMALL_BYTES_MAX), held: 0.into(), peak: 0.into() }
+        }
+
+        /// Reads a table of so many `bytes`, whose store then takes `delay` for each of its `answers`, and
+        /// repeats that as the leader would. Returns when the last attempt got its bytes, and when it ended.
+        async fn read(
+            &self,
+            steps: &Arc<AtomicU64>,
+            name: &str,
+            bytes: usize,
+            (answers, delay): (u32, Duration),
+        ) -> (Instant, Instant) {
+            let attempt = async || {
+                hold(bytes).map_err(|why| Fault::Unreadable(why.into()))?;
+                let (began_at, _held) = (Instant::now(), Held(&self.held, bytes));
+                self.peak.fetch_max(self.held.fetch_add(bytes, Relaxed) + bytes, Relaxed);
+                for _ in 0..answers {
+                    sleep(delay).await;
+                    step();
+                }
+                Ok((began_at, Instant::now()))
+            };
+            loop {
+                match counting_steps(steps, self.turns.run(&table(name), attempt())).await {
+                    Ok(times) => return times,
+                    Err(fault) => assert!(matches!(fault, Fault::StorageUnavailable(_)), "{fault}"),
+                }
+                sleep(Duration::from_millis(500)).await;
+            }
+        }
+    }
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const AT_ONCE: (u32, Duration) = (0, SECOND);
+    const NEVER: (u32, Duration) = (1, Duration::from_secs(1 << 24));
+
+    #[tokio::test(start_paused = true)]
+    async fn a_table_waits_with_steps_for_as_long_as_another_is_being_read() {
+        for (bytes, seconds) in [(1, 9), (LARGE, 60)] {
+            let (worker, [first, second]) = (Worker::new(), <[Arc<AtomicU64>; 2]>::default());
+            let reading = worker.read(&first, "a", bytes, (seconds, SECOND));
+            let waiting = worker.read(&second, "b", bytes, AT_ONCE);
+            let ((_, ended_at), (began_at, _)) = join(reading, waiting).await;
+            assert!(began_at >= ended_at && 6 * second.load(Relaxed) > 5 * u64::from(seconds));
+            assert!(worker.turns.askers().is_empty());
+        }
+    }
+
+    /// Each table keeps its parsed metadata while it waits for its store.
     #[tokio::test(start_paused = true)]
     async fn tables_whose_store_answers_late_are_not_all_held_at_once() {
-        let (turns, held) = (Turns::default(), AtomicU64::new(0));
-        let read = async |number: u32| {
-            let _turn = turns.take_one_of(1, &table(&number.to_string())).await;
-            let others = held.fetch_add(1, Relaxed);
-            sleep(10 * SILENCE_MAX).await;
-            held.fetch_sub(1, Relaxed);
-            others
-        };
-        let others = join_all((0..8).map(read)).await;
-        known_issue("Slow stores", "held at once", || assert_eq!(others, [0; 8], "held at once"));
+        for (bytes, peak_max) in [(LARGE, LARGE), (40, SMALL_BYTES_MAX + 40)] {
+            let worker = Worker::new();
+            let read = async |number: u32| {
+                worker
+                    .read(&Arc::default(), &number.to_string(), bytes, (2, 10 * SILENCE_MAX))
+                    .await
+            };
+            timeout(1000 * SECOND, join_all((0..8).map(read))).await.unwrap();
+            assert!(worker.peak.load(Relaxed) <= peak_max, "held at once");
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing() {
-        let (turns, steps, began_at) = (Turns::default(), Arc::default(), Instant::now());
-        let slow = counting_steps(&steps, async {
-            let _turn = turns.take_one_of(1, &table("slow")).await;
-            for _ in 0..600 {
-                sleep(SILENCE_MAX / 2).await;
-                crate::steps::step();
-            }
-        });
-        let sound = async {
-            let _turn = turns.take_one_of(1, &table("sound")).await;
-            began_at.elapsed()
-        };
-        let ((), waited) = join(slow, sound).await;
-        known_issue("Slow stores", "it waited", || {
+        for (slow_bytes, sound_bytes) in [(1, 1), (1, LARGE), (LARGE, 1)] {
+            assert!(wait_beside_a_slow_table(slow_bytes, sound_bytes).await < 2 * TURN_MAX);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_a_large_one_hold_up_another_large_one() {
+        let waited = wait_beside_a_slow_table(LARGE, LARGE).await;
+        lazyjoin_testbed::known_issue("Slow stores", "it waited", || {
             assert!(waited < 100 * SILENCE_MAX, "it waited")
         });
+    }
+
+    async fn wait_beside_a_slow_table(slow_bytes: usize, sound_bytes: usize) -> Duration {
+        let (worker, [first, second]) = (Worker::new(), <[Arc<AtomicU64>; 2]>::default());
+        let slow = worker.read(&first, "slow", slow_bytes, (600, SILENCE_MAX / 2));
+        let sound = worker.read(&second, "sound", sound_bytes, AT_ONCE);
+        let ((slow_began_at, _), (began_at, _)) = join(slow, sound).await;
+        began_at - slow_began_at
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_tables_that_hang_give_way_to_a_sound_one_however_long_they_have_hung() {
+        let worker = Worker::new();
+        let hang = async |number: u32| {
+            worker.read(&Arc::default(), &format!("dead/{number}"), LARGE, NEVER).await
+        };
+        let sound = async {
+            sleep(200 * SECOND).await;
+            for (bytes, wait_max) in [(1, 2 * SILENCE_MAX), (LARGE, 20 * SECOND)].repeat(10) {
+                let steps = Arc::default();
+                timeout(wait_max, worker.read(&steps, "sound", bytes, AT_ONCE)).await.unwrap();
+                sleep(30 * SECOND).await;
+            }
+        };
+        let hung = Box::pin(join_all((0..4).map(hang)));
+        select(hung, Box::pin(sound)).await;
+        assert!(worker.peak.load(Relaxed) <= LARGE + 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn they_also_do_if_every_request_is_made_anew_each_few_seconds() {
+        let worker = Worker::new();
+        for _ in 0..12 {
+            let read =
+                async |(name, answers)| worker.read(&Arc::default(), name, LARGE, answers).await;
+            let tables = [("a", NEVER), ("b", NEVER), ("c", NEVER), ("sound", AT_ONCE)];
+            if timeout(3 * SECOND, select_all(tables.map(read).map(Box::pin))).await.is_ok() {
+                return;
+            }
+        }
+        panic!("the sound table is never read");
     }
 
     #[tokio::test(start_paused = true)]
@@ -203,7 +326,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn every_step_of_a_write_takes_a_turn_unless_it_writes_plain_files() {
         let (buckets, others) = (Buckets::new(&[]), ["a", "b"].map(table));
-        let _turns = join_all(others.iter().map(|it| buckets.turns.take(it))).await;
+        let _turns = join_all(others.iter().map(|it| buckets.turns.take_one_of(2, it))).await;
         let (table, intent) = (Url::parse("file:///nowhere").unwrap(), Intent::default());
         for (format, waiting) in
             [(OutputFormat::Delta, 3), (OutputFormat::Iceberg, 3), (OutputFormat::Files(None), 0)]

@@ -228,14 +228,17 @@ mod tests {
 
     #[test]
     fn so_do_a_hundred_folders() {
-        let mut calls = Calls { common_free: 16, ..Calls::default() };
-        let pool = FolderPool::new("test", 0);
-        let mut admits =
-            |file: &str| calls.admit(&pool.at(file).place.unwrap()).map(std::mem::forget).is_some();
-        (0..100).for_each(|folder| _ = admits(&format!("mounts/dead{folder}/file")));
-        lazyjoin_testbed::known_issue("C5", "must wait", || {
-            assert!(admits("mounts/sound/file"), "the sound folder must wait");
-        });
+        for above in ["", "mounts/"] {
+            let mut calls = Calls { common_free: 16, ..Calls::default() };
+            let pool = FolderPool::new("test", 0);
+            let mut admits = |file: &str| {
+                calls.admit(&pool.at(file).place.unwrap()).map(std::mem::forget).is_some()
+            };
+            (0..100).for_each(|folder| _ = admits(&format!("{above}dead{folder}/file")));
+            lazyjoin_testbed::known_issue("C5", "must wait", || {
+                assert!(admits(&format!("{above}sound/file")), "the sound folder must wait");
+            });
+        }
     }
 
     #[test]

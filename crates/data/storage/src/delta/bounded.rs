@@ -35,6 +35,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use url::Url;
 
 use super::guards::{JsonGauge, check_schema};
+use crate::steps::hold;
 
 /// What the kernel keeps for a file besides its name, in a hash table that has just doubled.
 const NAME_OVERHEAD_BYTES: usize = 160;
@@ -155,6 +156,9 @@ impl BoundedEngine {
         let location = file.location.to_string();
         let file = RemoteFile { storage: self.storage_handler(), file };
         let metadata = ArrowReaderMetadata::load(&file, reader_options())?;
+        for group in metadata.metadata().row_groups() {
+            hold(group.total_byte_size() as usize).map_err(KernelError::generic)?;
+        }
         let (order, mask) = parquet_read_plan(&schema, &metadata)?;
         let (bytes, mask) = (file.len(), mask.unwrap_or_else(ProjectionMask::all));
         let fetch = move |it: Range<u64>| {
@@ -169,6 +173,7 @@ impl BoundedEngine {
                 error => KernelError::generic(format!("in a checkpoint: {error}")),
             });
             let batch = fixup_parquet_read(batch?, &order, None, Some(&location), Some(&schema))?;
+            hold(batch.record_batch().get_array_memory_size()).map_err(KernelError::generic)?;
             check_texts(&StructArray::from(batch.record_batch().clone()), UNCHECKED_BYTES_MAX)?;
             check_definitions(batch.record_batch())?;
             Ok(Box::new(batch) as _)

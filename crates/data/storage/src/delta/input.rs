@@ -30,7 +30,7 @@ use crate::bucket::{Entry, path};
 use crate::deletion_vector::FRAME_BYTES;
 use crate::fault::{fault, is_below_a_file};
 use crate::found::{Found, WAITING_FILES_MAX, abandoned};
-use crate::steps::step;
+use crate::steps::{hold_fetched, step};
 use crate::{Bucket, Buckets, Result, blocking};
 
 /// No JSON needs more than this many times its length in memory once it is parsed.
@@ -62,7 +62,19 @@ pub async fn list_delta(
     found: &mut Found,
 ) -> Result<Option<Listed>> {
     let Some((table, version)) = bucket.find_version(name).await? else { return Ok(None) };
-    let _turn = buckets.turns.take(&table).await;
+    let listing = list(buckets, bucket, (table.clone(), version), name, filter, pinned, found);
+    buckets.turns.run(&table, listing).await.map(Some)
+}
+
+async fn list(
+    buckets: &Buckets,
+    bucket: &Bucket,
+    (table, version): (Url, u64),
+    name: &Url,
+    filter: Option<String>,
+    pinned: Option<Origin>,
+    found: &mut Found,
+) -> Result<Listed> {
     let is_latest = table == *name;
     let open = async |version| {
         let action_bytes = bucket.check_commit_sizes(&table, version).await?;
@@ -94,7 +106,7 @@ pub async fn list_delta(
     let (files, delete_files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files };
     let (version, origin) = (Some(origin.version), is_latest.then_some(origin));
-    Ok(Some(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin }))
+    Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
 }
 
 /// Sends each live file, and returns the table's schema. Blocks.
@@ -286,6 +298,7 @@ impl Bucket {
         let (mut unchecked, mut is_empty, mut longest) = (Vec::new(), true, 0);
         while let Some(piece) = pieces.try_next().await.map_err(fault)? {
             step();
+            hold_fetched(piece.len() as u64)?;
             is_empty &= piece.is_empty();
             let ends = piece.iter().rposition(|&byte| byte == b'\n');
             let (ended, begun) = piece.split_at(ends.unwrap_or(piece.len()));

@@ -55,6 +55,7 @@ impl VerifiedStore {
             self.steps.step();
         }
         let mut found = outcome?;
+        self.steps.hold_fetched(found.range.end.saturating_sub(found.range.start))?;
         if let GetResultPayload::Stream(pieces) = found.payload {
             let (steps, pieces) = (self.steps.clone(), self.steps.all_while_wanted(pieces));
             found.payload =
@@ -71,6 +72,8 @@ impl VerifiedStore {
         let (sizes, steps) = (self.sizes.clone(), self.steps.clone());
         let note = move |ObjectMeta { location, size, .. }: &ObjectMeta| {
             steps.step();
+            // A refusal ends the listing at its next item.
+            steps.hold_fetched(location.as_ref().len() as u64).ok();
             if location.extension() == Some("json") {
                 sizes.lock().unwrap_or_else(PoisonError::into_inner).insert(key(location), *size);
             }

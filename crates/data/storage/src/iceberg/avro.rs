@@ -15,6 +15,9 @@ use apache_avro::schema::{NamesRef, ResolvedSchema};
 use apache_avro::types::Value;
 use flate2::read::DeflateDecoder;
 
+use crate::room::FETCHED_EXPANSION;
+use crate::steps::hold;
+
 pub(super) const SYNC_MARKER_BYTES: usize = 16;
 /// Iceberg's own schemas have six levels, and a few kilobytes.
 const DEPTH_MAX: usize = 32;
@@ -97,6 +100,7 @@ impl<R: Read> CheckedFile<R> {
         let (schema, codec) = self.header.as_ref().expect("the header comes first");
         let block_bytes_max = self.bytes_max.min(lazyjoin_rows::list_bytes_max());
         let block = inflate(&self.part.get_ref()[block], codec, block_bytes_max)?;
+        hold(FETCHED_EXPANSION * block.len())?;
         let resolved = ResolvedSchema::try_from(schema).map_err(|_| MALFORMED)?;
         let mut walk = Walk {
             rest: &block,

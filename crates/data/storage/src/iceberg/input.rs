@@ -37,7 +37,18 @@ pub async fn list_iceberg(
     found: &mut Found,
 ) -> Result<Option<Listed>> {
     let Some((table, wanted)) = Table::find(buckets, name).await? else { return Ok(None) };
-    let _turn = buckets.turns.take(name).await;
+    let listing = list(buckets, table, wanted, filter, pinned, found);
+    buckets.turns.run(name, listing).await.map(Some)
+}
+
+async fn list(
+    buckets: &Buckets,
+    table: Table,
+    wanted: Option<&str>,
+    filter: Option<&str>,
+    pinned: Option<Origin>,
+    found: &mut Found,
+) -> Result<Listed> {
     let missing = || Fault::Unreadable("there is no such Iceberg table; check its name".into());
     let metadata = table.load(buckets).await?.ok_or_else(missing)?;
     let (mut snapshot, iceberg_schema) = metadata.choose(wanted)?;
@@ -109,7 +120,7 @@ pub async fn list_iceberg(
     }
     let (files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files: deletes.into_lists() };
-    Ok(Some(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin }))
+    Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
 }
 
 pub(super) fn check_format(file: &DataFile) -> Result<()> {

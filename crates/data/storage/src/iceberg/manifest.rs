@@ -28,7 +28,7 @@ use super::ranges::Range;
 use super::{parse, read, unreadable, unsupported, url};
 use crate::bucket::path;
 use crate::fault::fault;
-use crate::steps::{StepCounter, step};
+use crate::steps::{StepCounter, hold_fetched, step};
 use crate::{Bucket, Buckets, Result};
 
 const CONCURRENT_MANIFESTS_MAX: usize = 8;
@@ -214,6 +214,7 @@ impl Source {
         let Some((bucket, path, _)) = self.unfetched.as_ref().filter(|_| !range.is_empty()) else {
             return Ok(Vec::new());
         };
+        hold_fetched(range.end - range.start)?;
         let (steps, reading) =
             (StepCounter::current(), bucket.store.get_range(path, range.clone()));
         let bytes = Handle::current().block_on(steps.while_wanted(reading));

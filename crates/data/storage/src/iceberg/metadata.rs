@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{file_bytes_max, unreadable, unsupported};
 use crate::Result;
 use crate::schema_size::SchemaSize;
+use crate::steps::hold;
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
@@ -59,7 +60,7 @@ fn check_size(text: &[u8]) -> Result<()> {
     }
     let room = PARSED_BYTES_ALWAYS_ALLOWED + 10 * lazyjoin_rows::oversized_reserve();
     let fits = bytes + text.len() <= room && bytes <= 4 * lazyjoin_rows::list_bytes_max();
-    fits.then_some(()).ok_or_else(too_large)
+    if fits { hold(bytes).map_err(unreadable) } else { Err(too_large()) }
 }
 
 pub(super) fn parse_json(text: &[u8]) -> Result<Value> {

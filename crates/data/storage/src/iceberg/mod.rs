@@ -36,6 +36,8 @@ pub(crate) use self::config::add_s3_settings;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
 pub(crate) use self::write::{data_folder_of, find_commit, intend, named_files, prepare, publish};
+use crate::room::Claim;
+use crate::steps::StepCounter;
 use crate::{Buckets, Result};
 
 /// The limit on a file that is held whole, which is a metadata file or a manifest list.
@@ -58,7 +60,8 @@ fn url(location: &str) -> Result<Url> {
 /// it must not end the process.
 async fn parse<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let guarded = || lazyjoin_rows::guarded(work).ok_or_else(|| unreadable("it is malformed"))?;
-    crate::blocking(guarded).await
+    let place = StepCounter::current().claim().and_then(Claim::prolong);
+    crate::blocking(|| (guarded(), place).0).await
 }
 
 fn unreadable(why: impl Display) -> Fault {

@@ -21,7 +21,7 @@ use super::config::{self, Properties};
 use super::file_bytes_max;
 use crate::Result;
 use crate::fault::fault;
-use crate::steps::step;
+use crate::steps::{hold_fetched, step};
 
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 const REASON_CHARS_MAX: usize = 300;
@@ -188,6 +188,7 @@ impl RestCatalog {
         let (status, mut body) = (response.status(), Vec::new());
         let mut pieces = response.into_body().bytes_stream();
         while let Some(piece) = pieces.try_next().await.map_err(unreachable)? {
+            hold_fetched(piece.len() as u64)?;
             body.extend_from_slice(&piece);
             if status.is_success() || status == http::StatusCode::NOT_FOUND {
                 step();

@@ -29,7 +29,6 @@ pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
 pub use self::slice::{PlannedFile, SourcePiece};
 pub(crate) use self::unnamed::Named;
 use crate::bucket::path;
-use crate::turns::Turn;
 use crate::{Bucket, Buckets, Result, delta, iceberg};
 
 /// What an adapter has found in a table that the job may write.
@@ -42,14 +41,16 @@ pub(crate) enum Found<T> {
 impl Buckets {
     /// Changes nothing that a reader can see, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
-        let turn = self.turn_for(write, &write.table).await;
-        let found = match &write.format {
-            OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await?,
-            OutputFormat::Iceberg => iceberg::prepare(self, write).await?,
-            OutputFormat::Files(layout) => Found::Ready(files::prepare(write, layout.as_ref())?),
+        let finding = async {
+            match &write.format {
+                OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await,
+                OutputFormat::Iceberg => iceberg::prepare(self, write).await,
+                OutputFormat::Files(layout) => {
+                    files::prepare(write, layout.as_ref()).map(Found::Ready)
+                }
+            }
         };
-        drop(turn);
-        let output: Output = match found {
+        let output: Output = match self.in_turn(write, &write.table, finding).await? {
             Found::Ready(output) => output,
             Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
         };
@@ -64,8 +65,12 @@ impl Buckets {
 
     /// Checks that the job's files are all there and can be committed, and returns the next intent.
     pub async fn inspect(&self, publication: &Publication) -> Result<StorageResponse> {
+        let write = &publication.write;
+        self.in_turn(write, &write.table.folder_of(write.job), self.inspect_now(publication)).await
+    }
+
+    async fn inspect_now(&self, publication: &Publication) -> Result<StorageResponse> {
         let Publication { write, output, lists } = publication;
-        let _turn = self.turn_for(write, &write.table.folder_of(write.job)).await;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         let files = Arc::new(folder.stored_files(*lists).await?);
         folder.sync_folders_of(&files).await?;
@@ -94,8 +99,21 @@ impl Buckets {
         publication: &Publication,
         intent: &Intent,
     ) -> Result<StorageResponse> {
+        let write = &publication.write;
+        self.in_turn(
+            write,
+            &write.table.folder_of(write.job),
+            self.publish_now(publication, intent),
+        )
+        .await
+    }
+
+    async fn publish_now(
+        &self,
+        publication: &Publication,
+        intent: &Intent,
+    ) -> Result<StorageResponse> {
         let Publication { write, output, lists } = publication;
-        let _turn = self.turn_for(write, &write.table.folder_of(write.job)).await;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // An adapter looks for its commit before it awaits the files, since their lists are deleted
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
@@ -120,12 +138,17 @@ impl Buckets {
         Ok(response)
     }
 
-    /// Plain files have no metadata, and need none. A commit takes it in the `name` of its job, since
+    /// Plain files have no metadata, and need no turn. A commit takes its turn in the `name` of its job, since
     /// one that hangs says little of the table's other requests.
-    async fn turn_for(&self, write: &TableWrite, name: &Url) -> Option<Turn<'_>> {
+    async fn in_turn<T>(
+        &self,
+        write: &TableWrite,
+        name: &Url,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         match write.format {
-            OutputFormat::Files(_) => None,
-            _ => Some(self.turns.take(name).await),
+            OutputFormat::Files(_) => work.await,
+            _ => self.turns.run(name, work).await,
         }
     }
 }

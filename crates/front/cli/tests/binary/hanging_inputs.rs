@@ -8,10 +8,11 @@ use std::sync::Arc;
 use arrow_array::BinaryArray;
 use lazyjoin_testbed::s3::{Gate, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::attach_inputs::place_scans;
-use crate::harness::{Running, Shell, copy_folder, spec, wait_until};
+use crate::harness::{Running, Shell, assert_within_memory, copy_folder, spec, wait_until};
 use crate::s3::Lake;
 use crate::samples;
 
@@ -275,4 +276,35 @@ fn a_repeated_attach_notices_a_rewrite_of_the_same_size() {
     assert!(patient.exits(2).stderr.contains("was rewritten"));
     write(10..20);
     shell.ok(attach);
+}
+
+#[test]
+fn large_iceberg_tables_that_hang_neither_fill_a_worker_nor_hold_up_another() {
+    let (cluster, shell, url) = sharing_worker();
+    let summary = (0..15).map(|it| (format!("total-of-some-kind-{it}"), json!("1234")));
+    let mut summary = serde_json::Map::from_iter(summary);
+    summary.insert("operation".into(), "append".into());
+    let list = format!("{url}/lists/list.avro");
+    let snapshot = |id| json!({ "snapshot-id": id, "timestamp-ms": 1, "summary": summary, "manifest-list": list });
+    let column = json!({ "id": 1, "name": "id", "required": false, "type": "long" });
+    let mut metadata = json!({
+        "format-version": 1, "location": url, "last-updated-ms": 1, "last-column-id": 1,
+        "schema": { "type": "struct", "fields": [column] }, "partition-spec": [],
+        "snapshots": Vec::from_iter((1..5000).map(snapshot)),
+    });
+    fs::write(shell.path("sound.metadata.json"), metadata.to_string()).unwrap();
+    metadata["current-snapshot-id"] = 1.into();
+    fs::create_dir(shell.path("lists")).unwrap();
+    fs::write(shell.path("lists/list.avro"), "it is never read").unwrap();
+    hang(&shell, &shell.path("lists"));
+    let attach =
+        |name: &str| format!("attach {name} {url}/{name}.metadata.json --stall-timeout 1h");
+    let _hung = ["a", "b", "c"].map(|name| {
+        fs::write(shell.path(&format!("{name}.metadata.json")), metadata.to_string()).unwrap();
+        let running = shell.spawn(&attach(name));
+        wait_until(|| fs::remove_file(shell.path("struck")).is_ok());
+        running
+    });
+    shell.ok(&attach("sound"));
+    assert_within_memory(&cluster);
 }
