@@ -76,7 +76,8 @@ That test failed once while its processes were stopped every few seconds. Each s
 and the test of that is `they_also_do_if_every_request_is_made_anew_each_few_seconds`.
 
 The cost is that a listing or a step of a commit may be done several times in a store that is late, and that a large table waits for 4 to 16 s behind one that hangs, where it waited for 2. No format or message changed.
-No independent review has attacked this yet.
+In a trial by hand, one read of metadata in 25 took 6 s, under 18 appends and 18 attaches of three large Iceberg and three wide Delta tables. Requests gave way 44 times, each append committed once, and each attach had the right count of rows.
+A worker passed its bound in that trial, as it did with no delays and before this fix, for [another reason](bug-new-wide-joins-at-once.md). No independent review has attacked this yet.
 
 ## What is still open
 

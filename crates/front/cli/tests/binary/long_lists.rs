@@ -352,6 +352,27 @@ for table, fields in [("commit", noted), ("checkpoint", noted), ("crc", noted), 
 }
 
 #[test]
+fn wide_joins_are_appended_to_delta_tables_at_once_within_memory() {
+    let code = r#"
+import pyarrow as pa, pyarrow.parquet as pq
+from deltalake import write_deltalake
+wide = pa.table({f"c{n}": [1, 2, 3] for n in range(1000)})
+pq.write_table(wide, "wide.parquet")
+pq.write_table(wide.select(["c0"]), "keys.parquet")
+for n in range(3):
+    write_deltalake(f"t{n}", wide)
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let join =
+        format!("join {url}/wide.parquet {url}/keys.parquet --on c0 --format delta --append");
+    for _ in 0..4 {
+        let joins = [0, 1, 2].map(|n| shell.spawn(&format!("{join} --into {url}/t{n}")));
+        joins.into_iter().for_each(|it| drop(it.exits(0)));
+    }
+    lazyjoin_testbed::known_issue("Wide joins", " took ", || assert_within_memory(&cluster));
+}
+
+#[test]
 fn many_wide_tables_are_attached_at_once_within_memory() {
     let code = r#"
 import pyarrow as pa, shutil
