@@ -72,7 +72,7 @@ Since turns no longer guard the memory alone, one now counts for at most 10 s, a
 `tables_whose_store_answers_late_are_not_all_held_at_once` and `a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing` were the expected failures. They now say how large their tables are.
 So does `a_table_waits_with_steps_for_as_long_as_another_is_being_read`, which demands a wait of a minute only of a large table behind another, and one of 9 s of small ones.
 The new tests are `large_tables_that_hang_give_way_to_a_sound_one_however_long_they_have_hung` and, on real processes, `large_iceberg_tables_that_hang_neither_fill_a_worker_nor_hold_up_another`. Without the fix, the worker of the latter took 93 MiB of the 80 that it may.
-That test failed once while its processes were stopped every few seconds. Each stop changed the leader, which asked anew, so a hung table's patience never ran out. Its silence is now carried over to its next request,
+That test at first failed while its processes were stopped every few seconds. Each stop changed the leader, which asked anew, so a hung table's patience never ran out. Its silence is now carried over to its next request,
 and the test of that is `they_also_do_if_every_request_is_made_anew_each_few_seconds`.
 
 The cost is that a listing or a step of a commit may be done several times in a store that is late, and that a large table waits for 4 to 16 s behind one that hangs, where it waited for 2. No format or message changed.

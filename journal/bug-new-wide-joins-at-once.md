@@ -17,7 +17,7 @@ These are the higher of the two peaks, in one run each of a build for tests. Eve
 ## What is still open
 
 The cause is not known, and no fix was tried. By reading, the limit on columns holds for one join, and nothing adds up the columns of the joins that a worker has open. No release build was measured.
-`wide_joins_are_appended_to_delta_tables_at_once_within_memory` is expected to fail.
+`wide_joins_are_appended_to_delta_tables_at_once_within_memory` is expected to fail, and did so in five runs of ten.
 
 ## The attempt to break it
 

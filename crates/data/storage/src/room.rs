@@ -42,7 +42,7 @@ struct Requests {
     next_number: u64,
     /// In the order of asking.
     all: Vec<Request>,
-    /// The tables that have given way, and have had no outcome since.
+    /// The tables that have given way or were dropped in a silence, and have had no outcome since.
     gave_way: VecDeque<(Url, Past)>,
 }
 
@@ -50,7 +50,7 @@ struct Requests {
 struct Past {
     /// How often the table has lost a place for its silence.
     silences: u32,
-    /// The silence of its later requests that were dropped from outside, as all are when the leader changes.
+    /// The silence of its requests since then that were dropped from outside, as all are when the leader changes.
     unfinished: Duration,
 }
 
@@ -93,7 +93,9 @@ impl Room {
         // The outcome of work that was refused room does not count, whatever it has made of that.
         let outcome = steps.unless_abandoned(work).await;
         let outcome = outcome.ok_or_else(|| Fault::StorageUnavailable(NO_ROOM.into()))?;
-        self.requests().gave_way.retain(|(it, _)| it != table);
+        let Requests { all, gave_way, .. } = &mut *self.requests();
+        all.iter_mut().filter(|it| it.number == entered.1).for_each(|it| _ = it.take_silence());
+        gave_way.retain(|(it, _)| it != table);
         outcome
     }
 
@@ -180,29 +182,41 @@ impl Requests {
     }
 
     fn give_way(&mut self, at: usize, silences: u32) {
-        let Request { table, steps, state, .. } = &mut self.all[at];
-        steps.abandon();
-        if let State::Placed(seen) = state {
-            seen.silence = Duration::ZERO;
-        }
-        let earlier = self.gave_way.iter().position(|it| it.0 == *table);
-        let earlier = earlier.and_then(|at| self.gave_way.remove(at)).map_or(0, |it| it.1.silences);
-        let past = Past { silences: silences.max(earlier), unfinished: Duration::ZERO };
-        self.gave_way.push_front((table.clone(), past));
+        let request = &mut self.all[at];
+        request.steps.abandon();
+        request.take_silence();
+        let table = request.table.clone();
+        let past = self.remember(table);
+        *past = Past { silences: silences.max(past.silences), unfinished: Duration::ZERO };
+    }
+
+    fn remember(&mut self, table: Url) -> &mut Past {
+        let earlier = self.gave_way.iter().position(|it| it.0 == table);
+        let earlier = earlier.and_then(|at| self.gave_way.remove(at));
+        self.gave_way.push_front(earlier.unwrap_or((table, Past::default())));
         self.gave_way.truncate(REMEMBERED_MAX);
+        &mut self.gave_way[0].1
+    }
+}
+
+impl Request {
+    /// For how long another has seen it silent in its place.
+    fn take_silence(&mut self) -> Duration {
+        match &mut self.state {
+            State::Placed(seen) => std::mem::take(&mut seen.silence),
+            _ => Duration::ZERO,
+        }
     }
 }
 
 impl Drop for Entered {
     fn drop(&mut self) {
-        let Entered(room, number) = self;
-        let Requests { all, gave_way, .. } = &mut *room.requests();
-        for Request { table, state, .. } in all.extract_if(.., |it| it.number == *number) {
-            if let State::Placed(seen) = state
-                && let Some((_, past)) = gave_way.iter_mut().find(|it| it.0 == table)
-            {
-                past.unfinished += seen.silence;
-            }
+        let mut requests = self.0.requests();
+        let Some(at) = requests.all.iter().position(|it| it.number == self.1) else { return };
+        let mut request = requests.all.remove(at);
+        let silence = request.take_silence();
+        if !silence.is_zero() {
+            requests.remember(request.table).unfinished += silence;
         }
     }
 }
