@@ -88,7 +88,7 @@ and if they have not within 4 s, it leaves its era, names them, and allows `reco
 - A worker whose session outlasted the pause does not call again. It vouches by answering a heartbeat that was sent after the pause, since it ends a session when another leader welcomes it. So an ordinary pause costs no era and no session.
 - A lone coordinator founds an era only 5 s after the first worker has called it, where it took 2 s from its start. The lease of a sleeper has then run out. A standby may have run long before it was given the address, so its start proves nothing.
 - Neither wait applies where there can be no standby. The kernel gives a loopback address to one process at a time, so that is so of a coordinator that listens at one and advertises no other, as in `lazyjoin local` and in a join without a cluster.
-  A host that replaces its coordinator begins a new cluster. These still listen for 2 s. A coordinator behind a relay must name the relay with `--advertise`.
+  A host that replaces its coordinator begins a new cluster. These still listen for 2 s. One worker whose `--coordinators` is anything but that address, such as a relay's, ends the exemption for the life of the process.
 
 **The moment of founding.** A node that entered an era began a new lease, however long it had slept since the decision. The founder's lease now runs from before it read the evidence, and every other node enters in doubt, which the first answer of a sure peer ends.
 While their disks are slow to enter, the founder keeps its lease by hearing every one of the nodes that it gave a vote, by their Raft ids.
@@ -109,6 +109,10 @@ In the first two cases, old answers and a second run of a `--job-id` remain poss
   A rule that believed no memory would have to take every running coordinator for one that has restarted, so that none could vote without the workers. A step of the wall clock could expose some such workers, and that was not built.
   The test is `a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log`.
 
+One more case is open by choice. **A lone coordinator at a loopback address** that is paused while its workers are restarted with the address of a copy of it answers a client that still has the old address.
+Without the exemption it would wait, but so would every cluster on one machine that has lost workers and then sleeps or stalls for 4 s. The same move beside a coordinator that keeps running is the first case above, so stopping the old process is the remedy either way.
+The test is `a_lone_coordinator_on_loopback_that_slept_while_its_cluster_moved_does_not_answer_from_the_old_state`.
+
 By reading, workers that never saw the later era could also confirm commits for the old one in the first two cases, and a coordinator of the later era that returns meanwhile gives up its log, so that it takes `recover` to go on.
 
 Three more are outside the promise. A worker that was given up with `retire --force` must have ended, and can vouch for an old log if it only slept. Two workers that wake after standbys have had both addresses are two witnesses on old disks,
@@ -123,7 +127,7 @@ which is the first excepted case. And the counts for coordinators likewise allow
 - A search of the real lease, second by second, lets a bare majority of one, three or five sleep in every way. No node is sure once a standby may have founded an era, and one is if the founders wait only 2 s. It has no cuts and no workers.
 - In `quorum/tests/cluster/returning.rs`, a bare majority that slept waits for the workers, and three coordinators do not. A lone one waits too, unless it can have no standby, and a lone standby outwaits the lease.
 - Unit tests show the sleep at a founding, and one that only the wall clock shows. Neither was run on real processes.
-- Ten cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
+- Eleven cases under N6 in `testing/cases/bugs.txt` hold. The first used to demand that the load with the standby succeed. It now also accepts that the load waits and names the paused worker,
   and then demands that it is confirmed once that worker is back. Its check for the table is unchanged.
 
 The simulator's workers always restart in their places.
@@ -137,7 +141,7 @@ The simulator's workers always restart in their places.
   A lone coordinator that can have a standby needs them likewise after a pause of over 4 s. A wall clock that jumps forward by as much counts as a pause, so a leader then gives up its term.
 - **Speed.** A move takes two entries and one round of syncs. A bare majority founds an era after 5 s, where it took 2 s, or no time if all of it had run on. A lone coordinator answers 2 s later after a pause of over 4 s, and one that can have a standby restarts in 5 s, where it took 2 s.
 - **Formats.** The catalog's snapshot ends in one more field, and one without it is read as having no moves. An incarnation has 32 random bits in place of 64, and two places are mistaken for one once in four billion times.
-- **Protocol.** A waiting coordinator's report has the places, the voters and its earlier ids, whether it was out of touch, and which workers it has not heard since. A running one says whether it is in doubt.
+- **Protocol.** A worker's hello names its coordinator if it was given only one. A waiting coordinator's report has the places, the voters and its earlier ids, whether it was out of touch, and which workers it has not heard since. A running one says whether it is in doubt.
 
 ## The attempt to break it
 

@@ -37,7 +37,7 @@ private final class SegmentRDD private (
   }
 }
 
-private final case class Segment(index: Int, rows: Long, bytes: Long)
+private final case class Segment(version: String, index: Int, rows: Long, bytes: Long)
 
 private final case class SegmentPartition(
     index: Int,
@@ -73,10 +73,12 @@ private object SegmentRDD {
 
     val locations = mutable.Map.empty[String, Option[String]]
     val loads = mutable.Map.empty[Option[String], Long].withDefaultValue(0)
-    val listed = lease.cluster.client.run("segments", lease.job).get("segments").asScala.toSeq
+    val listing = lease.cluster.client.run("segments", lease.job)
+    val version = listing.get("version").asText
+    val listed = listing.get("segments").asScala.toSeq
     val assigned = listed.filter(_.get("rows").asLong > 0).map { json =>
       val segment =
-        Segment(json.get("index").asInt, json.get("rows").asLong, json.get("bytes").asLong)
+        Segment(version, json.get("index").asInt, json.get("rows").asLong, json.get("bytes").asLong)
       val holders = json.get("holders").asScala.map(_.get("address").asText)
       val reader = holders.flatMap(it => locations.getOrElseUpdate(it, locationOf(it)))
         .minByOption(it => loads(Some(it)))

@@ -27,6 +27,7 @@ private final class SegmentReader(
 
   private val command = {
     val arguments = Seq("cat", table, s"--segments=${segments.map(_.index).mkString(",")}") ++
+      segments.headOption.map("--if-version=" + _.version) ++
       client.localWorker.map("--prefer=" + _)
     new Command(arguments, client.environment, keepsOutput = true)
   }

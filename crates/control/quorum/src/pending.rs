@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
@@ -249,7 +250,7 @@ pub(crate) async fn await_start<M: StateMachine>(
             together = (company, Instant::now());
         }
         let may_be_standby = match is_lone {
-            true => supervisor.may_have_standby,
+            true => supervisor.may_have_standby.load(SeqCst),
             false => ids.len() < more_than_majority(members.count()),
         };
         let must_wait = may_be_standby && together.1.elapsed() < BARE_MAJORITY_WAIT;

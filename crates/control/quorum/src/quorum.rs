@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -311,6 +312,11 @@ impl<M: StateMachine> Quorum<M> {
     /// since it read that position, or the report could be out of date.
     pub fn witness(&self, worker: Address, report: WorkerReport) {
         self.supervisor.witness(worker, report);
+    }
+
+    /// Records that [`Config::may_have_standby`] is true after all.
+    pub fn note_possible_standby(&self) {
+        self.supervisor.may_have_standby.store(true, SeqCst);
     }
 
     /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use lazyjoin_model::WitnessedPosition;
@@ -194,7 +195,7 @@ impl<M: StateMachine> RaftNode<M> {
         let peers =
             Vec::from_iter(members.peers().filter_map(Peer::prompt_status).filter_map(as_heard));
         let have_vouched = |since| {
-            if self.is_alone && !supervisor.may_have_standby {
+            if self.is_alone && !supervisor.may_have_standby.load(SeqCst) {
                 return true;
             }
             let Some(applied) = self.applied() else { return false };

@@ -16,6 +16,7 @@ use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -62,7 +63,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     /// The number of members, which no replacement changes.
     pub size: usize,
     /// See [`Config`](crate::Config).
-    pub may_have_standby: bool,
+    pub may_have_standby: AtomicBool,
     pub membership: LocalMembership,
     pub member_state: watch::Sender<MemberState>,
     pub stop: CancellationToken,
@@ -141,7 +142,7 @@ impl<M: StateMachine> Supervisor<M> {
         let size = membership.current().count();
         Self {
             size,
-            may_have_standby,
+            may_have_standby: may_have_standby.into(),
             membership,
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use lazyjoin_client::Client;
+use lazyjoin_client::{Client, exact_version};
 use lazyjoin_model::{Redundancy, Site, WorkerState};
 use lazyjoin_protocol::client::{CoordinatorStatus, TableStatus, WorkerStatus};
 use serde_json::{Value, json};
@@ -129,7 +129,7 @@ pub async fn segments(client: &Client, name: &str) -> CliResult {
         }));
         segments.push(json!({ "index": index, "rows": rows, "bytes": bytes, "decoded_bytes": file.stats.decoded_bytes, "holders": holders }));
     }
-    let (version, rows) = (listed.job.to_string(), listed.rows());
+    let (version, rows) = (exact_version(&listed), listed.rows());
     let json = json!({ "table": name, "version": version, "rows": rows, "segments": segments });
     Ok(Report { text: table(["segment", "holders", "rows", "size"], 2, lines), json })
 }

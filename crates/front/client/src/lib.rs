@@ -39,6 +39,6 @@ pub use export::Exported;
 pub use leader::Client;
 pub use load::Files;
 pub use parts::Part;
-pub use read::{Excerpt, TableReader};
+pub use read::{Excerpt, TableReader, exact_version};
 pub use recovery::{RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
 pub use staging::{JOBS_RECORD, Staging};

@@ -216,6 +216,7 @@ impl Process {
         self.close_session(env);
         let hello = Hello {
             input_path: None,
+            sole_coordinator: None,
             address: address(spec.number),
             site: spec.site.clone(),
             incarnation: self.incarnation,

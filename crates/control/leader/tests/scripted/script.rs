@@ -89,6 +89,7 @@ impl Script {
     pub fn connect_as(&mut self, worker: u32, incarnation: Incarnation, retained: RetainedWork) {
         let hello = Hello {
             input_path: None,
+            sole_coordinator: None,
             address: Address(format!("m{worker}:1")),
             site: Site { machine: format!("m{worker}"), rack: None },
             incarnation,

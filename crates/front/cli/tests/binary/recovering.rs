@@ -121,6 +121,7 @@ fn a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_fi
     for file in &mut first.table.files {
         let lazyjoin_model::Location::Store(segment) = &mut file.location else { unreachable!() };
         segment.serial += 1000;
+        file.stats.checksum.0 ^= 1;
     }
     let others = Vec::from_iter(cluster.workers().filter(|it| !away.contains(it)));
     for &worker in &others {
@@ -138,10 +139,18 @@ fn a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_fi
     });
     start(&cluster, away);
     cluster.wait_until_up().unwrap();
+    let read_share = || {
+        let listing = shell.json("segments scans");
+        format!("head scans --segments 0 --if-version {}", listing["version"].as_str().unwrap())
+    };
+    let share_of_first = read_share();
     shell.ok("load parcels parcels");
     assert_eq!(states(&shell.json("recover")), [("parcels", "recovered"), ("scans", "recovered")]);
     assert!(files.values().flatten().all(|copy| copy.exists()), "files are gone");
     assert!(exports(&shell, &["scans"]) == before);
+    // A task that is run again must not add a share of the second commit to shares of the first.
+    shell.fails(&share_of_first, 1, &["replaced"]);
+    shell.ok(&read_share());
 }
 
 #[test]

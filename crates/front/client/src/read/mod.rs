@@ -21,8 +21,8 @@ use std::time::Duration;
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use futures::{TryStreamExt, stream};
-use lazyjoin_model::{Address, JobId, Schema, TableFile};
-use lazyjoin_rows::{ArrowTable, partition_value_arrays};
+use lazyjoin_model::{Address, JobId, Schema, Table, TableFile};
+use lazyjoin_rows::{ArrowTable, Checksummer, partition_value_arrays};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -40,13 +40,22 @@ pub struct Excerpt {
     pub columns: Vec<String>,
     /// Read at most this many rows, from the start of the table and in its order.
     pub rows_max: Option<u64>,
-    /// The version that the table must still have, as `lazyjoin tables --json` writes it.
+    /// The version that the table must still have, as `lazyjoin tables --json` writes it, or its
+    /// [`exact_version`].
     pub version: Option<String>,
     /// The files to read, by their positions in the table. They are read one after another, so that
     /// a task which is run again yields the same batches. Empty means all, several at a time.
     pub segments: Vec<RangeInclusive<usize>>,
     /// The worker to read from, for as long as it has a copy and serves it.
     pub preferred_holder: Option<Address>,
+}
+
+/// Names a version together with its list of files, for readers that share them out by position. A
+/// recovery can give a version the files of its job's other commit, which divides the rows differently.
+pub fn exact_version(table: &Table) -> String {
+    let mut digest = Checksummer::new();
+    table.files.iter().for_each(|file| digest.update(&file.stats.checksum.0.to_le_bytes()));
+    format!("{}-{:016x}", table.job, digest.finish().checksum().0)
 }
 
 /// An open version of a table, from [`Client::open`].
@@ -71,7 +80,8 @@ impl Client {
         stall_timeout: Duration,
     ) -> Result<TableReader<'a>, Error> {
         let (table, roster) = self.table_to_read(name, stall_timeout).await?;
-        if excerpt.version.as_ref().is_some_and(|version| *version != table.job.to_string()) {
+        let is_current = |it: &String| *it == table.job.to_string() || *it == exact_version(&table);
+        if !excerpt.version.as_ref().is_none_or(is_current) {
             return Err(Error::Withdrawn(name.to_owned()));
         }
         let columns = decode::table(name, &table.schema, &excerpt.columns)?;
