@@ -87,3 +87,14 @@ look the same, and only the table's whole history could show that no version nam
 A further review read the fix for manifests that cannot be read, ran the tests of `restoring.rs`, and did not break it. A list that fails as a whole does not count as a list, so the files stay.
 A doubtful tombstone still needs every worker's list, although the leader no longer waits over 30 s for one before it looks for keepers. `recover --delete-leftovers` spares a job whose manifest is unreadable.
 The fix's test no longer waits for an unknown table, since a damaged manifest makes none, but for the leader's warning. It demands the same files. The other changed tests only pass the new field.
+
+### The review of two manifests
+
+A join of five workers really committed twice, on real processes. Every disk went back to a copy from the middle of the join, and two workers kept what they had stored for the first commit. Then the coordinator was lost, and `recover` ran while the keepers of the second manifest were away, and again with all.
+In ten of twelve runs the first `recover` restored the first manifest. In all twelve, the second brought back a table with every key once, the other commit's files were then deleted, and a third `recover` found the cluster healthy. 4,000 seeds of the simulator from 7300000000 passed.
+
+**The fix had a new bug.** The second `recover` gave the table other files under the same version, such as 45 in place of 47. `cat --if-version --segments` accepted the old version, so a task that was run again could add a share of the second commit to shares of the first, with exit code 0.
+The version that `segments` prints now ends in a digest of the files' checksums. `--if-version` takes either form, and Ray's and Spark's tasks pass the longer one. Spark's had passed none.
+The fix's test on real processes now demands the refusal. The cost is that this version is no longer equal to the one in `tables`, with which it begins. A reader of a whole table keeps the list with which it began, and needed no change.
+
+The expected failure that was removed demanded a later order of the second commit, which was a means and no promise. Its replacements demand the table itself.

@@ -172,3 +172,18 @@ Reading found no way in which the lease loses or serves anything that the code b
   Two of the quorum's tests failed, and neither for the lease. One showed [a hole in the fix of L2](bug-l2-silence-taken-for-proof.md#the-attempt-to-break-it). In the other, `init` timed out during a stall, so the harness now asks again after one.
   By reading, two tests in the binary's `returning.rs` that kill a coordinator and two fifths of the workers together would wait for ever after a stall of over 4 s in the next second or two. Both passed 18 runs of 18 with stalls.
 - **The changed test** is as strict as before unless a coordinator's thread is held up for over 2 s. After that, its remaining rounds have the workers and show less. The old one demanded what the lease must refuse after a stall.
+
+### The review of the three gaps
+
+- **The exemption for loopback left the bug in place** behind a relay that the coordinator had not been told of. It woke, and listed its tables without the standby's. A worker's hello now names its coordinator if it was given only one,
+  and any other hello ends the exemption. `a_lone_coordinator_on_loopback_that_slept_behind_a_relay_it_was_not_told_of_does_not_answer_from_the_old_state` failed before, and held 9 runs of 9 with stalls.
+  `a_lone_coordinator_that_slept_waits_for_its_workers_if_one_calls_another_address` is the same rule among the binary's tests, and passed 12 of 12. A cluster that moves to another address is [still open](#what-is-still-open).
+- **An old answer does not vouch.** By reading, a worker echoes only a heartbeat of its present session, keeps no echo for the next, and the echo counts from when the leader sent the heartbeat.
+  The test above leaves five seconds of old echoes in the coordinator's sockets.
+- **Wall clocks that jump forward** failed no join. Every coordinator's clock jumped by 100 s during a join of about a minute: every 3 s with one coordinator or three, every 6 s with two of three, and back and forth twice a second with one, and twenty times with three.
+  All five joins committed. Most jumps cost three coordinators their leader. The two joins with clocks that went back and forth ended only after the jumps did. The audit found no violation in 18 rounds of `clock_jumps` with seed 7301.
+- **A lone coordinator behind a relay** was paused for 4 to 25 s around five joins, each of which committed. It came back from a pause at its founding, and from pauses in a cluster without workers.
+  With two workers of three dead it named them, and `recover` went on without them.
+- **Stalls.** `a_lone_coordinator_that_only_slept_goes_on_in_its_era_with_most_of_its_workers` held 9 runs of 9. The case of the coordinator that ran on showed its bug in 4 of 9, since a stall makes it a sleeper.
+  `./test` only reports a case of a known issue that does not show it.
+- **The changed checks** are as strict or stricter. The lone coordinator's unit test demanded the bug, and its replacement keeps the 2 s of listening. The search only gained a size. The case that left `known-issues.txt` holds with its check unchanged.
