@@ -11,7 +11,8 @@ Only the catalog knew that the input had once held files. A recovery learnt that
 
 ## The fix
 
-A worker keeps the history of its input in the file `input-history`, and reports it when a session begins. The leader adds it to the catalog's while that awaits recovery, and later for a worker
+A worker keeps the history of its input in the file `input-history`, and reports it when a session begins. It saves a change within half a second of seeing it, and before it next answers as a witness.
+A first version had only the timer, and the experiment above once killed the worker sooner than that. The leader adds it to the catalog's while that awaits recovery, and later for a worker
 of whose input a recovered catalog knows nothing. At all other times the catalog decides, since only it hears of `--accept-input`.
 
 ## The tests

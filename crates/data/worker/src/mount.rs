@@ -14,6 +14,7 @@ use std::{fs, io};
 use lazyjoin_model::{InputContents, InputHistory, InputState, is_hidden};
 use lazyjoin_protocol::Fault;
 
+use crate::disk::Disk;
 use crate::node::{Node, Notice};
 use crate::pool::{Pool, lock};
 
@@ -25,6 +26,8 @@ pub struct Mount {
     root: Option<PathBuf>,
     state: Mutex<InputState>,
     history: Mutex<InputHistory>,
+    /// The history in `--data`. The lock is held across a write.
+    saved: Mutex<InputHistory>,
     /// The folder that was last seen to hold files. The lock is held throughout a refresh, so that
     /// an older result never overwrites a newer one.
     occupied: Mutex<Option<FolderId>>,
@@ -43,8 +46,9 @@ impl Mount {
             Some(_) => InputState::Unreadable("it does not answer".into()),
             None => InputState::NotGiven,
         };
-        let history = saved_history(data).into();
-        Mount { root, state: state.into(), history, occupied: Mutex::default() }
+        let saved = saved_history(data);
+        let (history, saved) = (saved.clone().into(), saved.into());
+        Mount { root, state: state.into(), history, saved, occupied: Mutex::default() }
     }
 
     /// `HOSTNAME:PATH`, which identifies the input whatever address its worker advertises.
@@ -61,6 +65,20 @@ impl Mount {
     /// All that this `--data` has seen of the folder. Does not block.
     pub fn history(&self) -> InputHistory {
         lock(&self.history).clone()
+    }
+
+    /// Returns whether `--data` has the history now. Blocks.
+    pub fn save_history(&self, disk: &Disk) -> bool {
+        let mut saved = lock(&self.saved);
+        let history = self.history();
+        if history != *saved {
+            let bytes = postcard::to_extend(&history, Vec::new()).expect("it has no unsized part");
+            if disk.replace(&disk.data.join(HISTORY_FILE), &*bytes).is_err() {
+                return false;
+            }
+            *saved = history;
+        }
+        true
     }
 
     /// Examines the folder now. Blocks.
@@ -113,22 +131,11 @@ fn saved_history(data: &Path) -> InputHistory {
 }
 
 async fn keep_history(node: &Arc<Node>) -> ! {
-    let mut saved = InputHistory::default();
     loop {
-        let (disk, history) = (node.disk.clone(), node.mount.history());
-        if history != saved {
-            let bytes = postcard::to_extend(&history, Vec::new()).expect("it has no unsized part");
-            let write = move || {
-                let path = disk.data.join(HISTORY_FILE);
-                let is_there = fs::read(&path).is_ok_and(|it| it == bytes);
-                is_there || disk.replace(&path, &*bytes).is_ok()
-            };
-            match node.disk.file_ops.run(write).await {
-                true => saved = history,
-                false => tokio::time::sleep(RETRY_GAP).await,
-            }
-        }
-        tokio::time::sleep(INTERVAL).await;
+        let shared = node.clone();
+        let is_saved =
+            node.disk.file_ops.run(move || shared.mount.save_history(&shared.disk)).await;
+        tokio::time::sleep(if is_saved { INTERVAL } else { RETRY_GAP }).await;
     }
 }
 
