@@ -191,14 +191,19 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
 - [N6. A worker that slept while a standby had its address vouches for an old log](bug-n6-a-standby-and-a-sleeper.md)
 - [N7. Two drops of one table both succeed](bug-n7-two-drops-succeed.md)
+- [A connection to a capped worker on the same machine could crawl](bug-new-a-capped-socket-crawls.md)
 - [A cluster deleted the table that its restored copy had committed](bug-new-a-cluster-deletes-what-its-copy-committed.md)
+- [A commit in a folder changed some of an Iceberg table's metadata](bug-new-a-commit-rewrites-iceberg-metadata.md)
 - [A commit was reported because it could be seen, though it was not synced](bug-new-a-commit-that-was-seen-but-not-synced.md)
 - [A draining worker left a join that needed it](bug-new-a-drain-ends-on-silence.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
 - [A hosted node lost its data when it could not read its keys](bug-new-a-hosted-node-was-wiped.md)
+- [A second recovery gave a table's name to an older version](bug-new-a-late-recovery-takes-a-name.md)
 - [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
 - [New: an Iceberg partition's value replaced the values in its files](bug-new-a-partition-overrides-its-file.md)
+- [After a recovery, an attach did not miss a disk that was no longer mounted](bug-new-a-recovery-forgets-an-input.md)
+- [A recovery overlooked workers that had come since the last manifest](bug-new-a-recovery-overlooks-a-new-worker.md)
 - [A recovery brought back neither version of a table that was being replaced](bug-new-a-replaced-table-vanishes.md)
 - [A worker that is stopped by a second signal can abort](bug-new-a-second-signal-aborts.md)
 - [A slow disk was taken for a slow link, and small files were left unmerged](bug-new-a-slow-disk-leaves-files-unmerged.md)
@@ -223,6 +228,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: one column of a result filled two of an Iceberg table](bug-new-one-column-fills-two.md)
 - [New: ordinary files were refused, though they can be joined rightly](bug-new-ordinary-files-refused.md)
 - [A test hung because its paused workers had died](bug-new-paused-nodes-die-with-the-shell.md)
+- [The records of drops and job ids left with the workers that had witnessed them](bug-new-records-leave-with-their-workers.md)
 - [`retire` called a worker safe to switch off that had the last copy of a file](bug-new-retiring-what-the-catalog-does-not-name.md)
 - [Schemas and lists of files could freeze or kill every leader in turn](bug-new-schemas-freeze-the-leader.md)
 - [New: a write that is partitioned by a float failed only with the Spark plugin](bug-new-spark-both-zeros.md)
@@ -230,10 +236,12 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: the Spark plugin wrote a column that read back as nulls](bug-new-spark-physical-names.md)
 - [New: the Spark plugin wrote nulls into a Parquet column that is `NOT NULL`](bug-new-spark-unchecked-nulls.md)
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
+- [Tests that one stall, or another test, could fail](bug-new-tests-after-one-stall.md)
 - [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
 - [Tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md)
 - [Two local clusters that started together could choose the same port](bug-new-two-local-clusters-choose-one-port.md)
 - [A job that had ended as unknown was never reported committed](bug-new-unknown-is-never-committed.md)
+- [Several wide joins at once take a small worker past its memory](bug-new-wide-joins-at-once.md)
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
 - [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
 
