@@ -34,4 +34,12 @@ The same statement was then run on Spark 4.1 with and without the plugin, for bo
 
 Delta, and Iceberg's fanout writer, gave the same rows either way. The rule now asks the command for its partition columns, and not the node under it. It holds for every table but Delta's, so a join
 into an Iceberg table that is partitioned by a float now runs at Spark's speed, with either writer. The test gained the first case, and one of the same name in `test_iceberg.py` has the second.
-A streaming query's sink was not tried. The attempt to break this has not yet been made.
+
+## The attempt to break that
+
+An independent review ran nine more writes on Spark 4.1, with and without the plugin, and with the float from either side of the join. These ran or failed alike: three kinds of `MERGE` into Iceberg and one into Delta, an overwrite of partitions, a plain save, and a stream into Parquet.
+Two failed only with the plugin, with an error and never with wrong rows:
+
+- **A stream into Iceberg with fanout off, above a join of two static tables.** That is fixed: a join stays in Spark under a stream's write that sorts by a float. The test in `test_iceberg.py` gained this case, and fails without the fix.
+- **A join that is cached and then written.** It is planned before any write is known, so no rule about writes can reach it, and to keep every cached join with a float in Spark would cost far more. Spark promises no order of a join's rows,
+  and fails by itself with the float from the other side. The manual says how to avoid it.

@@ -94,7 +94,7 @@ def test_a_null_in_a_required_column_commits_nothing(spark):
     assert spark.table("ice.db.strict.snapshots").count() == 0
 
 
-def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
+def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark, tmp_path):
     zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
     spark.sql(f"CREATE TABLE zeros USING parquet AS {zeros}")
     select = "SELECT /*+ MERGE(a) */ b.id, a.z FROM zeros a JOIN zeros b USING (k)"
@@ -103,6 +103,9 @@ def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
         layout = "PARTITIONED BY (z) TBLPROPERTIES ('write.spark.fanout.enabled' = 'false')"
         spark.sql(f"CREATE TABLE {table} USING iceberg {layout} AS {select}")
         spark.sql(f"INSERT INTO {table} {select}")
+        stream = spark.readStream.table("zeros").where("id = 0").select()
+        writer = stream.crossJoin(spark.sql(select)).writeStream.trigger(availableNow=True)
+        writer.toTable(table, checkpointLocation=str(tmp_path / table)).awaitTermination()
 
     assert check_write(spark, write, "ice.db.signed") == Joins()
 

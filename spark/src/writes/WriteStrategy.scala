@@ -51,6 +51,12 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
     case write: V1WriteCommand => write.partitionColumns.map(_.dataType).exists(Floats)
     case write: RowLevelWrite => hasFloatPartition(write.originalTable)
     case write: V2WriteCommand => hasFloatPartition(write.table)
+    // A stream's sink may have no table to ask, but one that minds the order has asked for a sort.
+    case _ => plan.nodeName == "WriteToDataSourceV2" && plan.children.exists(isSortedByFloat)
+  }
+
+  private def isSortedByFloat(query: LogicalPlan): Boolean = query match {
+    case sort: Sort => sort.order.map(_.dataType).exists(Floats)
     case _ => false
   }
 
