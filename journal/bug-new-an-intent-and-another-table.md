@@ -25,8 +25,15 @@ No request, format or message was added.
 ## What is still open
 
 The README calls the single request "Late writes". `a_write_that_is_under_way_does_not_land_in_another_table_that_has_got_as_far` holds a Delta commit at the store, makes the table again, and lets the commit go on. It lands, and the test is expected to fail.
-For an Iceberg folder this was only read. No fix is possible in the writer. Both formats commit by creating one object of a fixed name, and a store can make that depend only on the absence of that object, which is absent in both tables.
-Every check comes before the request is sent. A check afterwards could change the exit code, but could not take back a version that others may have read or built on.
+No writer can prevent that. Both formats commit by creating one object of a fixed name, and a store can make that depend only on the absence of that object, which is absent in both tables.
+Every check comes before the request is sent. A check afterwards cannot take back a version that others may have read or built on.
+
+It can keep the join from exiting with 0, though, and a later review added it. Once the job has found its own entry, it reads the version before that one again. If that is of another table, the job ends as unknown, with exit code 3 and a reason that says so.
+A Delta intent now carries the table's id for this, so an append too is held to the table of its intent. An intent of an earlier build has none, and is not checked.
+The check cannot be made if a Delta checkpoint already covers the entry, or if the earlier Iceberg metadata file has been deleted. A later search for the job, as by a repeat of its `--job-id`, finds it committed in the new table.
+
+`a_write_that_has_landed_in_another_table_is_not_reported_as_committed` exits with 0 without the check, for both formats, with `--append` and with `--replace`. The check costs each commit to a Delta table or an Iceberg folder one more read of the table's metadata,
+which was not measured. Nobody else has yet tried to break it. The expected failure is deterministic, because the test server holds every try of the write until the table has been made again.
 
 ## The attempt to break it
 

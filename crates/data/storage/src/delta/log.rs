@@ -135,11 +135,14 @@ impl Log {
         Ok(Log { snapshot: guarded(|| builder.build(&*engine))?, engine })
     }
 
+    pub fn id(&self) -> &str {
+        self.snapshot.table_configuration().metadata().id()
+    }
+
     /// The table's id alone would not do, since a copy of its folder has the same. `table` is its URL,
     /// of which the parts that have several spellings are left out.
     pub fn identity(&self, table: &Url) -> TableIdentity {
-        let (id, real) =
-            (self.snapshot.table_configuration().metadata().id(), without_links(table));
+        let (id, real) = (self.id(), without_links(table));
         let bucket = real.bucket().split('@').next().filter(|_| real.store() != StoreKind::Hdfs);
         let text = format!("{id} {:?} {} {}", real.store(), bucket.unwrap_or_default(), real.key());
         TableIdentity(xxh3_64(text.as_bytes()))

@@ -118,9 +118,10 @@ pub(crate) async fn intend(
         commit::build(write, &own_intent, log, &own_files, &old_jobs)?;
         let replaced = Replaced::by(write.mode, &target.definition, &own_files)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
-        Ok((changing.unwrap_or_default(), target.definition.partition_keys()?))
+        let token = log.map(Log::id).unwrap_or_default().into();
+        Ok((changing.unwrap_or_default(), target.definition.partition_keys()?, token))
     });
-    let (changing, partition_keys) = checked.await?;
+    let (changing, partition_keys, token) = checked.await?;
     for version in changing {
         // Two jobs that each replace the whole table take turns, and the later one wins, unless
         // its result is made from the rows that the other has replaced.
@@ -143,7 +144,20 @@ pub(crate) async fn intend(
             warnings.push(warning);
         }
     }
-    Ok(Found::Ready(intent))
+    Ok(Found::Ready(Intent { token, ..intent }))
+}
+
+/// Fails if `log`, which has the version before the intended one, is of a table that was made again since
+/// the intent. The intent's token is the table's id, and is empty if an earlier build made it.
+fn check_intended_table(intent: &Intent, log: Option<&Log>) -> Result<()> {
+    match intent.token.is_empty() || log.is_some_and(|it| it.id().as_bytes() == intent.token) {
+        true => Ok(()),
+        false => Err(Fault::Unreadable(format!(
+            "the table was made again during the commit; check whether this job has written version {} \
+             of the new one",
+            intent.version
+        ))),
+    }
 }
 
 /// Fails unless the table is still the one for which the job has worked. `then` is its identity at the start.
@@ -182,6 +196,7 @@ pub(crate) async fn publish(
         let (files, intent, output) = (files.await?, intent.clone(), output.clone());
         let build = move |write: &_, log: Option<&_>| {
             // The table may have been made again since the intent, and have as many versions.
+            check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(&output)?;
             check_same_table(write, log, &output, base.table)?;
             commit::build(write, &intent, log, &files, &old_jobs)
@@ -189,7 +204,7 @@ pub(crate) async fn publish(
         let commit = read(bucket, write, version.checked_sub(1), build).await?;
         is_written_now = bucket.create(&version_url(table, version), commit).await?;
     }
-    let Some(committed) = committed_version(bucket, write, version).await? else {
+    let Some(committed) = committed_version(bucket, write, intent).await? else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
     sync_log(bucket, table).await?;
@@ -207,8 +222,9 @@ pub(crate) async fn publish(
 async fn committed_version(
     bucket: &Bucket,
     write: &Arc<TableWrite>,
-    intended: u64,
+    intent: &Intent,
 ) -> Result<Option<u64>> {
+    let intended = intent.version;
     let author = author(bucket, &write.table, intended).await?;
     let Newest { version: latest, checkpoint } = bucket.newest_in_log(&write.table).await?;
     if latest < Some(intended) {
@@ -217,6 +233,10 @@ async fn committed_version(
     let is_proof =
         checkpoint < Some(intended) && ![Author::Nobody, Author::Unclear].contains(&author);
     if is_proof && author.is(write) {
+        // The store's condition is only on the entry's name, which a table that was made again has too.
+        let intent = intent.clone();
+        let check = move |_: &_, log: Option<&_>| check_intended_table(&intent, log);
+        read(bucket, write, intended.checked_sub(1), check).await?;
         return Ok(Some(intended));
     }
     // Coordinators that were restored from old disks may not know of this job's later intents.

@@ -415,30 +415,55 @@ _DeleteFiles._deleted_entries = with_old_id";
     }
 }
 
+const FIRST_VERSIONS: [(&str, &str); 2] = [
+    ("delta", "out/_delta_log/00000000000000000000.json"),
+    ("iceberg", "out/metadata/v1.metadata.json"),
+];
+
+/// Gives a table of one version another id.
+fn make_again(lake: &Lake, first: &str) {
+    let code = format!(
+        r#"import re, uuid
+text = s3.get_object(Bucket='lake', Key='{first}')['Body'].read().decode()
+old = re.search('"(?:id|table-uuid)":"(.*?)"', text)[1]
+s3.put_object(Bucket='lake', Key='{first}', Body=text.replace(old, str(uuid.uuid4())))"#
+    );
+    python(lake, &code);
+}
+
 #[test]
 fn an_intent_is_not_applied_to_another_table_that_has_got_as_far() {
-    let first_versions = [
-        ("delta", "out/_delta_log/00000000000000000000.json"),
-        ("iceberg", "out/metadata/v1.metadata.json"),
-    ];
-    for (format, first) in first_versions {
+    for (format, first) in FIRST_VERSIONS {
         let lake = with_ids(Lake::alone());
         let line = copy_ids("s3://lake/out", &format!("--format {format} --replace"));
         lake.shell.ok(&line);
         let join = held_at(&lake, Gate::Commit, &format!("{line} --stall-timeout 15s"));
-        let make_again = format!(
-            r#"import re, uuid
-text = s3.get_object(Bucket='lake', Key='{first}')['Body'].read().decode()
-old = re.search('"(?:id|table-uuid)":"(.*?)"', text)[1]
-s3.put_object(Bucket='lake', Key='{first}', Body=text.replace(old, str(uuid.uuid4())))"#
-        );
-        python(&lake, &make_again);
+        make_again(&lake, first);
         lake.release(ServerMode::Withholding);
         wait_until(|| lake.s3.counts().unwrap().refused > 0);
         lake.release(ServerMode::Normal);
         join.exits(3);
         python(&lake, "assert not keys('out/metadata/v2') + keys(f'out/_delta_log/{1:020}')");
     }
+}
+
+#[test]
+fn a_write_that_has_landed_in_another_table_is_not_reported_as_committed() {
+    std::thread::scope(|scope| {
+        for (format, first) in FIRST_VERSIONS {
+            for mode in ["--replace", "--append"] {
+                scope.spawn(move || {
+                    let lake = with_ids(Lake::alone());
+                    let line = copy_ids("s3://lake/out", &format!("--format {format} {mode}"));
+                    lake.shell.ok(&line);
+                    let join = held_at(&lake, Gate::Commit, &format!("{line} --stall-timeout 15s"));
+                    make_again(&lake, first);
+                    lake.release(ServerMode::Normal);
+                    join.exits(3);
+                });
+            }
+        }
+    });
 }
 
 /// A store's condition is only on the name, so it cannot turn this write away.

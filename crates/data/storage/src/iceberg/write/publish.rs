@@ -89,6 +89,8 @@ pub(crate) async fn publish(
     let metadata = metadata.filter(is_same_table);
     let metadata = metadata.ok_or_else(|| unknown("the table has been dropped or renamed"))?;
     if proposal.was_applied(write, &output.folder.folder_of(write.job), buckets, &metadata).await? {
+        drop(metadata);
+        proposal.check_foundation(buckets, &table).await?;
         update_hint(buckets, &table).await?;
         return Ok(StorageResponse::Published(intent.version));
     }
@@ -132,6 +134,21 @@ impl Proposal {
             (self.parent.is_none() || it.next_sequence_number() == self.sequence_number)
                 && it.next_row_id() == self.first_row_id
         }))
+    }
+
+    /// Fails if the commit has landed in a folder whose table was made again while the write was under way.
+    /// The commit's own file has the old table's UUID, so only the one before it shows that.
+    async fn check_foundation(&self, buckets: &Buckets, table: &Table) -> Result<()> {
+        let (Table::InFolder(_), Some(built_on)) = (table, &self.built_on) else { return Ok(()) };
+        match load_file(buckets, &url(built_on)?).await? {
+            Some(it) if self.fails("assert-table-uuid", &it.table) => {
+                Err(Fault::Unreadable(format!(
+                    "the table was made again during the commit; this job has written the metadata \
+                     file after `{built_on}`, which hides the new table"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether a catalog will refuse the commit for as long as the table exists. Any other change that
