@@ -88,9 +88,26 @@ The tests are `a_number_that_was_put_into_a_tables_own_null_bucket_is_found_and_
 `a_nan_that_was_put_into_a_tables_own_folder_for_a_number_is_found_and_not_replaced`, and `a_null_bucket_is_trusted_only_if_the_commit_that_added_its_file_wrote_it`. All three fail without the fix.
 
 It costs this. The proof ends when the file's snapshot expires, and other writers do not give it. Such a file is then opened by a filter, if it is in a null partition and has a size but no counts for the column.
-In a table with a name mapping it also has a replacement refused, as has one that is listed under a float with no count of NaN. A join of the table into itself with `--replace` ends that. No format or message changed.
+In a table with a name mapping it also has a replacement refused, as has one that is listed under a float with no count of NaN. The next section ends most of those refusals. No format or message changed.
 
 Reading found a sibling. A footer may have bounds and no count of nulls, and a replacement took the missing count for zero. An entry that counts a column's values but not its nulls is now in doubt too.
 `a_partition_is_not_replaced_if_an_imported_file_does_not_count_its_nulls` shows it, with a footer that is changed as pyiceberg reads it.
 
-Otherwise a partition that is not null, and a bound, are still believed, as in every reader, since nothing could be pruned otherwise. pyiceberg's `add_files` takes both from the file's footer. The attempt to break this last change has not yet been made.
+Otherwise a partition that is not null, and a bound, are still believed, as in every reader, since nothing could be pruned otherwise. pyiceberg's `add_files` takes both from the file's footer.
+
+## The attempt to break that, and reading the file
+
+An independent review replaced each partition of small tables that pyiceberg alone had written, with a name mapping. They had six kinds of partition and three modes of metrics, and were fresh, or had expired snapshots, or also rewritten or merged manifests.
+By reading it found no call of pyiceberg that gives an imported file its commit's UUID. The runs found two faults:
+
+- **The change refused ordinary tables.** Once snapshots had expired, no partition of a float could be replaced, even with the default metrics, and no bucket of a table with no metrics and a null bucket. Before the change those were replaced rightly.
+- **An older wrong answer, with exit code 0.** pyiceberg rounds a partition's double when it rewrites a manifest, and the true value was taken from the file's bounds. With metrics of `counts` or `none` there are none. So a replacement of 0.1 kept the old rows
+  beside the new ones, and one of 1.5 deleted those of 1.50000001. It needs no import and no name mapping.
+
+The metadata cannot settle either, so the file now does (`write/true_partition.rs`). If an entry leaves a doubt that matters to the replacement, the file's partition columns are found by field id and read in bounded memory. If all rows agree, that is the file's partition.
+Otherwise, and if it has no field ids, the replacement is refused as before. Then all 84 such tables were right, and none was refused. So were nine that Spark wrote, compacted and expired in turn with lazyjoin's replacements.
+
+`pyicebergs_own_partitions_are_replaced_after_their_snapshots_have_expired` fails without this. `a_partition_is_not_replaced_if_a_file_with_field_ids_has_its_rows_among_others` guards the refusal.
+It costs a read of those columns before the commit, one file at a time on one worker, which was not measured. No format or message changed. Nobody else has yet tried to break the reading of the file.
+
+The changed test of the null bucket demands all that it did, and two refusals more. It and the new tests run one command after another, and wait for no clock.

@@ -50,3 +50,6 @@ No existing check was loosened. The test of the late write assumed that two expo
 
 A second review checked that `a_late_write_from_a_refused_copy_does_not_reach_the_export` is as strict now that it repeats until the late write has struck. Every export is still compared byte for byte, and the test still fails if
 the write never strikes.
+
+A third review judged, by reading, that damage in a store which keeps the ETag is no wrong answer of the join. The guarantees assume that an ETag changes with its object's bytes, and that the copies are the store's own.
+A store that breaks this could as well do so just after any reading back.

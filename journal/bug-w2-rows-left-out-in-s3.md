@@ -44,3 +44,6 @@ name like Hive's is still left out, since nothing tells it from a bucket with no
 
 A second review found that folders of pyarrow, fastparquet, Polars and DuckDB are still taken, and one with Hive's names, checksums and markers. But a backup named `0.parq.bak` or `0.PARQUET.old`
 was taken too, so its rows were joined twice. It is now refused, as `0.parquet.bak` is.
+
+A third review judged that the empty file with a name like Hive's is no wrong answer. Such a folder is, byte for byte, a sound table with an empty bucket, and Spark 4.1 read the same rows from one. A plain folder has no list
+of its files, so a file that has lost all of its bytes can no more be noticed there than one that was deleted. The manual states the rule.

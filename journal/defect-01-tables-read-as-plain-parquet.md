@@ -83,7 +83,10 @@ Another review made 160 random chains of up to four links, absolute and relative
 
 The files of Delta's writers were then compared with plain ones. `deltalake` 1.7 names itself in each footer, as `delta-rs version ...`, when it writes, appends, deletes, updates and compacts. So the rule for Iceberg now has a second pair of signs:
 the mount lies in a folder such as `day=a` whose parent is hidden, and the footer has that mark. The step of `a_mounted_part_of_a_table_is_refused_in_namespaces` that had been expected to fail now demands the refusal.
-It costs one more read of each footer under such a mount. Files that were copied out of such a table are refused there, until the folder above is mounted too. The attempt to break this has not yet been made.
+It costs one more read of each footer under such a mount. Files that were copied out of such a table are refused there, until the folder above is mounted too.
+
+An independent review mounted 13 folders and files with the rest of their volume hidden. Plain partitions of pyarrow, Polars, DuckDB, fastparquet and lazyjoin were read, and so were a folder named `t.parquet` and a whole Delta table under `env=prod`.
+A partition that `deltalake` wrote was refused at either of its two levels, through a glob, by a file's name, and with only that file mounted. It found no fault. The changed test is stricter, and it and the new expected failure wait for no clock.
 
 The other writers leave no mark. Polars 2.2 writes its own name, as it does in any file. Spark 4.1 with Delta 4.4 gave a file the same form of name, the same writer and the same two keys in its footer as it gave a plain one.
 That file did store its partition column, but so do the plain files of other writers, and Delta does not demand it. A UUID for each file, in place of one for each job, is also what a series of small plain appends leaves.

@@ -641,6 +641,62 @@ add_hint(table)
     lake.shell.check_sql("out", "FROM 'nan.parquet'");
 }
 
+/// Nothing in the metadata shows any more that pyiceberg wrote these files, or what 0.1 was before it was rounded.
+#[test]
+fn pyicebergs_own_partitions_are_replaced_after_their_snapshots_have_expired() {
+    let lake = Lake::alone();
+    let code = r#"
+import datetime
+rows = pa.table({"id": [1, 1, 1, 1, 2], "rate": [0.1, 1.5, 1.50000001, None, 7.0]})
+pq.write_table(rows.slice(0, 4), "old.parquet")
+for name, rate in [("tenth", 0.1), ("round", 1.5), ("null", None)]:
+    pq.write_table(pa.table({"id": [2], "rate": [rate]}, rows.schema), f"{name}.parquet")
+for name, metrics in [("full", "full"), ("none", "none"), ("unmapped", "counts")]:
+    table = catalog.create_table(f"n.{name}", rows.schema, properties={"write.metadata.metrics.default": metrics})
+    table.update_spec().add_identity("rate").commit()
+    if name != "unmapped":
+        table.add_files([])
+    table.append(rows)
+    table.delete("id = 2")
+    table.maintenance.expire_snapshots().older_than(datetime.datetime(2200, 1, 1)).commit()
+    assert len(table.snapshots()) == 1
+    add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    for table in ["unmapped", "full", "none"] {
+        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        for rows in ["tenth", "round", "null"] {
+            lake.shell.ok(&format!("join {rows}.parquet ids.parquet --on id {into}"));
+        }
+        lake.shell
+            .ok(&format!("join warehouse/n/{table} ids.parquet --on id --into out --replace"));
+        let new = "FROM read_parquet(['tenth.parquet', 'round.parquet', 'null.parquet'])";
+        lake.shell
+            .check_sql("out", &format!("{new} UNION ALL FROM 'old.parquet' WHERE rate > 1.5"));
+    }
+}
+
+#[test]
+fn a_partition_is_not_replaced_if_a_file_with_field_ids_has_its_rows_among_others() {
+    let lake = Lake::alone();
+    let code = r#"
+for name, rate, other, metrics in [("nan", 1.5, float("nan"), "full"), ("null", 1.5, None, "full"), ("value", None, 1.5, "none")]:
+    rows = pa.table({"id": [1] * 1000, "rate": [rate] * 999 + [other]})
+    table = catalog.create_table(f"n.{name}", rows.schema, properties={"write.metadata.metrics.default": metrics})
+    table.update_spec().add_identity("rate").commit()
+    pq.write_table(rows.cast(table.schema().as_arrow()), f"{name}-all.parquet", row_group_size=600)
+    pq.write_table(rows.slice(0, 1), f"{name}.parquet")
+    table.add_files([f"{here}/{name}-all.parquet"])
+    add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    for name in ["nan", "null", "value"] {
+        let into = format!("--into warehouse/n/{name} --format iceberg --replace-partitions");
+        let line = format!("join {name}.parquet ids.parquet --on id {into}");
+        lake.shell.fails(&line, 2, &["was imported"]);
+    }
+}
+
 /// In both tables the file has the folder and the name that pyiceberg gave it, and an entry with no metrics.
 #[test]
 fn a_null_bucket_is_trusted_only_if_the_commit_that_added_its_file_wrote_it() {

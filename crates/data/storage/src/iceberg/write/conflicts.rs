@@ -6,12 +6,13 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataContentType, DataFile, Datum, Literal, ManifestEntry, ManifestFile, ManifestStatus,
-    Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct,
-    Transform,
+    DataContentType, DataFile, DataFileFormat, Datum, Literal, ManifestEntry, ManifestFile,
+    ManifestStatus, Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot,
+    Struct, Transform,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::true_partition::true_partition;
 use super::{REPLACES_TABLE, summary};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
@@ -26,6 +27,8 @@ pub(super) enum Replaced<'a> {
     Partitions {
         spec: &'a PartitionSpec,
         values: HashSet<Struct>,
+        /// The same, with each double rounded to a float.
+        rounded_values: HashSet<Struct>,
         sources: Vec<Column>,
     },
 }
@@ -35,7 +38,7 @@ pub(super) enum Replaced<'a> {
 pub(super) enum Overlap {
     None,
     Whole,
-    /// It belongs to another spec, or was imported into a partition that is not that of all its rows, and may
+    /// It belongs to another spec, or may be listed in a partition that is not that of all its rows, and may
     /// have such rows among others.
     Possible,
 }
@@ -66,6 +69,7 @@ impl<'a> Replaced<'a> {
             _ => Replaced::Partitions {
                 spec,
                 values: files.iter().map(|it| it.partition().clone()).collect(),
+                rounded_values: files.iter().map(|it| rounded(it.partition())).collect(),
                 sources,
             },
         }
@@ -100,8 +104,13 @@ impl<'a> Replaced<'a> {
         match self {
             Replaced::Nothing => Overlap::None,
             Replaced::Everything => Overlap::Whole,
-            Replaced::Partitions { spec: ours, values, sources } => {
+            Replaced::Partitions { spec: ours, values, rounded_values, sources } => {
                 if ours.spec_id() == spec.spec_id() {
+                    if may_be_rounded(file, spec)
+                        && rounded_values.contains(&rounded(file.partition()))
+                    {
+                        return Overlap::Possible;
+                    }
                     let is_listed = values.contains(&written_partition(file, spec));
                     let is_nan_replaced =
                         || values.iter().flat_map(Struct::iter).flatten().any(is_nan);
@@ -128,6 +137,31 @@ impl<'a> Replaced<'a> {
                 };
                 if values.iter().any(may_have) { Overlap::Possible } else { Overlap::None }
             }
+        }
+    }
+
+    /// As [`Replaced::overlap`], but reads a data file of the same spec if its entry leaves a doubt.
+    pub async fn settled_overlap(
+        &self,
+        buckets: &Buckets,
+        entry: &ManifestEntry,
+        spec: &PartitionSpec,
+        metadata: &Metadata,
+    ) -> Result<Overlap> {
+        let (overlap, file) = (self.overlap(entry, spec, metadata), entry.data_file());
+        match self {
+            Replaced::Partitions { spec: ours, values, .. }
+                if overlap == Overlap::Possible
+                    && ours.spec_id() == spec.spec_id()
+                    && file.content_type() == DataContentType::Data =>
+            {
+                Ok(match true_partition(buckets, file, spec).await? {
+                    Some(partition) if values.contains(&partition) => Overlap::Whole,
+                    Some(_) => Overlap::None,
+                    None => Overlap::Possible,
+                })
+            }
+            _ => Ok(overlap),
         }
     }
 
@@ -249,6 +283,26 @@ fn may_hide_nan(file: &DataFile, spec: &PartitionSpec) -> bool {
 
 fn is_nan(value: &Literal) -> bool {
     matches!(value, Literal::Primitive(it) if it.is_nan())
+}
+
+/// Whether a data file is listed under a double that [may have been rounded](Range::before_rounding), and has
+/// no bounds to tell.
+fn may_be_rounded(file: &DataFile, spec: &PartitionSpec) -> bool {
+    let may_be = |(field, stated): (&PartitionField, Option<&Literal>)| {
+        matches!(stated, Some(Literal::Primitive(PrimitiveLiteral::Double(it))) if f64::from(it.0 as f32) == it.0)
+            && !file.lower_bounds().contains_key(&field.source_id)
+    };
+    file.content_type() == DataContentType::Data
+        && file.file_format() == DataFileFormat::Parquet
+        && spec.fields().iter().zip(file.partition().iter()).any(may_be)
+}
+
+fn rounded(partition: &Struct) -> Struct {
+    let round = |value: Option<&Literal>| match value {
+        Some(Literal::Primitive(PrimitiveLiteral::Double(it))) => Some(Literal::float(it.0 as f32)),
+        _ => value.cloned(),
+    };
+    partition.iter().map(round).collect()
 }
 
 /// A file's partition, with each double that its manifest [may have rounded](Range::before_rounding)

@@ -209,7 +209,7 @@ async fn carry_over(
         let (spec, mut removed, mut kept) =
             (metadata.spec(manifest.partition_spec_id)?, Vec::new(), Vec::new());
         for entry in entries.into_iter().filter(|it| it.is_alive()) {
-            match replaced.overlap(&entry, spec, metadata) {
+            match replaced.settled_overlap(buckets, &entry, spec, metadata).await? {
                 Overlap::Whole => removed.push(entry),
                 // Spark would leave such rows in the table, beside the new ones.
                 Overlap::Possible if manifest.content == ManifestContentType::Data => {

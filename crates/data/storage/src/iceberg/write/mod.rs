@@ -18,6 +18,7 @@ mod manifests;
 mod named;
 mod prepare;
 mod publish;
+mod true_partition;
 
 use iceberg::spec::{
     Literal, MAIN_BRANCH, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Snapshot,
