@@ -40,6 +40,9 @@ pub(crate) struct Maintenance {
     /// The copies that the catalog credits, and that their holders have only listed in their present
     /// sessions. A disk may have been damaged or restored while its worker was away.
     unshown: BTreeMap<WorkerId, BTreeMap<SegmentId, FileStats>>,
+    /// The copies that were reported lost during their repair, before they were reported as made. A
+    /// worker watches a file from when it has its name, and reports the copy only once that is synced.
+    lost_early: BTreeSet<(WorkerId, SegmentId)>,
     repairs: Repairs,
     pub trimming: Trimming,
     repairs_reviewed_at: Duration,
@@ -213,6 +216,8 @@ impl Maintenance {
 
         let steps = self.repairs.review(cluster);
         self.carry_out(steps, cluster);
+        self.lost_early
+            .retain(|&(_, segment)| self.repairs.copies.wanted().any(|it| it == segment));
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
@@ -227,7 +232,9 @@ impl Maintenance {
         cluster: &mut Cluster,
     ) {
         let mut steps = Vec::new();
-        if result.is_ok() {
+        if self.lost_early.remove(&(worker, segment)) {
+            self.sweep_soon(segment.job, worker, cluster);
+        } else if result.is_ok() {
             self.credit(worker, segment, cluster);
             // A copy ordered in an earlier session can outlive its table.
             let version = cluster.catalog().tables().version(segment.job);
@@ -253,6 +260,11 @@ impl Maintenance {
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
         self.repairs.invalidate();
+        if !cluster.catalog().credits(worker, segment)
+            && self.repairs.copies.wanted().any(|it| it == segment)
+        {
+            self.lost_early.insert((worker, segment));
+        }
         self.found.entry(worker).or_default().remove(&segment);
         self.unshown.entry(worker).or_default().remove(&segment);
         cluster.log.must_apply(Command::SetHolder { segment, worker, holds: false });

@@ -72,6 +72,21 @@ fn a_copy_that_a_listing_shows_counts_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn a_repair_whose_file_is_lost_before_it_is_reported_is_made_again() {
+    let (mut script, segment) = loaded();
+    script.feed([Input::Event(WorkerId(1), Event::Lost(segment))]);
+    settle(&mut script);
+    for is_lost in [true, false] {
+        let (target, _) = std::mem::take(&mut script.copying).pop().expect("a repair is ordered");
+        script.feed(is_lost.then_some(Input::Event(target, Event::Lost(segment))));
+        script.feed([Input::Event(target, Event::Copied(segment, Ok(())))]);
+        settle(&mut script);
+        let credits = |it: &Command| matches!(it, Command::SetHolder { holds: true, .. });
+        assert_eq!(script.commands().any(credits), !is_lost);
+    }
+}
+
+#[test]
 fn a_retirement_waits_only_for_the_loads_that_began_before_it() {
     let retires_beside_load = |is_earlier: bool| {
         let (mut script, segment) = loaded();
