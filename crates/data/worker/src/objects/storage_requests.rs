@@ -20,6 +20,7 @@ use crate::node::Node;
 use crate::parts::Parts;
 use crate::pool::Lane;
 use crate::questions::merge_schema;
+use crate::reader::cancellation;
 use crate::waits::InputWatch;
 
 pub async fn run_storage_request(
@@ -61,13 +62,16 @@ pub async fn run_storage_request(
             node.objects.buckets.publish(&publication, &intent).await?
         }
         StorageRequest::DeleteOrphans(orphans, write) => {
-            let find_commit = async {
-                let Some(write) = write else { return Ok(None) };
-                bucket(node, &write.table).await.ok();
-                node.objects.buckets.find_commit(&write).await
-            };
-            bucket(node, &orphans.folder).await?.delete_orphans(&orphans, find_commit).await?;
-            StorageResponse::OrphansDeleted
+            let node = node.clone();
+            clean_up(watch, async move {
+                let find_commit = async {
+                    let Some(write) = write else { return Ok(None) };
+                    bucket(&node, &write.table).await.ok();
+                    node.objects.buckets.find_commit(&write).await
+                };
+                bucket(&node, &orphans.folder).await?.delete_orphans(&orphans, find_commit).await
+            })
+            .await?
         }
         StorageRequest::FindCommit(write) => {
             bucket(node, &write.table).await.ok();
@@ -75,11 +79,24 @@ pub async fn run_storage_request(
             commit.map_or(StorageResponse::NoCommit, StorageResponse::Committed)
         }
         StorageRequest::DeleteUnnamed(write) => {
-            bucket(node, &write.folder).await.ok();
-            node.objects.buckets.delete_unnamed(&write).await?;
-            StorageResponse::OrphansDeleted
+            let node = node.clone();
+            clean_up(watch, async move {
+                bucket(&node, &write.folder).await.ok();
+                node.objects.buckets.delete_unnamed(&write).await
+            })
+            .await?
         }
     }))
+}
+
+/// A clean-up runs to its end even if its question is withdrawn, as when another worker has answered
+/// first. Nobody would remove the notice that it has put in the job's folder.
+async fn clean_up(
+    watch: &InputWatch,
+    work: impl Future<Output = Result<(), Fault>> + Send + 'static,
+) -> Result<StorageResponse, Fault> {
+    let ended = tokio::spawn(counting_steps(watch.steps(), work)).await;
+    ended.unwrap_or_else(|_| Err(cancellation())).map(|()| StorageResponse::OrphansDeleted)
 }
 
 /// A footer can be large, so each is decoded on a compute thread, within that thread's memory.

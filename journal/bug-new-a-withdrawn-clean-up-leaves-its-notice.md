@@ -1,0 +1,29 @@
+# A clean-up that was withdrawn left its notice in the job's folder
+
+This bug has no number. It came with [the flags in a job's folder](bug-new-a-cluster-deletes-what-its-copy-committed.md).
+
+## How it showed
+
+With every process stopped for up to 2 s about every 4 s, `the_files_of_a_forgotten_commit_outlast_its_iceberg_snapshot` waited for ever in 2 of 28 runs. An empty object `_staging/flags/notice-…` was left each time.
+
+## What caused it
+
+A worker that seems silent has its clean-up given to a second one as well. When one answers, the other's question is withdrawn, and it stopped wherever it was.
+If it had written its notice by then, nobody removed it, since the job's clean-up counted as done. This was found by reading, from the object that was left.
+
+## The fix
+
+A worker runs a clean-up to its end even if the question is withdrawn (`worker/src/objects/storage_requests.rs`). That is as safe as a worker that hears of the withdrawal late.
+A worker that dies at that moment can still leave its notice.
+
+## The test
+
+The test above then passed 70 runs of 70 under the same stalls. No test shows the bug every time.
+
+## What it cost
+
+A withdrawn clean-up makes its remaining requests. No format or message changed.
+
+## The attempt to break it
+
+Not yet made.
