@@ -2,6 +2,8 @@
 
 These have no numbers. This follows [the tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md).
 Random stalls seldom fall into the moment that matters. So each test that kills or pauses a node was also run alone, with its whole process tree stopped for 4.3 to 6 s just after such a fault.
+Then 490 of the binary's tests ran once with a stall of up to 2 s about every 5 s, and once with one `fsync` in forty taking up to 2 s.
+That showed two faults of the system: [a lost copy that counted](bug-new-a-repair-counts-a-lost-copy.md), and [a notice that stayed](bug-new-a-withdrawn-clean-up-leaves-its-notice.md).
 
 ## Tests that were wrong
 
@@ -13,6 +15,7 @@ Random stalls seldom fall into the moment that matters. So each test that kills 
 | `an_attach_under_a_supervisor_kills_each_holder_at_most_once` | It counted three deaths. A leader that is replaced between a worker's death and its entry in the log leaves the file unsuspected, which costs one more. That was found by reading. | Its cluster has one coordinator, which no stall deposes. |
 | `metrics_and_logs_describe_a_join_and_the_example_alerts_use_only_real_metrics` | It went on asking a coordinator that no longer led. | It looks for the leader each time, and waits for the same values. |
 | `a_report_names_the_worker_that_was_lost_whoever_retires_before_or_after` | It waited for two joins in the log of one coordinator, and another had led the first. | It waits for the second join by name, in any log. |
+| `a_job_whose_log_is_deleted_under_it_ends_as_unknown_and_keeps_its_files` | A second leader asked the table again, and saw the commit in time. In another run, with no stall, it counted two merged files of the job before, which were then rightly deleted. | Its cluster has one coordinator, and it first waits for that job's clean-up. |
 | The tests in `long_lists.rs` | The longest listing takes over 30 s on a busy machine, and each new leader begins it again. With a stall about every 12 s, the logs showed 11 elections in 140 s, and it never ended. | They have one coordinator, since they are about a worker's memory. The two that had failed then passed under the same stalls. |
 | `two_workers_go_on_when_all_others_die_at_once` | This is an expected failure. Under repeated stalls it failed for another reason, since no leader lasted long enough to say what it lacked. | It also accepts an error that says that nobody leads. Any other error still fails it. |
 
@@ -28,15 +31,24 @@ Neither was seen to fail.
 
 ## What is left as it is
 
-Four tests need a leader that lasts for some seconds, and fail if the machine stalls every few seconds for as long as they run. The system is right in each case.
+Seven tests were seen to need a leader that lasts for some seconds, and fail if the machine stalls every few seconds for as long as they run. The system is right in each case.
 
 - The two tests that begin with `after_most_workers_died_at_once` wait until four workers are down, which takes 10 s under one leader. They failed with a stall about every 6 s.
+- With a stall about every 5 s, so did `a_worker_shares_its_files_with_only_some_of_the_others` and `a_client_outwaits_the_detection_of_workers_that_died_before_they_witnessed_its_commit`, which wait for a worker to be down,
+  and `a_join_that_must_spill_names_full_disks_and_is_exact_once_enough_have_room`, whose stall timeout of 20 s starts again under each leader. These three causes were found by reading.
 - In Python's `test_a_stuck_job_shows_progress_and_fails` and `test_a_retry_after_a_failure_starts_a_new_job`, the client looks for a leader for 5 s. With a stall about every 2 s it rightly ends with exit code 3.
   One stall does not do that. The same kind of join was stalled once, for 1.5, 3.5 or 5 s, at seven moments and with a dead or a paused worker, and ended with exit code 1 in all 42 runs.
 
+## Two processes that were killed
+
+Twice a process ended with no error of its own, on a machine where much else ran and process ids were reused within minutes. One was DuckDB's, by SIGKILL, and the other a coordinator that `lazyjoin local` was starting.
+The cause was not found. The kernel counted no kill for lack of memory, no test was found to signal an id that it had long given up, and 240 more starts of `local` under stalls all succeeded.
+
+`local` showed the last line of that coordinator's log, which said nothing. It now shows the node's error, or the signal that ended it. The test is `a_node_that_did_not_start_is_reported_with_its_error_or_its_signal`.
+
 ## What it cost
 
-Nothing. Only tests changed.
+Nothing. No format or message between nodes changed.
 
 ## The attempt to break it
 

@@ -87,8 +87,7 @@ async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> CliE
         ready = timeout(START_TIME, layout.wait_until_ready()) => ready,
         (node, status) = next_to_end(nodes) => {
             let log = fs::read_to_string(&node.log).unwrap_or_default();
-            let reason = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
-            let message = format!("{} did not start: {reason}", node.name);
+            let message = format!("{} did not start: {}", node.name, why_it_ended(&log, &status));
             return match status.ok().and_then(|status| status.code()) {
                 Some(code) if code == Exit::BadInput as i32 => CliError::bad_input(message),
                 _ => CliError::failed(message),
@@ -108,6 +107,16 @@ async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> CliE
         console::stderr(format_args!("{} has ended; its log is {}", node.name, node.log.display()));
     }
     CliError::failed("every node has ended")
+}
+
+/// A node that a signal has ended has printed no error, and its log may have one from an earlier run.
+fn why_it_ended(log: &str, status: &io::Result<ExitStatus>) -> String {
+    let error = log.lines().rev().find_map(|line| line.strip_prefix("error: "));
+    match (status, error) {
+        (Ok(status), Some(error)) if status.code().is_some_and(|code| code != 0) => error.into(),
+        (Ok(status), _) => format!("it ended with {status}"),
+        (Err(error), _) => error.to_string(),
+    }
 }
 
 async fn next_to_end(nodes: &mut Vec<Node>) -> (Node, io::Result<ExitStatus>) {
@@ -288,6 +297,14 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_did_not_start_is_reported_with_its_error_or_its_signal() {
+        let status = |raw| Ok(std::os::unix::process::ExitStatusExt::from_raw(raw));
+        let log = "error: the port is taken\nINFO a worker asks to join\n";
+        assert_eq!(why_it_ended(log, &status(1 << 8)), "the port is taken");
+        assert!(why_it_ended(log, &status(libc::SIGKILL)).contains("SIGKILL"));
+    }
 
     #[test]
     fn clusters_that_start_together_get_different_ports() {

@@ -129,11 +129,14 @@ fn a_commit_is_found_after_its_entry_was_cleaned_away_and_old_transactions_have_
 
 #[test]
 fn a_job_whose_log_is_deleted_under_it_ends_as_unknown_and_keeps_its_files() {
-    // A second worker would be asked while the first waits, and might see the commit in time.
+    // A second worker, or a second leader, would ask while the first waits, and might see the commit in time.
     let Lake { s3, shell } = Lake::alone();
-    let cluster = Cluster::start(ClusterSpec { env: s3.env(), ..spec(1) }).unwrap();
+    let cluster =
+        Cluster::start(ClusterSpec { coordinators: 1, env: s3.env(), ..spec(1) }).unwrap();
     let lake = Lake { s3, shell: shell.on(&cluster) };
     lake.shell.ok(JOIN);
+    // The files that this job has merged are deleted a little later, and must not be counted below.
+    wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
     let flags = "--append --job-id j --stall-timeout 15s";
     let (join, files) = (lake.join_up_to(Gate::Answer, flags), data_files(&lake));
     python(&lake, "delete(keys('out/_delta_log/'))");
