@@ -209,10 +209,9 @@ fn a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_t
         .replace("into=out", "into=s3://lake/out")
         .replace("LostForGood", "DiskFull")
         + "fault kind=DiskFull worker=0 at=JoinSubmitted+5s";
-    let [(full_at, _), (failed_at, _)] = lines_with(&script, ["FAULT", "LOG Fail"]);
-    known_issue("A7", "fails late", || {
-        assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
-    });
+    let [(full_at, _), (failed_at, failure)] = lines_with(&script, ["FAULT", "LOG Fail"]);
+    assert!((20.0..2.0 * 20.0).contains(&(failed_at - full_at)), "it fails at {failed_at} s");
+    assert!(failure.contains("cannot write a file"), "{failure}");
 }
 
 #[test]

@@ -603,6 +603,11 @@ impl Schedule {
         view.ledger.totals(split).is_none() || free.any(is_untaken)
     }
 
+    /// Whether the worker has an open task that it had already fetched at that time.
+    pub fn has_task_fetched_by(&self, worker: WorkerId, at: Duration) -> bool {
+        self.join.tasks.of(worker).any(|open| !open.is_fetching() && open.stage_since <= at)
+    }
+
     /// Whether any segment is waiting for a copy.
     pub fn is_copying(&self) -> bool {
         self.join.copies.wanted().len() > 0

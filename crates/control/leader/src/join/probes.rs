@@ -36,6 +36,8 @@ struct Finding {
     at: Duration,
     is_owed: bool,
     disk_fault: Option<Fault>,
+    /// Since when each of its answers has had a fault of the disk.
+    faulty_since: Option<Duration>,
     unreached: Vec<WorkerId>,
 }
 
@@ -62,6 +64,7 @@ impl Probes {
             return;
         }
         let (live, mut due) = (Vec::from_iter(view.fleet.live()), Vec::new());
+        let needs_peers = view.ledger.redundancy() != Redundancy::ObjectStore;
         let only_holders = LazyCell::new(|| schedule.only_holders(view));
         let unreached = self.workers.values().flat_map(|finding| &finding.unreached);
         let unreached = BTreeSet::from_iter(unreached.copied());
@@ -85,7 +88,8 @@ impl Probes {
                 let peers = BTreeSet::from_iter(
                     holders.take(PEERS_MAX).chain(suspected_peers(worker, view)),
                 );
-                due.push((worker, peers.into_iter().map(|it| (it, cluster.address(it))).collect()));
+                let peers = peers.into_iter().filter(|_| needs_peers);
+                due.push((worker, peers.map(|it| (it, cluster.address(it))).collect()));
             }
         }
         drop(only_holders);
@@ -127,7 +131,9 @@ impl Probes {
             if finding.disk_fault == Some(Fault::DiskFull) && disk_fault.is_none() {
                 fleet.end_backoff(worker);
             }
-            *finding = Finding { at: fleet.now(), is_owed: false, disk_fault, unreached };
+            let at = fleet.now();
+            let faulty_since = disk_fault.is_some().then(|| finding.faulty_since.unwrap_or(at));
+            *finding = Finding { at, is_owed: false, disk_fault, faulty_since, unreached };
         }
     }
 
@@ -141,7 +147,16 @@ impl Probes {
     }
 
     /// Whether a further segment is needed, and could not be stored as the job's rule demands.
-    pub fn rule_out_segments(&self, present: &[WorkerId], view: View) -> bool {
+    pub fn rule_out_segments(&self, present: &[WorkerId], schedule: &Schedule, view: View) -> bool {
+        // A segment for object storage is written to the disk first, and leaves it once it is uploaded.
+        // So a full disk proves nothing while its worker has a task that may have been written before.
+        if view.ledger.redundancy() == Redundancy::ObjectStore {
+            let is_unable = |&worker: &WorkerId| {
+                let since = self.workers.get(&worker).and_then(|finding| finding.faulty_since);
+                since.is_some_and(|since| !schedule.has_task_fetched_by(worker, since))
+            };
+            return is_storing(view) && present.iter().all(is_unable);
+        }
         let able = || present.iter().copied().filter(|&worker| !self.is_unable(worker, view));
         let misses = |one, other| {
             self.workers.get(&one).is_some_and(|finding| finding.unreached.contains(&other))
@@ -178,9 +193,8 @@ impl Probes {
     }
 }
 
-/// A result for object storage leaves the disk as it is uploaded, so a full disk proves nothing there.
 fn is_storing(view: View) -> bool {
-    view.ledger.redundancy() != Redundancy::ObjectStore && !view.ledger.uncovered().is_empty()
+    !view.ledger.uncovered().is_empty()
 }
 
 /// The workers that could share a segment with this one, if it seems to be cut from every one.

@@ -178,7 +178,7 @@ impl StallDetector {
         let is_input_out_of_reach = self.probes.rule_out_input(&present, schedule, view);
         if view.roster.spreads(view.ledger.redundancy(), present.iter().copied())
             && !schedule.needs_missing_input()
-            && !self.probes.rule_out_segments(&present, view)
+            && !self.probes.rule_out_segments(&present, schedule, view)
             && !is_input_out_of_reach
         {
             self.doomed = None;
