@@ -215,6 +215,30 @@ fn a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_t
 }
 
 #[test]
+fn a_join_into_object_storage_outlasts_disks_that_are_full_for_less_than_its_stall_timeout() {
+    let script = timed("second-machine-is-lost")
+        .replace("into=out", "into=s3://lake/out")
+        .replace("kind=LostForGood", "lasts=18s kind=DiskFull")
+        + "fault kind=DiskFull worker=0 at=JoinSubmitted+5s lasts=18s";
+    lines_with(&script, ["LOG Intend"]);
+    // One worker with room is enough.
+    lines_with(&script.replace("lasts=18s kind", "kind"), ["LOG Intend"]);
+}
+
+#[test]
+fn tasks_do_not_go_round_among_full_disks_while_a_worker_with_room_is_idle() {
+    lines_with(&timed("full-disks-under-fixed-shares"), ["LOG Commit"]);
+    lines_with(&timed("full-disks-are-first-in-line"), ["LOG Intend"]);
+}
+
+#[test]
+fn a_join_ends_though_only_very_slow_workers_have_room() {
+    known_issue("F1", "has no `LOG Commit`", || {
+        lines_with(&timed("only-slow-workers-have-room"), ["LOG Commit"]);
+    });
+}
+
+#[test]
 fn a_worker_is_not_shunned_for_good_because_one_that_is_cut_from_it_keeps_asking() {
     let names = [
         "one-worker-asks-in-vain",

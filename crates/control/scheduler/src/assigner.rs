@@ -45,6 +45,7 @@ impl Assigner {
         // If there is not enough for all, the fastest get it.
         let speed = |worker| join.shares.task_speed(view.fleet, worker);
         workers.sort_by(|&a, &b| speed(b).total_cmp(&speed(a)));
+        workers.sort_by_key(|&worker| view.fleet.keeps_failing(worker));
         if view.stands_still() {
             // Or two workers that hang could pass the last task back and forth.
             workers.sort_by_key(|&worker| join.receivers[worker].backed_off_at);
@@ -77,6 +78,7 @@ impl Assigner {
         let is_due = if join.shares.are_fixed() {
             let quota = quota(worker, join, view);
             join.receivers[worker].assigned_bytes + cost.min(quota) / 4.0 <= quota
+                || stands_in(worker, view)
         } else {
             forecast.is_in_time(worker, join.backlog(worker), speed, cost)
         };
@@ -123,6 +125,12 @@ impl Assigner {
 pub(crate) fn quota(worker: WorkerId, join: &JoinState, view: View) -> f64 {
     let part = join.shares.task_speed(view.fleet, worker) / join.forecast.speed_total;
     (join.forecast.assigned_bytes + join.forecast.unassigned_bytes) * part
+}
+
+/// Whether the worker may pass its quota, because another keeps failing. Or those that fail would pass
+/// their shares round for ever, while the sound ones sat idle.
+fn stands_in(worker: WorkerId, view: View) -> bool {
+    !view.fleet.keeps_failing(worker) && view.fleet.live().any(|it| view.fleet.keeps_failing(it))
 }
 
 fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool {

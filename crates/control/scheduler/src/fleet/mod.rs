@@ -192,6 +192,11 @@ impl Fleet {
         }
     }
 
+    /// Whether its disk was full when it last tried to store something, or it has failed time after time.
+    pub(crate) fn keeps_failing(&self, worker: WorkerId) -> bool {
+        self.workers[worker].is_disk_full || self.workers[worker].backoff >= BACKOFF_MAX / 2
+    }
+
     pub fn note_idle(&mut self) {
         self.idle_at = self.now;
     }
