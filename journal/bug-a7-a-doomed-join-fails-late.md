@@ -66,13 +66,26 @@ and `a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer` gua
 
 It costs one connection to each such holder in each round of probes, and about 16 a second once one has failed. The holder must be back within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
 
+## A result for object storage
+
+Such a join was never probed, because a disk may be full only until an upload has ended. With both of two disks full and a stall timeout of 20 s, it failed after about 300 s.
+
+Now its disks are probed too, though no peer is dialled. A segment is written to the disk before it is uploaded, so only a task that was fetched before the disk was found full can be on its way.
+The second timer runs while every worker's disk is full or failing, and no worker has such a task. That join now fails 24 s after the disks have filled, and the error names them.
+
+The test is `a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_timeout`, which was an expected failure.
+`a_join_into_object_storage_outlasts_disks_that_are_full_for_less_than_its_stall_timeout` guards the other side. Both are in the simulator, and no real disk was filled for this case.
+
+It costs these joins the small synced writes of the probes. One disk must get room within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
+This fix has not had an independent review.
+
 ## What is still open
 
 A join still does what it can first, with each piece of that work counted at most four times, in these cases:
 
 - The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784). `a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout` is expected to fail: that join fails after 315 s.
+  No rule was found that would be safe, since only a scan shows whether a smaller pass fits, and a join that can finish so must not be failed.
 - A disk takes 4 KiB, but no segment.
-- The result goes to object storage, where a disk may be full only until an upload has ended. `a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_timeout` is expected to fail: that join fails after about 300 s.
 - Every cell of a lost split is with a task that has yet to fetch it.
 - Some workers can write and connect, but cuts, full disks or hung threads leave none that has both the input and a partner. Of 2,000 random scripts with up to seven lasting faults, 43 failed after more than three stall timeouts, the latest after 14.
 

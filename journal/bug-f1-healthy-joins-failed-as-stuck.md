@@ -366,8 +366,33 @@ The earlier expected failure of this issue, with one such worker and 5 s, alread
 
 The seeds of late retirements and of joins on slow disks or uplinks still fail as they did, and no fix was tried for them.
 With these fixes, 42,000 fresh seeds ran, from 41,000,000 past the first of each family. None broke a promise of safety, and no join failed as stuck or ran over its time.
-In 541003758 and 841004024 a retirement is late, as it is without these fixes. Neither was traced.
+In 541003758 and 841004024 a retirement is late, as it is without these fixes. Both are [traced below](#an-attempt-at-late-retirements).
 
 ### The attempt to break these fixes
 
-Not yet made.
+An independent review played random scripts with and without each fix.
+
+**The quicker verdict.** 1,475 joins had three to eight workers, stall timeouts of 3 to 20 s, slow links and disks, and up to four brief pauses, cuts or hung disks. One failed that commits without the fix.
+Its stall timeout was 4 s. A worker that had been cut off for 2.5 s in all lost its segment just before it returned, and the next worker was cut off in turn. That is the cost named above. No other join took 1.5 times as long.
+
+**The stopped scan.** In 848 joins, the winner or the loser was killed, wiped, paused, cut off or drained, or the leader was lost, within 3 s of a scan being stopped. None lost or doubled a row, and none hung.
+Ten took over 1.5 times as long as without the fix, and thirteen were that much faster. One more failed and one fewer did. The one that failed had lost one of its two machines for longer than its stall timeout.
+By reading, a report of the stopped scan that is already on its way is ignored, and the real worker drops its runs as the model does.
+
+**Real processes.** Twenty-one tests of stall timeouts ran twice while all their processes were stopped for up to 2 s in about every 6. Nineteen passed. Two waited in vain for a failure that takes 15 or 20 s.
+The logs of one were read. Most of those stops brought an election, and each new leader starts the stall timeout afresh, so neither fix had a part in that.
+
+**The oracle was wrong, and is as strict.** The real worker does drop its running scans when it turns to a new leader, and without the change the oracle calls a join hung that goes on to commit.
+The change forgets one worker's records once for each election, at which all records were forgotten already. With a planted bug that begins every scan again after 20 s, 238 of 600 seeds fail, with the change and without it.
+
+The review also found that [tasks went round among full disks](bug-new-tasks-go-round-among-full-disks.md), which is older than these fixes.
+
+## An attempt at late retirements
+
+In seed 541003758, a retirement's two copies share one slow outbound link with seven copies of a join. The smaller arrives after 28 s, and the larger not in time.
+In 841004024, its two copies of 7.3 MB cross a rack's uplink beside the fetches of two joins, and neither arrives in 63 s. Nothing is stuck in either: each transfer gets its part of the link, and a join has many.
+`a_retirement_is_not_held_up_by_the_transfers_of_joins` expects both to fail.
+
+A fix was tried in which no join is given a new task while a worker is retiring and some repair is over 5 s old. It mended five of eleven late seeds: 841004024, 829000415, 814005929, 814006824 and 826005445.
+It did not mend 541003758, 816002814, 812002219, 812002457, 814002404 or 814006933, since it leaves alone the transfers that are under way, and the other repairs.
+It was not kept, because one repair over one slow link would stop every join in the cluster for as long as it took. A full fix needs an order among the transfers of different workers that share an uplink, which the protocol does not have.
