@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from data import LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
-from history import READS, SUBMITS, UNKNOWN, Event, History, is_outdated
+from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, Event, History, is_outdated
 from order import ABSENT, misfits
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
@@ -196,7 +196,10 @@ def copies(history, judged):
         yield Violation("P29", f"{len(in_one_rack)} tables had a file in one rack only, though two racks were healthy. The first: {read.copies}.", [version.request, read])
 
 
-def needs_the_store(history, request):
+def needs_the_store(history, request, begin):
+    """Whether the faults of the store since `begin` concern this request. One that holds up a commit concerns only the joins that commit there."""
+    if all(fault.kind.endswith("commit") for fault in history.faults_during(begin - RECOVERY_SECONDS, request.end) if STORE in fault.nodes):
+        return request.command == "join" and request.table in LAKE_TABLES
     tables = {request.table, request.left, request.right} if request.command in (*SUBMITS, "dry run") else set()
     return history.settings.get("s3") and tables & {*LAKE_TABLES, *STORE_TABLES}
 
@@ -206,7 +209,7 @@ def hardship(history, request, begin, versions):
     settings, worst, attaches = history.settings, 0, [version for version in versions if version.request.command == "attach" and version.request.table not in STORE_TABLES]
     unlisted = {version: history.unlisted(version, request.end) for version in attaches}
     for nodes in history.troubles(begin, request.end):
-        workers, nodes = nodes & set(settings["racks"]), nodes if needs_the_store(history, request) else nodes - {STORE}
+        workers, nodes = nodes & set(settings["racks"]), nodes if needs_the_store(history, request, begin) else nodes - {STORE}
         if STORE in nodes or request.client in nodes or 2 * len(nodes & history.coordinators) > len(settings["coordinators"]):
             return "too much"
         if any(set(holders) <= workers | unlisted[version] for version in attaches for holders in version.request.holders):
@@ -227,10 +230,11 @@ def was_publishing(history, job, cancel):
 
 
 def was_given_up(history, request):
-    """Whether a forced cancel had ended a job that writes to a table's log, and its commit had not been found since."""
+    """Whether a forced cancel had ended a job that writes to a table's log, and no other outcome had been seen before the request."""
     job = history.jobs[request.job]
     forced = any(other.force and other.job == request.job and other.code == 3 and other.begin < request.end for other in history.events["ask"])
-    return forced and any(submission.table in LAKE_TABLES for submission in job.submissions) and not (job.commit and job.commit.end < request.begin)
+    is_known = any(sighting.state in ("committed", "failed", "cancelled") and sighting.end < request.begin for sighting in job.sightings)
+    return forced and any(submission.table in LAKE_TABLES for submission in job.submissions) and not is_known
 
 
 def lost_to_an_append(history, request, begin, end):
