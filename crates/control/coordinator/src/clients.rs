@@ -17,6 +17,11 @@ use crate::{FRAME_BYTES_MAX, Node, admission};
 const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A little more than the largest dry run that the leader accepts.
 const READER_BYTES_MAX: usize = 5 << 18;
+/// A backup has the list of coordinators of its time, and nothing on it shows which have left since.
+const ADVICE_AFTER_REPLACEMENT: &str = "If no coordinator has its current disk, and the backups are \
+    from before a `replace-coordinator`, do not start the one that was replaced: stop every \
+    coordinator, move each one's --data aside, start the present ones with the present list as \
+    --peers, and run `lazyjoin recover` again";
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(), WireError> {
     let (role, caller) = (connection.role(), connection.key().cloned());
@@ -109,22 +114,23 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             tables: Vec::new(),
             settled: Vec::new(),
             unknown_tables: 0,
-may_mend: false,
+            may_mend: false,
         })),
         (Some(_), RecoveryStep::FormQuorum) => {
             node.quorum.recover();
             Err(Refusal::NotReady("the quorum is being formed".into()))
         }
         (_, step) => match ask_leader(node, Request::Recover(step), caller).await {
-            Err(Refusal::NotInitialized | Refusal::NotLeader { leader: None }) => Err(Refusal::NotReady(
-                "it has no leader, and a recovery needs every coordinator to be up, and a worker \
-                 that has been in the cluster"
-                    .into(),
-            )),
+            Err(Refusal::NotInitialized | Refusal::NotLeader { leader: None }) => {
+                Err(Refusal::NotReady(format!(
+                    "it has no leader, and a recovery needs every coordinator to be up, and a worker \
+                     that has been in the cluster. {ADVICE_AFTER_REPLACEMENT}"
+                )))
+            }
             Err(Refusal::NotReady(reason)) if node.quorum.obstacle().is_some() => {
                 Err(Refusal::NotReady(format!(
                     "{reason}. A recovery needs every coordinator to be up, if need be with an \
-                     empty --data"
+                     empty --data. {ADVICE_AFTER_REPLACEMENT}"
                 )))
             }
             reply => reply,

@@ -763,3 +763,44 @@ fn the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it() {
         assert!(exports(&shell, &["t"]) == before);
     }
 }
+
+#[test]
+fn backups_from_before_a_replacement_are_recovered_as_the_error_says() {
+    let (cluster, shell) = cluster_with_tables(3);
+    let backup = Backup::take(&cluster);
+    let (old, kept) = (Node::Coordinator(2), [0, 1].map(Node::Coordinator));
+    let new = format!("{}:7500", cluster.address(old).ip());
+    let present = [cluster.address(kept[0]).to_string(), cluster.address(kept[1]).to_string(), new];
+    let peers = present.join(",");
+    let start_one = |at: usize, data: &str| {
+        shell.spawn(&format!(
+            "coordinator --listen {} --peers {peers} --data {data}{at}",
+            present[at]
+        ))
+    };
+    let replacement = start_one(2, "replacement");
+    shell.ok(&format!("replace-coordinator {} {}", cluster.address(old), present[2]));
+    cluster.kill(old);
+    shell.ok("load later parcels");
+    let tables = ["later", "parcels", "scans"];
+    let before = exports(&shell, &tables);
+
+    drop(replacement);
+    backup.restore(&cluster, kept);
+    start(&cluster, kept);
+    let blank = start_one(2, "blank");
+    let mut outcome = None;
+    wait_until(|| {
+        let outcome = outcome.insert(shell.spawn("recover --patience 2s").wait());
+        outcome.code == Some(0) || outcome.stderr.contains("move each one's --data aside")
+    });
+    lazyjoin_testbed::known_issue("Old lists of coordinators", "it waits", || {
+        assert!(outcome.unwrap().code == Some(0), "it waits for the replaced coordinator");
+    });
+
+    drop(blank);
+    kept.into_iter().for_each(|node| cluster.kill(node));
+    let _running = [0, 1, 2].map(|at| start_one(at, "empty"));
+    assert_eq!(states(&shell.json("recover")), tables.map(|name| (name, "recovered")));
+    assert!(exports(&shell, &tables) == before);
+}
