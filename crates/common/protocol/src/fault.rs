@@ -59,6 +59,12 @@ pub enum Fault {
     FailsJob(Box<Failure>),
 }
 
+/// Whether this is the text of an error at the limit on open files of the process or of the machine.
+/// Other libraries pass on no more than that text.
+pub fn is_lack_of_descriptors(error: &str) -> bool {
+    error.contains("Too many open files")
+}
+
 impl From<Failure> for Fault {
     fn from(failure: Failure) -> Fault {
         Fault::FailsJob(failure.into())

@@ -23,4 +23,4 @@ pub mod sizes;
 pub mod snapshot;
 mod sources;
 
-pub use fault::Fault;
+pub use fault::{Fault, is_lack_of_descriptors};

@@ -40,7 +40,7 @@ pub use keys::{derive_keys, issue_key, keygen, keys_in};
 pub use lazyjoin_model::Role;
 pub use listener::Listener;
 pub use meter::Meter;
-pub use options::{descriptor_limit, raise_descriptor_limit};
+pub use options::{descriptor_limit, keep_a_blocking_thread, raise_descriptor_limit};
 pub use pool::{Slot, SlotPool};
 pub use preamble::{PROTOCOL_VERSION, Purpose};
 pub use receiver::Receiver;

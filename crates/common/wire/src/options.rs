@@ -84,6 +84,18 @@ pub(crate) fn unacknowledged_bytes(_: &TcpStream) -> usize {
     0
 }
 
+/// Keeps a blocking thread of this runtime from ending. When the system refuses a thread, Tokio
+/// queues the work if it has such a thread, and otherwise panics.
+pub async fn keep_a_blocking_thread() {
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    loop {
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        // Only new work makes Tokio ask again for a thread, which then does what is queued.
+        tokio::task::spawn_blocking(|| ());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -18,6 +18,7 @@ impl DedicatedRuntime {
     pub fn new(name: &str) -> io::Result<DedicatedRuntime> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
+        runtime.spawn(lazyjoin_wire::keep_a_blocking_thread());
         Ok(DedicatedRuntime(Some(runtime)))
     }
 

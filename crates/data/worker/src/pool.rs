@@ -121,15 +121,38 @@ impl Pool {
         let ticket = (lane, state.serial);
         state.queue.insert(ticket, work);
         self.0.wake.notify_one();
-        if state.queue.len() > state.idle && state.threads < self.0.threads_max {
-            let shared = self.0.clone();
-            match std::thread::Builder::new().name(self.0.name.into()).spawn(move || shared.work())
-            {
-                Ok(_) => state.threads += 1,
-                Err(error) => assert!(state.threads > 0, "cannot start any thread: {error}"),
-            }
+        if !self.start_thread(&mut state) {
+            drop(state);
+            self.clone().retry_thread();
         }
         ticket
+    }
+
+    /// Starts a thread if work waits for one. False if the system refused, and the pool has no other.
+    fn start_thread(&self, state: &mut State) -> bool {
+        if state.queue.len() <= state.idle || state.threads == self.0.threads_max {
+            return true;
+        }
+        let (shared, builder) = (self.0.clone(), std::thread::Builder::new());
+        let thread = builder.name(self.0.name.into()).spawn(move || shared.work());
+        state.threads += usize::from(thread.is_ok());
+        state.threads > 0
+    }
+
+    /// Asks for a thread until there is one, or the work has been withdrawn.
+    fn retry_thread(self) {
+        let is_settled = move || self.start_thread(&mut lock(&self.0.state));
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            while !is_settled() {
+                std::thread::sleep(LOOK_GAP);
+            }
+            return;
+        };
+        runtime.spawn(async move {
+            while !is_settled() {
+                tokio::time::sleep(LOOK_GAP).await;
+            }
+        });
     }
 }
 

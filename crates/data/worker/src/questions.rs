@@ -24,6 +24,9 @@ use crate::{objects, store};
 
 /// How many files have their sizes looked up in one call on an input thread.
 const SIZES_AT_ONCE: usize = 256;
+/// A read for an attach that finds no descriptor is tried again so often, with this pause.
+const SHORTAGE_RETRIES_MAX: u32 = 20;
+const SHORTAGE_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// `is_suspect` means that a worker was lost while it read these files, so each is tried in a child
 /// process first.
@@ -178,6 +181,21 @@ fn find_files(
     Ok((paths, Described { input, is_empty_folder, ..Described::default() }))
 }
 
+/// Only this worker can describe its files, so a passing lack of descriptors would fail the attach.
+async fn outlasting_shortage<F: Future>(
+    attempt: impl Fn() -> F,
+    error_of: impl Fn(&F::Output) -> Option<&String>,
+) -> F::Output {
+    for _ in 0..SHORTAGE_RETRIES_MAX {
+        let outcome = attempt().await;
+        if !error_of(&outcome).is_some_and(|it| lazyjoin_protocol::is_lack_of_descriptors(it)) {
+            return outcome;
+        }
+        tokio::time::sleep(SHORTAGE_PAUSE).await;
+    }
+    attempt().await
+}
+
 async fn describe(
     node: &Arc<Node>,
     folder: String,
@@ -185,16 +203,28 @@ async fn describe(
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Described, (String, Fault)> {
-    let (paths, mut described) = search(node, watch, &folder, find_files).await?;
+    let finding = || search(node, watch, &folder, find_files);
+    let finding = outlasting_shortage(finding, |found| match found {
+        Ok((_, Described { input: InputState::Unreadable(error), .. }))
+        | Err((_, Fault::Disk(error))) => Some(error),
+        _ => None,
+    });
+    let (paths, mut described) = finding.await?;
     // A few at a time, so that the scans of other jobs get their turns.
     let mut descriptions = stream::iter(paths.unpack())
         .map(|path| {
-            let (shared, relative, steps) = (node.clone(), path.clone(), watch.steps().clone());
-            for_question(node, Lane::InOrder, watch)
-                .run(move |cancelled| {
+            let own = path.clone();
+            let reading = move || {
+                let (shared, relative, steps) = (node.clone(), own.clone(), watch.steps().clone());
+                for_question(node, Lane::InOrder, watch).run(move |cancelled| {
                     describe_file(&shared, &relative, is_suspect, cancelled, &steps)
                 })
-                .map(|description| (description, path))
+            };
+            let reading = outlasting_shortage(reading, |read| match read {
+                Err(Fault::Disk(error)) => Some(error),
+                _ => None,
+            });
+            reading.map(|description| (description, path))
         })
         .buffered(2 * node.budget.workspaces);
     while let Some((description, path)) = descriptions.next().await {

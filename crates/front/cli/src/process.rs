@@ -96,6 +96,7 @@ pub fn run<T>(
     let failed = |error| CliError::failed(format!("cannot start the runtime: {error}"));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(io_threads).enable_all().build().map_err(failed)?;
+    runtime.spawn(lazyjoin_wire::keep_a_blocking_thread());
     IS_TEARING_DOWN.store(false, SeqCst);
     let outcome = runtime.block_on(async {
         let first_signal = listen_for(stop_signals()).map_err(failed)?;

@@ -16,9 +16,7 @@ use delta_kernel::scan::ScanMetadata;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::{Engine, FilteredEngineData, KernelError, SnapshotRef};
 use delta_kernel_default_engine::DefaultEngineBuilder;
-use delta_kernel_default_engine::executor::tokio::{
-    TokioBackgroundExecutor, TokioMultiThreadExecutor,
-};
+use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
 use lazyjoin_model::{StoreKind, TableIdentity, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::list_bytes_max;
@@ -27,6 +25,7 @@ use object_store::prefix::PrefixStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bounded::{self, BoundedEngine, Slice};
+use super::executor::Executor;
 use super::guards::Guarded;
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
@@ -105,11 +104,13 @@ impl Root {
     }
 
     fn open(self, version: Option<u64>, action_bytes: usize) -> Result<Log> {
+        let executor = Executor::start(self.url.scheme() != "file")
+            .map_err(|error| Fault::StorageUnavailable(error.to_string()))?;
         let fitting = NonZero::new(list_bytes_max() / BATCH_COPIES / action_bytes.max(1));
         let engine = DefaultEngineBuilder::new(self.store)
             .with_buffer_size(OPEN_FILES_MAX)
             .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS))
-            .with_task_executor(Guarded::new(TokioBackgroundExecutor::new()));
+            .with_task_executor(Guarded::new(executor));
         Log::open(Arc::new(engine.build()), self.url, version)
     }
 }
@@ -272,6 +273,10 @@ pub(super) fn guarded<T>(call: impl FnOnce() -> std::result::Result<T, KernelErr
 fn kernel_fault(error: KernelError) -> Fault {
     match error {
         KernelError::Backtraced { source, .. } => kernel_fault(*source),
+        // The system has refused the thread that decodes a checkpoint.
+        KernelError::IOError(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+            Fault::StorageUnavailable(error.to_string())
+        }
         KernelError::ObjectStore(error) if fault_in_text(&error.to_string()).is_some() => {
             fault(error)
         }

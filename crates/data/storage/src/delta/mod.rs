@@ -8,6 +8,7 @@ mod bounded;
 pub(crate) mod columns;
 mod commit;
 mod definition;
+mod executor;
 mod features;
 mod guards;
 mod history;

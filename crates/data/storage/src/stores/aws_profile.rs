@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use chrono::{DateTime, TimeDelta, Utc};
-use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 use object_store::CredentialProvider;
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
 use serde::Deserialize;
@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 
 use super::Variables;
 use crate::Result;
-use crate::fault::refusal;
+use crate::fault::{refusal, transient};
 
 /// Credentials are fetched again this long before they expire, so that none expires in a retry.
 const RENEWAL_MARGIN: TimeDelta = TimeDelta::minutes(2);
@@ -50,7 +50,7 @@ impl Profile {
         ];
         let name = chosen.cloned().unwrap_or("default".into());
         let profile = Profile { name, files, settings: Variables::new() };
-        match profile.read_settings() {
+        match profile.read_settings().map_err(|it| Fault::StorageUnavailable(it.to_string()))? {
             Some(settings) => Ok(Profile { settings, ..profile }),
             None if chosen.is_none() => Ok(profile),
             None => Err(Fault::StorageRefused(format!(
@@ -81,11 +81,15 @@ impl Profile {
             .then(|| Arc::new(ProfileCredentials { profile: self, cached: Mutex::default() }) as _)
     }
 
-    /// `None` if neither file has the profile. The file of credentials overrides the other.
-    fn read_settings(&self) -> Option<Variables> {
+    /// `None` if neither file has the profile. The file of credentials overrides the other. A file
+    /// that cannot be read counts as empty, unless that is for lack of descriptors.
+    fn read_settings(&self) -> io::Result<Option<Variables>> {
         let mut found: Option<Variables> = None;
         for (path, has_prefix) in &self.files {
-            let text = fs::read_to_string(path).unwrap_or_default();
+            let text = match fs::read_to_string(path) {
+                Err(error) if is_lack_of_descriptors(&error.to_string()) => return Err(error),
+                text => text.unwrap_or_default(),
+            };
             let prefixed = has_prefix.then(|| section(&text, &format!("profile {}", self.name)));
             let is_bare = !has_prefix || self.name == "default";
             let own = prefixed.flatten().or(section(&text, &self.name).filter(|_| is_bare));
@@ -95,7 +99,7 @@ impl Profile {
                 found.get_or_insert_default().extend(services.into_iter().flatten().chain(own));
             }
         }
-        found
+        Ok(found)
     }
 
     /// The command that prints the profile's credentials, unless they are fixed keys.
@@ -118,7 +122,7 @@ impl Profile {
 
     async fn fetch(&self) -> io::Result<Keys> {
         let Some(mut command) = self.command() else {
-            let mut settings = self.read_settings().unwrap_or_default();
+            let mut settings = self.read_settings()?.unwrap_or_default();
             let mut required = |name| {
                 settings.remove(name).ok_or_else(|| io::Error::other(format!("it has no {name}")))
             };
@@ -199,7 +203,9 @@ impl CredentialProvider for ProfileCredentials {
         let keys = match cached.take().filter(is_fresh) {
             Some(keys) => keys,
             None => self.profile.fetch().await.map_err(|why| {
-                refusal(format!("the profile `{}` gives no credentials: {why}", self.profile.name))
+                let why =
+                    format!("the profile `{}` gives no credentials: {why}", self.profile.name);
+                if is_lack_of_descriptors(&why) { transient(&why) } else { refusal(why) }
             })?,
         };
         let keys = cached.insert(keys);

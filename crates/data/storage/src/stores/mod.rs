@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use hdfs_native_object_store::HdfsObjectStoreBuilder;
 use lazyjoin_model::{StoreKind, Url};
-use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 use object_store::list::PaginatedListStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
@@ -41,7 +41,6 @@ const RETRYING_MAX: Duration = Duration::from_secs(30);
 /// A large transfer on a slow link has no overall deadline, but may not stall for longer than this.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(15);
-
 /// Environment variables by name. Empty ones are left out, as the stores' own tools ignore them.
 type Variables = BTreeMap<String, String>;
 
@@ -72,7 +71,29 @@ impl Client {
 
 /// A client for the bucket of `url`. It blocks while it reads certificates and configuration files,
 /// but makes no request.
-pub(crate) fn connect(url: &Url, Environment { shared, runtime }: &Environment) -> Result<Client> {
+pub(crate) fn connect(url: &Url, environment: &Environment) -> Result<Client> {
+    if url.store() == StoreKind::SharedFolder {
+        return configure(url, environment);
+    }
+    // The libraries take a file that they cannot open for one that is absent. They then refuse the
+    // configuration, or make a client without it, which would be kept.
+    check_descriptors()?;
+    let client = configure(url, environment);
+    check_descriptors()?;
+    client.map_err(|fault| match fault {
+        Fault::StorageRefused(it) if is_lack_of_descriptors(&it) => Fault::StorageUnavailable(it),
+        fault => fault,
+    })
+}
+
+/// Fails if the process cannot open the few files at once that making a client takes.
+fn check_descriptors() -> Result<()> {
+    let files = [(); 3].map(|()| std::fs::File::open("/dev/null"));
+    let mut errors = files.iter().filter_map(|it| Some(it.as_ref().err()?.to_string()));
+    errors.find(|it| is_lack_of_descriptors(it)).map(Fault::StorageUnavailable).map_or(Ok(()), Err)
+}
+
+fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result<Client> {
     let variables: Variables = std::env::vars_os()
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
         .filter(|(_, value)| !value.is_empty())

@@ -13,8 +13,8 @@ use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
     Summary, TableFile, WorkerId, WorkerState,
 };
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
+use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 
 use self::evidence::{Evidence, FileCount, Gap, Objection};
 pub(crate) use self::schemas::{Schemas, evolution_warning};
@@ -170,6 +170,12 @@ impl Attach {
                     Fault::Escapes => Failure::PathEscapes(file),
                     Fault::NotParquet => Failure::NotParquet(file),
                     Fault::InTable(format) => Failure::InTable { folder: file, format },
+                    Fault::Disk(reason) if is_lack_of_descriptors(&reason) => {
+                        Failure::IncompleteInput(format!(
+                            "{} cannot open `{file}`: {reason}; raise its limit, and attach again",
+                            cluster.address(worker)
+                        ))
+                    }
                     _ => Failure::BadFile {
                         file,
                         worker: cluster.address(worker),
