@@ -59,7 +59,7 @@ The original failed for lack of the objects that the copy had cleaned up, althou
 The test is `a_job_that_has_lost_an_object_asks_its_table_for_a_copys_commit_before_it_fails`, and the two cases now demand exit code 0 of the original.
 
 A job that is cancelled or times out on one cluster can still be committed by the other. No fix is possible for that: a job must be able to fail while its store is down, and the store is all that the two share.
-A repeat with the same `--job-id` finds the commit and adds nothing.
+The cluster that failed the job answers a repeat from its own record, with exit code 1. That is the known issue "Two copies", and `a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed` is expected to fail.
 
 ## The attempt to break it
 
@@ -71,4 +71,22 @@ Besides the race above, one route was left: the table was not asked if the faile
 That route is now closed. Only the staged files of such a job are deleted (`leader/src/objects/cleanup.rs`), and `a_failed_job_that_has_left_the_history_keeps_its_data_files` checks the request for it.
 It takes 10,000 later jobs that end before the clean-up, and was not run on real processes. The cost is that the job's data files stay until the table is vacuumed. An independent review followed the request into the worker by reading, and found that without a digest it deletes no data file.
 
-The flags and the report of the original have had no independent review yet.
+### The attack on the flags
+
+An independent review looked for what the flags break on a single cluster. It found no lost data and no wrong answer, and four lesser faults. It saw the tests of the first three fail on the earlier build:
+
+| The fault | The fix | The test |
+|---|---|---|
+| Each try at a commit wrote its claim again. A writer that may not overwrite could so never commit after one failed try. | A refused claim is no error if it exists. | `a_commit_is_tried_again_by_a_writer_that_may_not_overwrite` |
+| A full store refused the notice, so a failed job freed no room at all. | Its staged files then go, and the next try may find room. | `a_job_that_fails_in_a_full_store_frees_the_room_of_its_staged_files` |
+| A command with no cluster wrote flags too, although it can have no copy. By reading, it could also exit while its own leader had a notice up, and leave that. | It writes none. | `with_no_cluster_a_cleanup_writes_nothing` |
+| A claim that landed after its race was lost kept every object of the failed job. | Its packs and indexes go. | `a_late_claim_of_a_failed_job_keeps_none_of_its_files` |
+
+In the second and the fourth, the data files still stay, where they went before there were flags. That is now part of F8, and those two tests are expected to fail for it. To delete without a notice, or in spite of a claim,
+would bring back the loss of a committed table, which is worse than the leak. The review also found that the advice to repeat a failed job was wrong, as said above.
+
+Before these fixes, the Delta and Iceberg trials passed, and so did 32 rounds of chaos in S3 for each format. With flags and a mark planted in a job's folder, lazyjoin, `deltalake`, pyiceberg and a glob in DuckDB read the right rows.
+A full vacuum by `deltalake` deletes them like any other unnamed file. An upgrade in the middle of a job was only read: a claim is written by each try, so a job that an earlier build has bound needs nothing more.
+
+The replaced test is as strict as the old one. That one demanded that a failed job keeps files which a copy has merely listed, and any failed job that has merged has such files, so it contradicted P87.
+The new one demands what matters, that no committed file is gone, and runs the real check of the commit. It also demands that both outcomes occur, and its clock is simulated.

@@ -32,4 +32,5 @@ A commit in a folder reads the text of its new file once more. No format or mess
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the crate's code for defaults, and found that it panics in the same way on the `time` 23:59:60, and on such a `timestamptz` inside the default of a list, a map or a struct.
+It saw the first of these abort the process. All are now refused, and the first test above has each. Reading found no fault in the sort or in the partition id, and the Iceberg trial passed with Spark and pyiceberg. No existing test had been changed.

@@ -25,7 +25,7 @@ The request commits nothing, and the job never runs again.
 ## What it cost
 
 The protocol has a new storage request and a new response. No stored type has changed, but `Settle` now applies to an unknown job too. While the store is down, such a repeat takes its stall timeout
-to exit with code 3, where it took no time. The summary of such a job has no times or traffic, and what it uploaded and did not publish stays until a vacuum.
+to exit with code 3, where it took no time. What such a job uploaded and did not publish stays until a vacuum.
 
 `lazyjoin job ID` does not look, and neither does a repeat after 10,000 later jobs, which is refused as one that may have committed.
 
@@ -67,7 +67,15 @@ By reading, a store with no condition must now also allow deletions in `metadata
 
 In a store that has the condition, a writer whose conditional write failed through all its retries took that for a store with none, and renamed. In S3 a rename is a copy, which has no condition and can land late.
 Now only a refusal of the condition leads to the rename. Any other error is returned, and the commit's report waits until the hint can be written. So an outage that hits only the hint can end in exit code 3.
-The test is `a_conditional_write_of_the_hint_that_keeps_failing_is_not_made_without_its_condition`. This change has had no independent review yet.
+The test is `a_conditional_write_of_the_hint_that_keeps_failing_is_not_made_without_its_condition`. An independent review read how HDFS and shared folders refuse the condition, found that both still reach the rename, and ran the tests of the hint. Nothing broke.
+
+## The counts of matches
+
+An audit found that a job which was settled late had no counts of matches, against P121. The catalog dropped its summary when it ended as unknown. It now keeps the join of such a job, summary included, until it is settled
+or 50 later jobs have ended. No stored type has changed, and the cost is at most 50 more plans and ledgers in the catalog. `a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown` now demands the counts, and failed before.
+
+After those 50 jobs, or where there is no record of the first run, only the table is left, and its receipt has no such counts. Adding them would change what every commit writes, and was not tried.
+That is the known issue "Lost counts", and `a_repeat_with_no_cluster_reports_the_counts_of_matches` is expected to fail. The fix has had no independent review.
 
 ## What is still open
 

@@ -35,7 +35,7 @@ class Server:
         self.mode, self.gate, self.is_holding, self.served_bytes, self.refused = "normal", None, False, 0, 0
         self.largest_read_bytes, self.withheld, self.hint_writes = 0, [], 0
         # A job also lists its output folder before it starts. Only a listing that follows an upload is held.
-        self.has_segments = False
+        self.has_segments, self.written = False, set()
         self.changed = threading.Condition()
         # moto checks a condition and then writes in two steps, so only this lock makes a conditional write atomic.
         self.backend = threading.Lock()
@@ -79,6 +79,13 @@ class Server:
         if self.mode == "overloaded" or self.mode == "throttling" and random.random() < 0.3:
             self.refused += 1
             return refuse(respond, "503 Slow Down", "SlowDown")
+        if request["REQUEST_METHOD"] == "PUT":
+            is_overwrite = request["PATH_INFO"] in self.written and "HTTP_IF_NONE_MATCH" not in request
+            if self.mode == "full" or self.mode == "writeonce" and is_overwrite:
+                request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+                self.refused += 1
+                return refuse(respond, "403 Forbidden", "QuotaExceeded" if self.mode == "full" else "AccessDenied")
+            self.written.add(request["PATH_INFO"])
         if self.mode == "scoped" and "team" not in request["PATH_INFO"] + request["QUERY_STRING"]:
             return refuse(respond, "403 Forbidden", "AccessDenied")
         if self.mode == "garbling" and request["REQUEST_METHOD"] == "GET" and VERSION.search(request["PATH_INFO"]):

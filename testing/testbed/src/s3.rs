@@ -48,6 +48,10 @@ pub enum ServerMode {
     CreateOnly,
     /// It answers every write with `If-Match` with `SlowDown`, and serves all else.
     Contended,
+    /// It refuses every write, even an empty one, as a bucket over its quota does.
+    Full,
+    /// It denies a write over an object, as Google's store does to a writer that may not delete.
+    WriteOnce,
     /// It denies every request that does not name the folder `team`, as a narrow policy would.
     Scoped,
     /// A gateway answers each read of a Delta log's entry with status 200 and JSON of its own.

@@ -122,12 +122,12 @@ pub(crate) fn settle(job: &Job, commit: Commit) -> Result<Outcome, Denial> {
     Ok(Outcome::Committed(Summary { files, rows, bytes, redundancy, ..summary }))
 }
 
-/// The same for a job that has ended as unknown. Nothing is deleted, since the catalog no longer has
-/// its lists.
+/// The same for a job that has ended as unknown. Nothing is deleted, since the catalog may no longer
+/// have its lists.
 pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
     ended.outcome = settle(&ended.job, commit)?;
-    if let Outcome::Committed(summary) = &mut ended.outcome {
-        let warning = "the job's commit was found later, so its times and traffic are lost";
+    if let (None, Outcome::Committed(summary)) = (ended.job.join.take(), &mut ended.outcome) {
+        let warning = "the job's commit was found later, so its times, traffic and counts of matches are lost";
         summary.warnings = vec![warning.into()];
     }
     Ok(())

@@ -44,7 +44,7 @@ pub struct Job {
     pub id: JobId,
     pub request: Arc<JobRequest>,
     pub redundancy: Redundancy,
-    /// Present while a join is running.
+    /// Present while a join is running, and [for a while](Ended::job) if it ends as unknown.
     pub join: Option<Join>,
     /// For a join, the digests of the tables that it reads. They are kept after it ends, to check a
     /// repeated submission.
@@ -112,7 +112,8 @@ impl Join {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ended {
-    /// Its `join` has been dropped.
+    /// Its `join` has been dropped, unless it is among the latest [`DETAILED_MAX`] and its outcome is
+    /// unknown. That has the summary which the job gets if its commit is found.
     pub job: Job,
     pub outcome: Outcome,
 }
@@ -278,7 +279,8 @@ impl Jobs {
 
     pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
         let at = self.running.iter().position(|job| job.id == id).expect("the job is running");
-        let job = Job { join: None, ..self.running.remove(at) };
+        let mut job = self.running.remove(at);
+        job.join.take_if(|_| !matches!(outcome, Outcome::Unknown(_)));
         self.remember(job, outcome);
     }
 
@@ -309,6 +311,7 @@ impl Jobs {
 
         let Some(name) = self.ended_order.iter().nth_back(DETAILED_MAX) else { return };
         let Ended { job, outcome } = self.ended.get_mut(name).expect("it has ended");
+        job.join = None;
         if let Outcome::Committed(summary) = outcome {
             summary.workers = Vec::new();
         }

@@ -32,7 +32,8 @@ pub use delta::{find_local_delta, list_delta};
 pub use file_list::parse_file_list;
 pub use found::Found;
 pub use output::{
-    IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece, parse_layout,
+    IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece,
+    declare_that_jobs_have_no_copy, parse_layout,
 };
 pub use steps::counting_steps;
 pub use stores::shared_folders::{

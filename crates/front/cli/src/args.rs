@@ -216,7 +216,7 @@ pub enum Command {
     Cancel {
         id: String,
         /// Also end a job that is publishing in object storage. Its write may still land, so its
-        /// outcome is then unknown for good, and its files are kept
+        /// outcome is then unknown until a repeat of the job finds its commit, and its files are kept
         #[arg(long)]
         force: bool,
     },

@@ -295,6 +295,7 @@ async fn with_nodes<T>(
     resources: &WorkerResources,
     work: impl AsyncFnOnce(&Client) -> CliResult<T>,
 ) -> CliResult<T> {
+    lazyjoin_storage::declare_that_jobs_have_no_copy();
     let security = Security::ephemeral();
     let config = lazyjoin_coordinator::Config {
         listen: ANY_PORT.into(),

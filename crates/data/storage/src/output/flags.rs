@@ -16,6 +16,8 @@
 //!
 //! [`Bucket::entries`]: crate::Bucket::entries
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use futures::TryStreamExt;
 use lazyjoin_model::{Intent, Url};
 use lazyjoin_protocol::Fault;
@@ -24,12 +26,24 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::job_folder::{JobFolder, encode};
 use crate::Result;
-use crate::bucket::path;
+use crate::bucket::{Entry, path};
 use crate::fault::fault;
 
 const CLAIM: &str = "claim-";
 const NOTICE: &str = "notice-";
 const MARK: &str = "_committed";
+
+static HAS_NO_COPY: AtomicBool = AtomicBool::new(false);
+
+/// A process whose jobs live and die with it can have no copy, and so writes no flag. It might exit
+/// before it had deleted one.
+pub fn declare_that_jobs_have_no_copy() {
+    HAS_NO_COPY.store(true, Ordering::SeqCst);
+}
+
+fn has_no_copy() -> bool {
+    HAS_NO_COPY.load(Ordering::SeqCst)
+}
 
 #[derive(Default)]
 pub(super) struct Flags {
@@ -53,12 +67,15 @@ impl JobFolder {
     }
 
     /// Every try at one intent has the same claim.
-    pub(super) fn claim_url(&self, intent: &Intent) -> Url {
+    fn claim_url(&self, intent: &Intent) -> Url {
         self.flag_url(&format!("{CLAIM}{:016x}", xxh3_64(&encode(intent))))
     }
 
     pub(super) async fn flags(&self) -> Result<Flags> {
         let (folder, mut flags) = (path(&self.staged("flags"))?, Flags::default());
+        if has_no_copy() {
+            return Ok(flags);
+        }
         let mut found = self.bucket.store.list(Some(&folder));
         while let Some(object) = found.try_next().await.map_err(fault)? {
             match object.location.filename().unwrap_or_default() {
@@ -72,12 +89,32 @@ impl JobFolder {
 
     /// Once this has succeeded, a file of the job that is seen to exist stays until the intent is decided.
     pub(super) async fn claim(&self, intent: &Intent) -> Result<()> {
-        self.bucket.put(&self.claim_url(intent), Vec::new()).await?;
+        if has_no_copy() {
+            return Ok(());
+        }
+        let claim = self.claim_url(intent);
+        match self.bucket.put(&claim, Vec::new()).await {
+            // An earlier try has written it, and a writer need not be allowed to overwrite.
+            Err(Fault::StorageRefused(_)) if self.bucket.exists(&claim).await == Ok(true) => {}
+            outcome => outcome?,
+        }
         match self.flags().await?.notices.first() {
             None => Ok(()),
             Some(notice) => Err(Fault::Unreadable(format!(
                 "`{notice}` says that a copy of this cluster is deleting the job's files"
             ))),
+        }
+    }
+
+    /// For an intent whose write can never land.
+    pub(super) async fn withdraw_claim(&self, intent: &Intent) -> Result<()> {
+        if has_no_copy() {
+            return Ok(());
+        }
+        match self.delete(&[self.claim_url(intent)]).await {
+            // A writer need not be allowed to delete.
+            Err(Fault::StorageRefused(_)) => Ok(()),
+            outcome => outcome,
         }
     }
 
@@ -96,13 +133,22 @@ impl JobFolder {
     /// Deletes the files that `choose` returns, which must have been listed before this call. It is told
     /// whether a commit may be on its way. Only after that may it ask the table, since a claim goes once
     /// the table has its commit.
+    ///
+    /// If the store takes no notice, it may be full. So the `staged` files, which no commit names, go then.
     pub(super) async fn delete_with_notice<Chosen: Future<Output = Result<Vec<Path>>>>(
         &self,
+        staged: &[Entry],
         choose: impl FnOnce(bool) -> Chosen,
     ) -> Result<()> {
+        if has_no_copy() {
+            return self.bucket.delete(choose(false).await?).await;
+        }
         let notice = self.flag_url(&format!("{NOTICE}{}", uuid::Uuid::new_v4().simple()));
         let chosen = async {
-            self.bucket.put(&notice, Vec::new()).await?;
+            if let Err(fault) = self.bucket.put(&notice, Vec::new()).await {
+                let staged = staged.iter().map(|it| it.meta.location.clone());
+                return self.bucket.delete(staged.collect()).await.and(Err(fault));
+            }
             choose(!self.flags().await?.claims.is_empty()).await
         };
         let outcome = match chosen.await {

@@ -302,13 +302,13 @@ impl Bucket {
                     (*is_claimed, *is_committed) = (sees_claim, has_committed.await?);
                     Ok(if sees_claim || *is_committed { Vec::new() } else { locations(files) })
                 };
-                folder.delete_with_notice(choose).await?;
+                folder.delete_with_notice(&unwanted, choose).await?;
             }
             if is_committed {
                 folder.replace_with_mark(flags).await?;
             } else if is_claimed {
                 // The other cluster needs its lists, and will clean up.
-                return Ok(());
+                lists.clear();
             } else {
                 self.delete(flags.notices).await?;
                 let log = self.entries(&parent.join(DELTA_LOG_FOLDER))?;
@@ -577,6 +577,18 @@ mod tests {
             twins.clean_up(None, None).await;
             assert_eq!(twins.names().await, [""; 0], "after {requests} requests");
         }
+    }
+
+    /// The claim has reached the store after the job had lost its race, and had deleted it.
+    #[tokio::test(start_paused = true)]
+    async fn a_late_claim_of_a_failed_job_keeps_none_of_its_files() {
+        let twins = Twins::new(&[1]).await;
+        twins.folder.write_index(1, &[]).await.unwrap();
+        twins.folder.claim(&Intent::default()).await.unwrap();
+        twins.clean_up(None, None).await;
+        assert!(!twins.names().await.iter().any(|it| it.starts_with("index-")));
+        let stays = twins.has_file(1).await;
+        lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
     }
 
     #[tokio::test(start_paused = true)]

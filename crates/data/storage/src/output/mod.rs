@@ -24,6 +24,7 @@ use lazyjoin_protocol::objects::{Publication, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
 pub use self::files::{ListedFile, parse_layout};
+pub use self::flags::declare_that_jobs_have_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
 pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
 pub use self::slice::{PlannedFile, SourcePiece};
@@ -129,11 +130,7 @@ impl Buckets {
         }?;
         // The job may fail next, and its own claim would keep its files from being deleted.
         if response == (StorageResponse::LostRace { is_reversible: false }) {
-            match folder.delete(&[folder.claim_url(intent)]).await {
-                // A writer need not be allowed to delete.
-                Ok(()) | Err(Fault::StorageRefused(_)) => {}
-                Err(fault) => return Err(fault),
-            }
+            folder.withdraw_claim(intent).await?;
         }
         Ok(response)
     }

@@ -66,7 +66,7 @@ impl Buckets {
             Ok(locations(files))
         };
         match has_files {
-            true => folder.delete_with_notice(choose).await?,
+            true => folder.delete_with_notice(&staged, choose).await?,
             false => drop(choose(false).await?),
         }
         folder.bucket.delete(locations(staged)).await?;

@@ -170,6 +170,30 @@ fn a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_comm
     assert!(committed.iter().all(|key| left.contains(key)), "only {left:?} of {committed:?}");
 }
 
+#[test]
+fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let flags = "--job-id night --stall-timeout 10m";
+    let join = lake.join_up_to(Gate::Inspections, flags);
+    python(&lake, COMMIT_AS_A_COPY);
+    lake.shell.spawn("cancel night").wait();
+    lake.release(ServerMode::Normal);
+    let codes = [join, lake.shell.spawn(&format!("{JOIN} {flags}"))].map(|it| it.wait().code);
+    let check = || assert_eq!(codes, [Some(0); 2], "it has failed");
+    lazyjoin_testbed::known_issue("Two copies", "it has failed", check);
+}
+
+#[test]
+fn a_commit_is_tried_again_by_a_writer_that_may_not_overwrite() {
+    let (lake, _cluster) = catalog_on_cluster();
+    let line = "join s3://lake/scans s3://lake/parcels --on id --into iceberg:lake.db.out";
+    lake.s3.set_mode(ServerMode::Withholding).unwrap();
+    let mut join = lake.shell.spawn(line);
+    join.until(|_| lake.s3.counts().is_ok_and(|it| it.refused > 0));
+    lake.release(ServerMode::WriteOnce);
+    join.exits(0);
+}
+
 fn data_keys(lake: &Lake) -> Vec<String> {
     let keys = lake.s3.keys("out").unwrap().into_iter();
     keys.filter(|key| key.ends_with(".parquet") && !key.contains("_delta_log")).collect()

@@ -118,6 +118,31 @@ fn a_cancel_before_the_intent_wins_and_its_objects_are_removed() {
 }
 
 #[test]
+fn a_job_that_fails_in_a_full_store_frees_the_room_of_its_staged_files() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let join = lake.join_up_to(Gate::Inspections, "--job-id j");
+    let has = |part| lake.s3.keys("out").unwrap().iter().any(|key| key.contains(part));
+    assert!(has("_staging/index-"));
+    lake.shell.ok("cancel j");
+    lake.release(ServerMode::Full);
+    join.exits(1);
+    wait_until(|| !has("_staging/index-"));
+    let stay = has(".parquet");
+    lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
+}
+
+/// A flag would be refused by a full store, or be left by a process that exits before it has deleted it.
+#[test]
+fn with_no_cluster_a_cleanup_writes_nothing() {
+    let lake = Lake::alone();
+    let join = lake.join_up_to(Gate::Inspection, "");
+    lake.s3.set_mode(ServerMode::Full).unwrap();
+    join.signal(libc::SIGINT);
+    assert_ne!(join.wait().code, Some(0));
+    assert_eq!(lake.s3.counts().unwrap().refused, 0);
+}
+
+#[test]
 fn after_the_intent_a_cancel_is_refused_and_the_next_leader_finishes() {
     let (lake, cluster) = Lake::on_cluster();
     for (version, gate) in [Gate::Commit, Gate::Answer].into_iter().enumerate() {

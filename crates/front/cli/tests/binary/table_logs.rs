@@ -186,9 +186,20 @@ fn a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown() {
         for line in [&line, &line, "job j"] {
             let report = lake.shell.json(line);
             assert_eq!((&report["state"], &report["rows"]), (&"committed".into(), &2.into()));
+            assert_eq!(report["matches"]["left"]["matched"], 2, "{report}");
         }
         python(&lake, read);
     }
+}
+
+#[test]
+fn a_repeat_with_no_cluster_reports_the_counts_of_matches() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--append --job-id j");
+    let [first, repeat] = [(); 2].map(|()| lake.shell.json(&line)["matches"]["left"].clone());
+    assert_eq!(first["matched"], 2);
+    let check = || assert_eq!(repeat, first, "they are lost");
+    lazyjoin_testbed::known_issue("Lost counts", "they are lost", check);
 }
 
 /// Whether the Iceberg table in `out` has its metadata file of this number.
@@ -373,12 +384,26 @@ del table['last-partition-id']";
 
 #[test]
 fn a_default_that_cannot_be_written_again_refuses_the_join_and_ends_no_process() {
-    for kind in ["timestamptz", "timestamptz_ns"] {
+    for (kind, default) in [
+        ("'timestamptz'", "early"),
+        ("'timestamptz_ns'", "early"),
+        ("'time'", "'23:59:60'"),
+        ("{'type': 'list', 'element-id': 3, 'element': tz, 'element-required': False}", "[early]"),
+        (
+            "{'type': 'map', 'key-id': 3, 'key': 'int', 'value-id': 4, 'value': tz, 'value-required': False}",
+            "{'keys': [1], 'values': [early]}",
+        ),
+        (
+            "{'type': 'struct', 'fields': [{'id': 3, 'name': 'at', 'required': False, 'type': tz}]}",
+            "{'3': early}",
+        ),
+    ] {
         let lake = with_ids(Lake::alone());
         let change = format!(
-            "table |= {{'format-version': 3, 'next-row-id': 2, 'last-column-id': 2}}
-table['schemas'][0]['fields'].append({{'id': 2, 'name': 'seen', 'required': False, 'type': '{kind}',
-    'initial-default': '1969-12-31T23:59:59.999000+00:00'}})"
+            "tz, early = 'timestamptz', '1969-12-31T23:59:59.999000+00:00'
+table |= {{'format-version': 3, 'next-row-id': 2, 'last-column-id': 4}}
+table['schemas'][0]['fields'].append(
+    {{'id': 2, 'name': 'seen', 'required': False, 'type': {kind}, 'initial-default': {default}}})"
         );
         lake.shell.fails(&with_changed_metadata(&lake, &change), 2, &["`seen`", "before 1970"]);
     }

@@ -21,8 +21,8 @@ mod publish;
 mod true_partition;
 
 use iceberg::spec::{
-    Literal, MAIN_BRANCH, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Snapshot,
-    TableMetadata,
+    Literal, MAIN_BRANCH, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
+    Snapshot, TableMetadata, Type,
 };
 use lazyjoin_model::{Commit, Failure, JobId};
 use lazyjoin_protocol::Fault;
@@ -113,18 +113,37 @@ fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {
 /// The crate panics when it writes such a default, and a commit may write any of the table's schemas.
 fn check_defaults(write: &TableWrite, table: &TableMetadata) -> Result<()> {
     for field in table.schemas_iter().flat_map(|it| it.field_id_to_fields().values()) {
-        let per_second = match field.field_type.as_primitive_type() {
-            Some(PrimitiveType::Timestamptz) => 1_000_000,
-            Some(PrimitiveType::TimestamptzNs) => 1_000_000_000,
-            _ => continue,
-        };
-        let is_unwritable = |it: &Literal| matches!(it, Literal::Primitive(PrimitiveLiteral::Long(time)) if time % per_second < 0);
-        if field.initial_default.iter().chain(&field.write_default).any(is_unwritable) {
-            let why = "has a default before 1970 with a fraction of a second, which lazyjoin cannot write";
+        let mut defaults = field.initial_default.iter().chain(&field.write_default);
+        if defaults.any(|it| is_unwritable(it, &field.field_type)) {
+            let why = "has a default that lazyjoin cannot write: a leap second, or a time before 1970 with a fraction of a second";
             return Err(refused(write, format!("its column `{}` {why}", field.name)));
         }
     }
     Ok(())
+}
+
+fn is_unwritable(value: &Literal, kind: &Type) -> bool {
+    let holds_one = |value: Option<&Literal>, field: &NestedField| {
+        value.is_some_and(|it| is_unwritable(it, &field.field_type))
+    };
+    match (value, kind) {
+        (Literal::Primitive(PrimitiveLiteral::Long(time)), Type::Primitive(kind)) => match kind {
+            PrimitiveType::Time => *time >= 86_400_000_000,
+            PrimitiveType::Timestamptz => time % 1_000_000 < 0,
+            PrimitiveType::TimestamptzNs => time % 1_000_000_000 < 0,
+            _ => false,
+        },
+        (Literal::Struct(values), Type::Struct(kind)) => {
+            values.iter().zip(kind.fields()).any(|(value, field)| holds_one(value, field))
+        }
+        (Literal::List(values), Type::List(kind)) => {
+            values.iter().any(|it| holds_one(it.as_ref(), &kind.element_field))
+        }
+        (Literal::Map(pairs), Type::Map(kind)) => pairs.clone().into_iter().any(|(key, value)| {
+            holds_one(Some(&key), &kind.key_field) || holds_one(value.as_ref(), &kind.value_field)
+        }),
+        _ => false,
+    }
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
