@@ -86,7 +86,11 @@ In the second and the fourth, the data files still stay, where they went before 
 would bring back the loss of a committed table, which is worse than the leak. The review also found that the advice to repeat a failed job was wrong, as said above.
 
 Before these fixes, the Delta and Iceberg trials passed, and so did 32 rounds of chaos in S3 for each format. With flags and a mark planted in a job's folder, lazyjoin, `deltalake`, pyiceberg and a glob in DuckDB read the right rows.
-A full vacuum by `deltalake` deletes them like any other unnamed file. An upgrade in the middle of a job was only read: a claim is written by each try, so a job that an earlier build has bound needs nothing more.
+A full vacuum by `deltalake` deletes them like any other unnamed file. After the fixes, the Spark plugin's tests of Delta, Iceberg and Parquet writes passed on Spark 4.1. An upgrade in the middle of a job was only read: a claim is written by each try, so a job that an earlier build has bound needs nothing more.
+
+Three things in the tests had come to depend on chance. `a_job_whose_log_is_deleted_under_it_ends_as_unknown_and_keeps_its_files` failed once, since it had counted the merged pieces of an earlier job, which that job's clean-up then deleted.
+It [now waits](bug-new-tests-after-one-stall.md) for that clean-up before it counts. And by reading, the tests' S3 server took a clean-up's notice for the first upload of the next job, and could so stop that job too early. It now leaves flags out.
+`a_cluster_reads_and_writes_tables_in_a_shared_folder` could have looked at the mode of such a piece just as it went, and now takes its file from the log.
 
 The replaced test is as strict as the old one. That one demanded that a failed job keeps files which a copy has merely listed, and any failed job that has merged has such files, so it contradicted P87.
 The new one demands what matters, that no committed file is gone, and runs the real check of the commit. It also demands that both outcomes occur, and its clock is simulated.

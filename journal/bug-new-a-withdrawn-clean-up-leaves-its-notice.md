@@ -26,4 +26,4 @@ A withdrawn clean-up makes its remaining requests. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read it. The flags are safe however long a clean-up is paused, so one that goes on after its withdrawal deletes nothing that it could not before. No stall was staged for it.

@@ -27,6 +27,8 @@ KEY, CHECKER_KEY, BUCKET = sys.argv[1], "checker", sys.argv[2]
 VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
 ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")
+# The clean-up of an earlier job writes these, which must not pass for the first upload of the next.
+FLAG = re.compile(r"/(flags/(claim|notice)-[0-9a-f]+|_committed)$")
 
 
 class Server:
@@ -221,7 +223,7 @@ def step_of(request):
         return "commit"
     if method == "PUT" and path.endswith("/version-hint.text"):
         return "hint"
-    if method in ("PUT", "POST") and SEGMENT.search(path):
+    if method in ("PUT", "POST") and SEGMENT.search(path) and not FLAG.search(path):
         return "upload"
     if method == "GET" and "lazyjoin-" in request["QUERY_STRING"]:
         return "inspection"

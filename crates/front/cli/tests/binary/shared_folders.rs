@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::{Value, json};
 
-use crate::harness::{Shell, copy_folder, entries, parquet_files, spec};
+use crate::harness::{Shell, copy_folder, entries, spec};
 use crate::samples::{self, numbers};
 
 /// A cluster that shares the shell's folder `lake`, which has the sample tables.
@@ -64,7 +64,13 @@ fn a_cluster_reads_and_writes_tables_in_a_shared_folder() {
 
     // Workers keep their own files private, but a table is made as the user's umask says.
     let mode = |path: &std::path::Path| path.metadata().unwrap().permissions().mode();
-    let segment = &parquet_files(&shell.path("lake/deep/out"))[0];
+    // Any file that the log does not name may be deleted at any moment.
+    let log = fs::read_to_string(shell.path(&format!("lake/deep/out/_delta_log/{:020}.json", 0)));
+    let added = log.unwrap().lines().find_map(|line| {
+        let action: serde_json::Value = serde_json::from_str(line).unwrap();
+        action["add"]["path"].as_str().map(str::to_owned)
+    });
+    let segment = &shell.path("lake/deep/out").join(added.unwrap());
     assert_eq!(mode(segment), mode(&shell.path("scans/0.parquet")));
     assert_eq!(mode(segment.parent().unwrap()), mode(&shell.path("scans")));
 }
