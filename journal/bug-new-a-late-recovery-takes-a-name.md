@@ -24,4 +24,4 @@ One more request in a recovery. No format or message has changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the fix against drops and replacements during a second recovery, and found nothing. It did not repeat the experiment.

@@ -11,8 +11,8 @@ Only the catalog knew that the input had once held files. A recovery learnt that
 
 ## The fix
 
-A worker keeps the history of its input in the file `input-history`, and reports it when a session begins. It saves a change within half a second of seeing it, and before it next answers as a witness.
-A first version had only the timer, and the experiment above once killed the worker sooner than that. The leader adds it to the catalog's while that awaits recovery, and later for a worker
+A worker keeps the history of its input in the file `input-history.lazyjoin`, and reports it when a session begins. It saves a change within half a second of seeing it, and before it next answers as a witness.
+A first version had only the timer, and the experiment above once killed the worker sooner than that. The leader adds it to the catalog's while that awaits recovery, in a worker's first session after one, and for a worker
 of whose input a recovered catalog knows nothing. At all other times the catalog decides, since only it hears of `--accept-input`.
 
 ## The tests
@@ -22,8 +22,25 @@ of whose input a recovered catalog knows nothing. At all other times the catalog
 ## What it cost
 
 There is one new event, and one small file in `--data`. An input that was accepted with `--accept-input` may have to be accepted once more after a recovery.
-If the worker's `--data` is lost together with the catalog, only the manifests of attached tables still tell, as before.
+
+## What is still open
+
+If the worker's `--data` is lost together with the catalog, only the manifests of attached tables still tell. The worker then looks like a new one that rightly has no files, as in [A2](bug-a2-a-worker-that-never-started.md).
+`an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog` is expected to fail. The same holds if the worker dies before it has saved the first sight of a file, which takes up to a second.
+
+It also holds if that `--data` was lost earlier, and the input has not been mounted since. Attaches are refused until the catalog is lost, and are then accepted. That part could be fixed, by an order with which the leader
+gives a worker the catalog's history. It was found after the messages of this protocol version had been fixed, and has not been tried.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review got `attach` to exit with 0 and too few rows in three ways, on real processes.
+
+- The coordinators went back to a backup from before the input had files, and the worker returned only after the recovery. The backup had a history of that input, so the worker's was ignored.
+  It now counts whenever the worker's mark is from before the recovery. The test is `an_input_that_a_backup_knows_as_empty_is_missed_though_its_worker_returns_after_the_recovery`.
+- The worker's `--data` was wiped while it ran, and it never wrote the history again. It now compares the file each time that it answers as a witness. The test is `the_history_of_an_input_is_written_again_once_it_was_wiped_under_its_worker`.
+- The third is the `--data` that was lost earlier, which is still open.
+
+The file has no checksum. One that was cut short, emptied or overwritten stopped neither the worker nor `recover`, and a flipped bit in the path got an attach refused. Its first name [could overwrite a foreign file](bug-new-a-recovery-overlooks-a-new-worker.md#the-attempt-to-break-it).
+
+By reading, the new write soon after a start could fail two tests by chance. `damaged_scratch_is_reported_and_the_task_waits_for_a_new_scan` now leaves drafts alone, which can vanish as it reads them.
+`a_worker_carries_on_when_its_folder_is_wiped` now repeats a removal that has met a new file. Neither checks less.

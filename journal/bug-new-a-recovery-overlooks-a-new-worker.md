@@ -13,7 +13,7 @@ A recovery learnt the roster from the newest manifest that it found. A manifest 
 
 ## The fix
 
-Each worker keeps the roster's addresses in the file `workers` (`worker/src/members.rs`), and `recover` waits for every address on any such list of this cluster.
+Each worker keeps the roster's addresses in the file `workers.lazyjoin` (`worker/src/members.rs`), and `recover` waits for every address on any such list of this cluster.
 A worker saves a newcomer before it next answers as a witness, which it does when the newcomer joins the witnesses. The leader sends the whole roster when a session begins and after a retirement, and only that
 takes an address off the list. A leader whose catalog awaits recovery does not send it, so an interrupted recovery erases nothing.
 
@@ -29,4 +29,11 @@ A worker that missed a retirement, and has had no leader since, makes a recovery
 
 ## The attempt to break it
 
-Not yet made.
+An independent review broke it in three ways. The first two were shown on real processes.
+
+- The file was called `workers`, and overwrote an operator's file of that name in `--data`. So did `input-history`. Both names now end in `.lazyjoin`, and `a_worker_clears_only_its_own_scratch` has both foreign files.
+- A folder of that name, or any other list that cannot be read, made the worker's whole listing fail, so `recover` exited with 3 every time. Such a list now counts as none, and is written again.
+- A list that was wiped under a running worker stayed away until the next session. Each answer as a witness now looks at the file, which costs one small read. The test is `a_list_that_was_wiped_under_the_worker_is_written_again`.
+
+It held against lists that were cut short, emptied, overwritten or had a bit flipped, and with a `--data` from 0e7bf43. A worker that had missed a retirement made `recover` exit with 3. After `retire --force`,
+an attach and a further recovery went through. Full and hung disks were only read for, beside the existing tests of disks, and 400 workers were not run: their list has about 10 kB.

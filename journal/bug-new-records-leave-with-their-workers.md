@@ -24,4 +24,13 @@ There is one new order, of up to about 500 kB, and a new worker makes up to 20,0
 
 ## The attempt to break it
 
-Not yet made.
+An independent review put each of three workers back on an old disk, one at a time, and then lost the coordinator. Those disks had marks, so they were sent nothing. After `recover`, an old `load --replace --job-id` ran again and replaced the later version.
+The records now go to every worker that has just started, to all at the end of a recovery, and to one that reports a lost manifest, whose disk may have been wiped under it. That also mends a worker that was killed while it wrote them.
+The tests are `the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_turn` and `the_earlier_records_go_to_all_after_a_recovery_and_once_to_a_worker_that_loses_manifests`.
+The cost is that order at each start of a worker: nothing without drops, and up to 200 MB from the leader if 400 workers start at once after 10,000 drops. That was not measured.
+
+By reading, the latest records were written first, and so were the first to be forgotten once a worker had 20,000. A worker now writes only what it lacks and has room for, and dates those files so that they are forgotten before its own, earliest first.
+The test is `records_that_were_taken_over_displace_none_and_the_earliest_is_forgotten_first`.
+
+A table that was dropped and made again, and the id of a refused join, were judged rightly after every worker had been wiped in turn and the catalog recovered.
+A worker that keeps no manifest, and whose disk is wiped while it runs, gets the records only at its next start.

@@ -30,6 +30,15 @@ pub struct WitnessedPosition {
     pub index: u64,
 }
 
+impl WitnessedPosition {
+    /// So many low bits of a term count the elections within an epoch of the quorum.
+    pub const ELECTION_BITS: u32 = 20;
+
+    pub fn epoch(self) -> u64 {
+        self.term >> Self::ELECTION_BITS
+    }
+}
+
 /// A worker's index in the roster, which is the catalog's list of workers. It is reused after the
 /// worker has been retired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

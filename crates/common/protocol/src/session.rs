@@ -179,7 +179,7 @@ pub enum Order {
     /// As [`Order::Peers`], but the whole roster. A worker keeps both on its disk for a recovery, and
     /// only this takes an address off that list.
     Members(Arc<[(WorkerId, Address)]>),
-    /// For a worker with an empty disk: what others have witnessed, to be recorded if there is room.
+    /// For a worker whose disk may be empty or old: what others have witnessed, to be recorded if there is room.
     EarlierRecords(Vec<Fact>),
 }
 

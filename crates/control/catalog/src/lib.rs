@@ -432,7 +432,7 @@ impl Catalog {
         self.mark_generated(self.recovery.unrecorded_drops_of(sequence, is_requested))
     }
 
-    /// The records that a worker with an empty disk takes over, so that they outlast the workers that
+    /// The records that a worker takes over if it lacks them, so that they outlast the disks that
     /// witnessed them. A recovery has put the names that it found among the forgotten ones.
     pub fn earlier_records(&self) -> Vec<Fact> {
         let names = self.jobs.forgotten.committed().map(Fact::Spent);

@@ -16,7 +16,7 @@ use crate::clients::keys::revocations;
 use crate::jobs::attach::set_history;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
-use crate::workers::sessions::Sessions;
+use crate::workers::sessions::{Sessions, earlier_records};
 
 /// A worker has witnessed a later state than the quorum's `epoch` was founded on, so the
 /// coordinators' disks were old. Returns whether that is news.
@@ -61,6 +61,10 @@ pub fn take_step(
             cluster.log.must_apply(Command::Recovered { is_complete });
             for worker in cluster.outbox.sessions() {
                 maintenance.take_first_inventory(worker);
+            }
+            // A worker that lost its disk with the coordinators has found none in the catalog until now.
+            if let Some(order) = earlier_records(cluster.catalog()) {
+                cluster.outbox.broadcast(order);
             }
         }
     }
@@ -129,10 +133,15 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
 
 /// Takes a worker's word on what its `--input` has been, if the catalog may have lost that. Otherwise
 /// the catalog knows better, since only it hears of `--accept-input`.
-pub fn recall_input(worker: WorkerId, history: InputHistory, cluster: &mut Cluster) {
+pub fn recall_input(
+    worker: WorkerId,
+    history: InputHistory,
+    sessions: &Sessions,
+    cluster: &mut Cluster,
+) {
     let catalog = cluster.catalog();
-    let was_absent = catalog.recovery().epoch() > 0 && !catalog.inputs().has_history(worker);
-    if catalog.needs_recovery() || was_absent {
+    let is_unknown = catalog.recovery().epoch() > 0 && !catalog.inputs().has_history(worker);
+    if catalog.needs_recovery() || is_unknown || sessions.is_first_since_recovery(worker, catalog) {
         set_history(worker, catalog.inputs().history(worker).merged(history), cluster);
     }
 }

@@ -10,10 +10,11 @@ use std::{fs, io};
 use lazyjoin_model::{Address, ClusterId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::{Disk, unless_absent};
+use crate::disk::{Disk, is_transient_process_error};
 use crate::pool::lock;
 
-const FILE_NAME: &str = "workers";
+/// The suffix keeps it apart from whatever else an operator has in `--data`.
+const FILE_NAME: &str = "workers.lazyjoin";
 
 pub struct Members {
     disk: Arc<Disk>,
@@ -27,7 +28,6 @@ struct Heard {
     addresses: BTreeSet<Address>,
     /// Whether a leader has named all workers. One whose catalog is lost can only add to the file.
     is_whole: bool,
-    is_unsaved: bool,
 }
 
 impl Members {
@@ -36,26 +36,21 @@ impl Members {
     }
 
     pub fn add(&self, addresses: impl IntoIterator<Item = Address>) {
-        let mut heard = lock(&self.heard);
-        heard.addresses.extend(addresses);
-        heard.is_unsaved = true;
+        lock(&self.heard).addresses.extend(addresses);
     }
 
     pub fn replace(&self, addresses: impl IntoIterator<Item = Address>) {
         let addresses = BTreeSet::from_iter(addresses);
-        *lock(&self.heard) = Heard { addresses, is_whole: true, is_unsaved: true };
+        *lock(&self.heard) = Heard { addresses, is_whole: true };
     }
 
-    /// A failure is only tried again at the next call, since a full disk must still be a witness. Blocks.
+    /// It looks at the file each time, since the disk may have been wiped. A failure is only tried again
+    /// at the next call, since a full disk must still be a witness. Blocks.
     pub fn save(&self, cluster: ClusterId) {
         let _writing = lock(&self.writing);
-        if !std::mem::take(&mut lock(&self.heard).is_unsaved) {
-            return;
-        }
         let heard = lock(&self.heard).clone();
         if let Err(error) = self.write(cluster, heard) {
             tracing::debug!(%error, "cannot keep the list of workers");
-            lock(&self.heard).is_unsaved = true;
         }
     }
 
@@ -73,10 +68,13 @@ impl Members {
         self.disk.replace(&self.disk.data.join(FILE_NAME), text.as_bytes())
     }
 
-    /// A damaged list counts as none, just as a wiped one does. Blocks.
+    /// A damaged or unreadable list counts as none, just as a wiped one does. Otherwise one bad sector
+    /// would hide the whole store from a recovery. Blocks.
     pub fn saved(&self) -> io::Result<Option<(ClusterId, Vec<Address>)>> {
-        let read = || unless_absent(fs::read(self.disk.data.join(FILE_NAME)));
-        Ok(self.disk.watch(read)?.and_then(|bytes| decode(&bytes)))
+        match self.disk.watch(|| fs::read(self.disk.data.join(FILE_NAME))) {
+            Err(error) if is_transient_process_error(&error) => Err(error),
+            bytes => Ok(bytes.ok().and_then(|bytes| decode(&bytes))),
+        }
     }
 }
 
@@ -113,5 +111,22 @@ mod tests {
         let path = data.path().join(FILE_NAME);
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("d:1", "e:1")).unwrap();
         assert_eq!(after_start(2, &|_| ()), None);
+
+        // A link to itself cannot be read.
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert_eq!(after_start(2, &|_| ()), None);
+        assert_eq!(after_start(2, &|it| it.add(hosts("f"))), Some(hosts("f")));
+    }
+
+    #[test]
+    fn a_list_that_was_wiped_under_the_worker_is_written_again() {
+        let data = tempfile::tempdir().unwrap();
+        let members = Members::new(Arc::new(Disk::new(data.path().into())));
+        members.replace(hosts("ab"));
+        for _ in 0..2 {
+            members.save(ClusterId(1));
+            fs::remove_file(data.path().join(FILE_NAME)).unwrap();
+        }
     }
 }

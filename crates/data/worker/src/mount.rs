@@ -19,7 +19,8 @@ use crate::node::{Node, Notice};
 use crate::pool::{Pool, lock};
 
 const INTERVAL: Duration = Duration::from_millis(500);
-const HISTORY_FILE: &str = "input-history";
+/// The suffix keeps it apart from whatever else an operator has in `--data`.
+const HISTORY_FILE: &str = "input-history.lazyjoin";
 const RETRY_GAP: Duration = Duration::from_secs(30);
 
 pub struct Mount {
@@ -79,6 +80,14 @@ impl Mount {
             *saved = history;
         }
         true
+    }
+
+    /// The same, for a `--data` that may have been wiped or replaced since the last write. Blocks.
+    pub fn restore_history(&self, disk: &Disk) -> bool {
+        let mut saved = lock(&self.saved);
+        *saved = disk.watch(|| saved_history(&disk.data));
+        drop(saved);
+        self.save_history(disk)
     }
 
     /// Examines the folder now. Blocks.

@@ -74,7 +74,7 @@ pub async fn answer(
                 // The position exposes old coordinators even if this worker does not count as a witness.
                 shared.witness.sync(position)?;
                 shared.members.save(position.cluster);
-                shared.mount.save_history(&shared.disk);
+                shared.mount.restore_history(&shared.disk);
                 recorded
             };
             file_ops.run(witness).await.map(synced)

@@ -22,8 +22,10 @@ use crate::handover::coordinators;
 #[derive(Default)]
 pub(crate) struct Sessions {
     /// The workers that were welcomed, and have yet to report what they hold.
-    /// Each comes with whether its disk was empty.
+    /// Each comes with whether it has just started, on a disk that may be empty or old.
     welcomed: BTreeMap<WorkerId, (Capacity, bool)>,
+    /// The quorum's epoch that each worker had last witnessed when it said hello, or else 0.
+    epochs: BTreeMap<WorkerId, u64>,
     /// The members of the roster whose addresses the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
     pub addresses: Addresses,
@@ -68,14 +70,15 @@ impl Sessions {
     }
 
     pub fn welcome(&mut self, worker: WorkerId, hello: Hello, cluster: &mut Cluster) {
-        self.welcomed.insert(worker, (hello.capacity, hello.witnessed_position.is_none()));
+        self.welcomed.insert(worker, (hello.capacity, !hello.has_witnessed));
+        self.epochs.insert(worker, hello.witnessed_position.map_or(0, |it| it.epoch()));
         self.addresses.assign(worker, hello.input_path, cluster);
     }
 
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
     pub fn begin(&mut self, worker: WorkerId, cluster: &mut Cluster) -> bool {
-        let Some((capacity, is_empty)) = self.welcomed.remove(&worker) else { return false };
+        let Some((capacity, has_started)) = self.welcomed.remove(&worker) else { return false };
         self.announce_newcomers(cluster);
         // A hosted worker retires because it was down. One that means to leave asks again.
         if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
@@ -99,15 +102,20 @@ impl Sessions {
         if let Some(order) = catalog.membership().map(coordinators) {
             outbox.order(worker, order);
         }
-        let records = if is_empty { catalog.earlier_records() } else { Vec::new() };
-        if !records.is_empty() {
-            outbox.order(worker, Order::EarlierRecords(records));
+        if has_started && let Some(order) = earlier_records(catalog) {
+            outbox.order(worker, order);
         }
         log.send_position(worker, outbox);
         true
     }
 
+    /// Whether this is the worker's first session since the catalog was last lost.
+    pub fn is_first_since_recovery(&self, worker: WorkerId, catalog: &Catalog) -> bool {
+        self.epochs.get(&worker).is_some_and(|&epoch| epoch < catalog.recovery().epoch())
+    }
+
     pub fn end(&mut self, worker: WorkerId, cluster: &mut Cluster) {
+        self.epochs.remove(&worker);
         self.welcomed.remove(&worker);
         self.addresses.release(worker);
         cluster.fleet.disconnect(worker);
@@ -125,6 +133,10 @@ impl Sessions {
 pub(crate) fn members(catalog: &Catalog) -> Order {
     let all = catalog.roster().iter().map(|(id, it)| (id, it.address.clone())).collect();
     if catalog.needs_recovery() { Order::Peers(all) } else { Order::Members(all) }
+}
+
+pub(crate) fn earlier_records(catalog: &Catalog) -> Option<Order> {
+    Some(catalog.earlier_records()).filter(|it| !it.is_empty()).map(Order::EarlierRecords)
 }
 
 fn peers(catalog: &Catalog, workers: impl Iterator<Item = WorkerId>) -> Order {

@@ -365,3 +365,18 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
     assert_eq!(catalog.tables().name_of(segment.job), Some("t"));
     assert_eq!(catalog.tables().name_of(lost), Some(&*fallback_name("t", lost)));
 }
+
+#[test]
+fn the_earlier_records_go_to_all_after_a_recovery_and_once_to_a_worker_that_loses_manifests() {
+    let (mut script, _) = loaded();
+    let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
+    let recall = RecoveryStep::Recall(vec![Fact::Spent(([7; 16], 0))]);
+    script.feed([step(recall), step(RecoveryStep::Finish { is_complete: true }), Input::Tick]);
+    settle(&mut script);
+    assert!([0, 1].iter().all(|&it| script.reminded.contains(&WorkerId(it))));
+
+    script.reminded.clear();
+    script.feed([(); 2].map(|()| Input::Event(WorkerId(1), Event::ManifestLost)));
+    settle(&mut script);
+    assert_eq!(script.reminded, [WorkerId(1)]);
+}

@@ -30,6 +30,8 @@ pub struct Script {
     pub trimmed: Vec<WorkerId>,
     /// The jobs whose files workers were ordered to delete.
     pub deleted: BTreeSet<JobId>,
+    /// The workers that were sent the earlier records.
+    pub reminded: Vec<WorkerId>,
     /// Whether the leader waits for [`Input::Confirmed`].
     is_confirming: bool,
 }
@@ -74,6 +76,7 @@ impl Script {
             is_confirming,
             trimmed,
             deleted,
+            reminded: Vec::new(),
         };
         script.feed([]);
         (0..2).for_each(|worker| script.connect(worker, RetainedWork::default()));
@@ -127,6 +130,7 @@ impl Script {
                 }
                 Action::Reply(_, reply) => self.reply = Some(*reply),
                 Action::Order(worker, Order::Trim(..)) => self.trimmed.push(worker),
+                Action::Order(worker, Order::EarlierRecords(_)) => self.reminded.push(worker),
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}

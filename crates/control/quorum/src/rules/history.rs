@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub struct Epoch(pub u64);
 
 impl Epoch {
-    const ELECTION_BITS: u32 = 20;
+    const ELECTION_BITS: u32 = WitnessedPosition::ELECTION_BITS;
     /// Caps a clock that is centuries ahead, so that half of the numbers remain for later epochs.
     const CLOCK_MAX: u64 = u64::MAX >> (Self::ELECTION_BITS + 1);
 

@@ -12,7 +12,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use lazyjoin_model::{Fact, WORKER_STAMP};
 
@@ -59,11 +59,32 @@ impl DropRecords {
         Err(error)
     }
 
-    /// Records what other workers have witnessed. Nothing waits for that, so it uses up no spare.
+    /// Records what other workers have witnessed, latest first. Nothing waits for that, so it uses up no
+    /// spare. Nor does it ever displace a record of this worker's own.
     pub fn take_over(&self, facts: &[Fact]) {
-        if let (_, Err(error)) = self.write(facts) {
-            tracing::warn!(%error, "cannot record the earlier drops");
+        for kind in names::FACT_FOLDERS {
+            if let Err(error) = self.fill_up(kind, facts) {
+                tracing::warn!(%error, kind, "cannot record the earlier drops");
+            }
         }
+    }
+
+    fn fill_up(&self, kind: &str, facts: &[Fact]) -> io::Result<()> {
+        let present = HashSet::<_>::from_iter(names::facts(&self.disk.data, kind)?);
+        let is_missing = |it: &&Fact| !present.contains(it) && names::of_fact(**it).0 == kind;
+        let room = DROPPED_MAX.saturating_sub(present.len());
+        let missing = Vec::from_iter(facts.iter().filter(is_missing).take(room));
+        let folder = self.disk.data.join(kind);
+        for (age, &&fact) in missing.iter().enumerate() {
+            let path = folder.join(names::of_fact(fact).1);
+            // These dates have them forgotten before all others, and the earliest first.
+            let date = UNIX_EPOCH + Duration::from_secs((room - age) as u64);
+            self.disk.watch(|| {
+                fs::create_dir_all(&folder)?;
+                File::create(path).map(|file| drop(file.set_modified(date)))
+            })?;
+        }
+        if missing.is_empty() { Ok(()) } else { self.disk.sync_upwards(&folder) }
     }
 
     pub fn list(&self) -> io::Result<Vec<Fact>> {
@@ -246,6 +267,17 @@ mod tests {
         records.record(&[dropped(room)]).unwrap();
         assert_eq!(listed(data.path()), Vec::from_iter((0..=room).map(dropped)));
         assert_eq!(fs::read_dir(&records.reserve).unwrap().count(), SPARES);
+    }
+
+    #[test]
+    fn records_that_were_taken_over_displace_none_and_the_earliest_is_forgotten_first() {
+        let data = tempfile::tempdir().unwrap();
+        let (records, latest) = (start(data.path()), DROPPED_MAX + 1);
+        records.record(&[dropped(latest)]).unwrap();
+        records.take_over(&Vec::from_iter((0..latest).rev().map(dropped)));
+        assert!(listed(data.path()).into_iter().eq((2..=latest).map(dropped)));
+        records.record(&[dropped(latest + 1)]).unwrap();
+        assert!(listed(data.path()).into_iter().eq((3..=latest + 1).map(dropped)));
     }
 
     #[test]

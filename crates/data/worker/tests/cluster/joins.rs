@@ -191,7 +191,10 @@ async fn damaged_scratch_is_reported_and_the_task_waits_for_a_new_scan() {
     let job = Job::new(&harness.input(), &mut sender, 16_000, WIDE).await;
     job.scan_all(&mut sender).await;
     let scratch = std::fs::read_dir(workers[1].data.join("scratch")).unwrap();
-    scratch.for_each(|file| damage(&file.unwrap().path()));
+    // A draft is some small file of the worker's on its way into place, and may be gone at any moment.
+    let files = scratch.map(Result::unwrap);
+    let spilled = files.filter(|it| !it.file_name().to_string_lossy().starts_with("draft-"));
+    spilled.for_each(|file| damage(&file.path()));
     job.assign(&mut receiver, job.whole_task(1), &[1]).await;
     let is_damage = |it: &Event| {
         matches!(it, Event::Job(_, JobEvent::ScanFailed { fault: Fault::Disk(_), .. }))

@@ -160,7 +160,13 @@ async fn a_worker_carries_on_when_its_folder_is_wiped() {
     let (before, after) = (Sample::new(1), Sample::new(2));
     let mut client = dial(&harness.security, &worker).await;
     before.write(&mut client).await.unwrap();
-    fs::remove_dir_all(&worker.data).unwrap();
+    // The removal fails if the worker adds a file meanwhile, as it does soon after it has started.
+    soon(async {
+        while fs::remove_dir_all(&worker.data).is_err() {
+            tokio::task::yield_now().await;
+        }
+    })
+    .await;
     after.write(&mut client).await.unwrap();
     let question = Question::Confirm(vec![(before.id, before.stats), (after.id, after.stats)]);
     assert_eq!(session.ask(question).await, Answer::MissingCopies(vec![before.id]));

@@ -8,9 +8,11 @@ use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use serde_json::json;
 
 use crate::harness::{JOIN, Running, Shell, cluster, cluster_from, entries, spec, wait_until};
+use crate::recovering::{Backup, lose_coordinators, start};
 
 /// The rows in two of the six files of `scans`.
 const THIRD_ROWS: u64 = 4000;
+const HISTORY: &str = "input-history.lazyjoin";
 
 /// Puts each third of the files of `scans` under `folder`, on the workers listed for that third.
 pub fn place_scans(cluster: &Cluster, shell: &Shell, folder: &str, holders: [&[usize]; 3]) {
@@ -59,10 +61,10 @@ pub fn assert_attaches_all_rows(shell: &Shell, arguments: &str) {
 fn an_input_that_was_never_attached_is_missed_after_a_recovery_too() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
     shell.ok("load parcels parcels");
-    wait_until(|| cluster.data_dir(Node::Worker(2)).join("input-history").exists());
+    wait_until(|| cluster.data_dir(Node::Worker(2)).join(HISTORY).exists());
     cluster.kill(Node::Worker(2));
     unmount(&cluster, 2);
-    crate::recovering::lose_coordinators(&cluster);
+    lose_coordinators(&cluster);
     cluster.start_node(Node::Worker(2)).unwrap();
     shell.ok("recover");
 
@@ -71,6 +73,56 @@ fn an_input_that_was_never_attached_is_missed_after_a_recovery_too() {
     shell.ok(&format!("attach scans scans --accept-input {emptied}"));
     cluster.restart(Node::Worker(2)).unwrap();
     assert_eq!(shell.json("attach again scans")["rows"], 2 * THIRD_ROWS);
+}
+
+#[test]
+fn an_input_that_a_backup_knows_as_empty_is_missed_though_its_worker_returns_after_the_recovery() {
+    let (cluster, shell) = cluster_with_files(4, [&[0], &[1], &[]]);
+    let late = Node::Worker(3);
+    shell.ok("load parcels parcels");
+    let backup = Backup::take(&cluster);
+    place_scans(&cluster, &shell, "scans", [&[], &[], &[3]]);
+    // Only the history of an input that has held files has its path.
+    wait_until(|| fs::metadata(cluster.data_dir(late).join(HISTORY)).is_ok_and(|it| it.len() > 4));
+    shell.ok("load more parcels");
+    cluster.kill(late);
+    unmount(&cluster, 3);
+    backup.restore(&cluster, cluster.coordinators());
+    start(&cluster, cluster.coordinators());
+    // On a busy machine, it can give up before it has done anything.
+    wait_until(|| {
+        let recover = shell.command("recover --stall-timeout 3s --json").output().unwrap();
+        String::from_utf8_lossy(&recover.stdout).contains("parcels")
+    });
+
+    start(&cluster, [late]);
+    cluster.wait_until_up().unwrap();
+    shell.fails("attach scans scans", 1, &[&address(&cluster, 3), "is now empty"]);
+}
+
+#[test]
+fn the_history_of_an_input_is_written_again_once_it_was_wiped_under_its_worker() {
+    let (cluster, shell) = cluster_with_files(2, [&[0], &[1], &[1]]);
+    let history = cluster.data_dir(Node::Worker(1)).join(HISTORY);
+    wait_until(|| fs::remove_file(&history).is_ok());
+    shell.ok("load parcels parcels");
+    wait_until(|| history.exists());
+}
+
+/// No disk is left that has seen the files.
+#[test]
+fn an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog() {
+    let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
+    shell.ok("load parcels parcels");
+    cluster.wipe(Node::Worker(2)).unwrap();
+    unmount(&cluster, 2);
+    lose_coordinators(&cluster);
+    start(&cluster, [Node::Worker(2)]);
+    shell.ok("recover");
+    let attach = shell.command("attach scans scans").output().unwrap();
+    lazyjoin_testbed::known_issue("A2", "files were left out", || {
+        assert!(!attach.status.success(), "files were left out");
+    });
 }
 
 #[test]

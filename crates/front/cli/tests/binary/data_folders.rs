@@ -34,6 +34,8 @@ fn a_worker_clears_only_its_own_scratch() {
         "scratch/draft-0123456789abcdef/notes",
         "store/notes.txt",
         "store/abc/notes.txt",
+        "workers",
+        "input-history",
     ];
     // The first is named as release 0.1 named its scratch.
     let own = ["scratch/runs-0123456789abcdef", "scratch/runs-0123456789abcdef.lazyjoin"];
@@ -49,7 +51,7 @@ fn a_worker_clears_only_its_own_scratch() {
     for name in foreign {
         assert!(is_intact(&data.join(name)), "{name} is gone");
     }
-    assert_eq!(entries(&data).iter().filter(|path| is_intact(path)).count(), 2);
+    assert_eq!(entries(&data).iter().filter(|path| is_intact(path)).count(), 4);
 }
 
 #[test]

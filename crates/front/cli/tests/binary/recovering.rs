@@ -30,10 +30,10 @@ pub fn lose_coordinators(cluster: &Cluster) {
 }
 
 /// A copy of every coordinator's `--data`, taken at one moment.
-struct Backup(tempfile::TempDir);
+pub struct Backup(tempfile::TempDir);
 
 impl Backup {
-    fn take(cluster: &Cluster) -> Backup {
+    pub fn take(cluster: &Cluster) -> Backup {
         let backup = Backup(tempfile::tempdir().unwrap());
         cluster.coordinators().for_each(|node| cluster.kill(node));
         for node in cluster.coordinators() {
@@ -45,7 +45,7 @@ impl Backup {
     }
 
     /// Leaves the coordinators stopped.
-    fn restore(&self, cluster: &Cluster, nodes: impl IntoIterator<Item = Node>) {
+    pub fn restore(&self, cluster: &Cluster, nodes: impl IntoIterator<Item = Node>) {
         for node in nodes {
             cluster.wipe(node).unwrap();
             copy_folder(&self.0.path().join(node.to_string()), &cluster.data_dir(node));
@@ -348,7 +348,7 @@ fn a_recovery_waits_for_a_worker_that_came_after_the_last_commit_until_it_is_ret
     let (late, early) = (Node::Worker(3), || (0..3).map(Node::Worker));
     let address = cluster.address(late).to_string();
     let knows = |node| {
-        let list = fs::read_to_string(cluster.data_dir(node).join("workers"));
+        let list = fs::read_to_string(cluster.data_dir(node).join("workers.lazyjoin"));
         list.is_ok_and(|it| it.lines().any(|line| line == address))
     };
     cluster.kill(late);
@@ -803,4 +803,23 @@ fn backups_from_before_a_replacement_are_recovered_as_the_error_says() {
     let _running = [0, 1, 2].map(|at| start_one(at, "empty"));
     assert_eq!(states(&shell.json("recover")), tables.map(|name| (name, "recovered")));
     assert!(exports(&shell, &tables) == before);
+}
+
+#[test]
+fn the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_turn() {
+    let (cluster, shell) = cluster(3);
+    let monday = "load t scans --replace --job-id monday";
+    shell.ok(monday);
+    shell.ok("load t parcels --replace");
+    for worker in cluster.workers() {
+        // A disk from before the replacement has a mark, and no record.
+        let spent = cluster.data_dir(worker).join("spent");
+        cluster.kill(worker);
+        fs::remove_dir_all(&spent).ok();
+        start(&cluster, [worker]);
+        wait_until(|| fs::read_dir(&spent).is_ok_and(|mut it| it.next().is_some()));
+    }
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    shell.fails(monday, 2, &["`monday` committed"]);
 }
