@@ -46,10 +46,11 @@ def run_apart(name, keep):
     with tempfile.TemporaryDirectory(prefix=f"{name}-", ignore_cleanup_errors=True) as home:
         with open(Path(home, "case.log"), "w") as log:
             child = subprocess.Popen([sys.executable, __file__, "--here", name], cwd=home, stdout=log, stderr=log, start_new_session=True)
-        with suppress(subprocess.TimeoutExpired):
-            child.wait(SECONDS_AT_MOST)
+        # The case is reaped only after its group is killed. Until then no other group can get its id.
+        rig.until(lambda: os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT), SECONDS_AT_MOST)
         with suppress(ProcessLookupError):
             os.killpg(child.pid, signal.SIGKILL)
+        child.wait()
         lines = Path(home, "case.log").read_text(errors="replace").splitlines()
         verdict = next((line for line in reversed(lines) if line == HOLDS or line.startswith((BROKEN, NO_VERDICT))), f"{NO_VERDICT}: it did not end")
         if keep and verdict != HOLDS:

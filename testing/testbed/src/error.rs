@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use crate::Node;
@@ -16,8 +17,8 @@ pub enum Error {
     Command { command: String, output: String },
     #[error("gave up waiting for {what} after {after:.0?}")]
     TimedOut { what: String, after: Duration },
-    #[error("{node} ended by itself. Its log ends:\n{log}")]
-    NodeEnded { node: Node, log: String },
+    #[error("{node} ended by itself ({status}). Its log ends:\n{log}")]
+    NodeEnded { node: Node, status: ExitStatus, log: String },
     #[error("links cannot be shaped here, which takes `ip`, `tc` and user namespaces: {0}")]
     CannotShape(Box<Error>),
     #[error("the result is wrong: {0}")]

@@ -258,6 +258,8 @@ async fn until_stopped(
         timeout(drain_time + STOP_TIME, process::next_stop_signal()).await.ok();
     };
     tokio::select! {
+        // After a pause both may be due, and the node should still say why it stops.
+        biased;
         outcome = node => outcome?,
         () = overdue => tracing::warn!("stopping without waiting any longer"),
     }

@@ -102,7 +102,8 @@ pub fn run<T>(
         let first_signal = listen_for(stop_signals()).map_err(failed)?;
         let token = CancellationToken::new();
         let relay = async {
-            first_signal.await;
+            let signal = first_signal.await.as_raw_value();
+            tracing::info!(signal, "a signal has asked this process to stop");
             token.cancel();
             std::future::pending().await
         };
@@ -121,10 +122,10 @@ pub async fn next_stop_signal() {
     listen_for(STOP_SIGNALS.into()).expect("they are being listened for already").await;
 }
 
-fn listen_for(kinds: Vec<SignalKind>) -> io::Result<impl Future<Output = ()>> {
-    let mut signals = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+fn listen_for(kinds: Vec<SignalKind>) -> io::Result<impl Future<Output = SignalKind>> {
+    let mut signals = kinds.iter().copied().map(signal).collect::<io::Result<Vec<_>>>()?;
     Ok(async move {
-        select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+        kinds[select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await.1]
     })
 }
 

@@ -109,20 +109,16 @@ impl Cluster {
         self.node_process(node).process.as_ref().map(Process::id)
     }
 
-    /// Fails with the log of a node that has ended without being killed.
+    /// Fails with the exit status and the log of a node that has ended without being killed.
     pub fn ensure_none_ended(&self) -> Result<()> {
-        let ended = |&&node: &&Node| {
-            self.node_process(node)
-                .process
-                .as_mut()
-                .is_some_and(|process| process.ended().is_some())
-        };
-        let Some(&node) = self.nodes.keys().find(ended) else { return Ok(()) };
+        let ended = |&node| Some((node, self.node_process(node).process.as_mut()?.ended()?));
+        let Some((node, status)) = self.nodes.keys().find_map(ended) else { return Ok(()) };
         let log = self.log(node);
         // A backtrace's frames are indented, and would crowd out the message before them.
         let lines: Vec<&str> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         Err(Error::NodeEnded {
             node,
+            status,
             log: lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"),
         })
     }

@@ -1,6 +1,6 @@
 //! What a node does on SIGTERM.
 
-use lazyjoin_testbed::{ClusterSpec, Node};
+use lazyjoin_testbed::{Client, ClusterSpec, Node};
 
 use crate::busy::Busy;
 use crate::harness::{cluster, cluster_from, spec, wait_until};
@@ -26,8 +26,7 @@ fn every_worker_is_restarted_in_turn_under_joins() {
 
 #[test]
 fn a_worker_stays_while_a_join_needs_a_file_that_only_it_has() {
-    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
-    let join = busy.begin_join("out");
+    let (busy, join) = join_of_only_copies();
     busy.cluster.terminate(DEPARTING);
     assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
     busy.finish(join, "out");
@@ -35,8 +34,7 @@ fn a_worker_stays_while_a_join_needs_a_file_that_only_it_has() {
 
 #[test]
 fn a_worker_stays_for_its_only_copy_through_a_slow_election() {
-    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
-    let join = busy.begin_join("out");
+    let (busy, join) = join_of_only_copies();
     let leader = busy.cluster.leader().unwrap();
     let follower = busy.cluster.coordinators().find(|&it| it != leader).unwrap();
     busy.cluster.pause(follower);
@@ -62,8 +60,7 @@ fn a_worker_in_a_join_stops_in_its_drain_time_once_every_coordinator_has_stopped
 /// The worker cannot tell this from the stop of the whole cluster, in the test above.
 #[test]
 fn a_worker_stays_for_its_only_copy_while_every_coordinator_is_briefly_down() {
-    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
-    let join = busy.begin_join("out");
+    let (busy, join) = join_of_only_copies();
     busy.cluster.coordinators().for_each(|node| busy.cluster.kill(node));
     busy.cluster.terminate(DEPARTING);
     // This is the fault's length. A worker used to give up after 3 s.
@@ -80,6 +77,14 @@ fn an_idle_worker_stops_without_a_coordinator() {
     cluster.coordinators().for_each(|node| cluster.pause(node));
     cluster.terminate(DEPARTING);
     assert_eq!(cluster.wait_for_exit(DEPARTING), Some(0));
+}
+
+/// A worker that has not yet opened the join is free to stop at once.
+fn join_of_only_copies() -> (Busy, Client) {
+    let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
+    let join = busy.begin_join("out");
+    wait_until(|| busy.cluster.log(DEPARTING).contains("a join is opened"));
+    (busy, join)
 }
 
 fn endless_drain(flag: &str) -> Busy {
@@ -133,4 +138,23 @@ fn a_whole_cluster_stops_together() {
     let nodes = Vec::from_iter(cluster.workers().chain(cluster.coordinators()));
     nodes.iter().for_each(|&node| cluster.terminate(node));
     assert!(nodes.iter().all(|&node| cluster.wait_for_exit(node) == Some(0)));
+}
+
+#[test]
+fn whoever_ends_a_node_with_a_signal_leaves_a_trace() {
+    let (cluster, _shell) = cluster_from(ClusterSpec { coordinators: 1, ..spec(1) });
+    let report_after = |node, signal| {
+        // SAFETY: `kill` takes plain integers, and the cluster has not reaped the node.
+        unsafe { libc::kill(cluster.process_id(node).unwrap() as libc::pid_t, signal) };
+        wait_until(|| !cluster.is_running(node));
+        let report = cluster.ensure_none_ended().unwrap_err().to_string();
+        cluster.kill(node);
+        report
+    };
+    let killed = report_after(Node::Worker(0), libc::SIGKILL);
+    assert!(killed.contains("SIGKILL"), "{killed}");
+    let asked = report_after(Node::Coordinator(0), libc::SIGTERM);
+    assert!(asked.contains("exit status: 0"), "{asked}");
+    let log = cluster.log(Node::Coordinator(0));
+    assert!(log.contains("asked this process to stop signal=15"), "{log}");
 }

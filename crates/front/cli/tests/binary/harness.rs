@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
 use std::time::Instant;
 
@@ -71,7 +71,7 @@ impl Shell {
         let logs = tempfile::tempdir().unwrap();
         let log = |name| File::create(logs.path().join(name)).unwrap();
         let child = self.command(line).stdout(log("out")).stderr(log("err")).spawn().unwrap();
-        Running { line: line.into(), child, logs, began: Instant::now() }
+        Running { line: line.into(), child, ended: None, logs, began: Instant::now() }
     }
 
     /// Runs a command, and expects exit code 0.
@@ -208,6 +208,8 @@ impl Shell {
 pub struct Running {
     line: String,
     child: Child,
+    /// Set once the child has been reaped. Its id may then belong to any process.
+    ended: Option<ExitStatus>,
     logs: TempDir,
     began: Instant,
 }
@@ -225,14 +227,18 @@ impl Running {
     #[track_caller]
     pub fn until(&mut self, mut holds: impl FnMut(&Running) -> bool) {
         wait_until(|| {
-            let ended = self.child.try_wait().unwrap();
+            self.ended = self.child.try_wait().unwrap();
             let held = holds(self);
-            assert!(held || ended.is_none(), "`{}` ended early: {}", self.line, self.stderr());
+            if let Some(status) = self.ended.filter(|_| !held) {
+                panic!("`{}` ended early ({status}): {}", self.line, self.stderr());
+            }
             held
         });
     }
 
+    #[track_caller]
     pub fn signal(&self, signal: libc::c_int) {
+        assert_eq!(self.ended, None, "`{}` ended before its signal: {}", self.line, self.stderr());
         // SAFETY: `kill` takes plain integers, and the child has not been reaped.
         assert_eq!(unsafe { libc::kill(self.child.id() as libc::pid_t, signal) }, 0);
     }
