@@ -3,6 +3,10 @@
 use lazyjoin_model::{Failure, TableFormat};
 use serde::{Deserialize, Serialize};
 
+/// The reason in a [`Fault::StorageUnavailable`] for a request that the worker itself has dropped.
+pub const NO_ROOM: &str =
+    "the worker has no room for its metadata beside that of another table, and will try again";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Fault {
     /// The file, or the runs that were asked for, are not on this worker.

@@ -369,11 +369,7 @@ impl Leader {
                     join.stalls.probes.answered(worker, answer, &mut cluster.fleet);
                 }
             }
-            Topic::Job(job, subject) => {
-                if let Some(runner) = jobs.get_mut(job) {
-                    runner.answer(worker, subject, answer, cluster);
-                }
-            }
+            Topic::Job(job, subject) => jobs.answer(worker, (job, subject), answer, cluster),
         }
     }
 

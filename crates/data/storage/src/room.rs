@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use lazyjoin_model::Url;
-use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::{Fault, NO_ROOM};
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
@@ -22,8 +22,6 @@ use crate::turns::{LOOK_INTERVAL, Seen};
 
 /// Metadata takes about so many times the bytes that are fetched for it. What can take far more is counted again.
 pub(crate) const FETCHED_EXPANSION: usize = 16;
-pub(crate) const NO_ROOM: &str =
-    "the worker has no room for its metadata beside that of another table, and will try again";
 const PATIENCE_MIN: Duration = Duration::from_secs(4);
 /// A table that has been silent more often holds up another for no longer than this.
 const FAVOURED_WAIT_MAX: Duration = Duration::from_secs(16);

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use lazyjoin_protocol::NO_ROOM;
 use object_store::Result;
 use tokio_util::sync::CancellationToken;
 
 use crate::fault::transient;
-use crate::room::{Claim, FETCHED_EXPANSION, NO_ROOM};
+use crate::room::{Claim, FETCHED_EXPANSION};
 
 tokio::task_local! {
     static CURRENT: StepCounter;

@@ -8,12 +8,19 @@ use lazyjoin_protocol::session::Heartbeat;
 
 use crate::cluster::outbox::{Outbox, Subject, Topic};
 
+/// A table whose store is a minute late gives way this often on one worker before it is read to its end.
+const EXCUSES_PER_WORKER: usize = 6;
+/// Tables that will never be read may keep dropping each other, and their jobs must still fail.
+const EXCUSES_MAX: usize = 48;
+
 #[derive(Default)]
 pub(super) struct Answering {
     /// What each worker last reported.
     steps: BTreeMap<WorkerId, Vec<(u64, u64)>>,
     /// It names a worker only if no other could do the same work.
     efforts: BTreeMap<(JobId, Subject, Option<WorkerId>), Effort>,
+    /// How often an effort has been [counted anew](Answering::excuse).
+    excuses: BTreeMap<(JobId, Subject), usize>,
 }
 
 impl Answering {
@@ -35,7 +42,18 @@ impl Answering {
         heartbeat.answering.iter().filter_map(advanced).collect()
     }
 
+    /// One of so many `workers` has dropped a request to make room for another. To do that work again is
+    /// not to go in circles, so it counts as new.
+    pub fn excuse(&mut self, job: JobId, subject: Subject, workers: usize) {
+        let excuses = self.excuses.entry((job, subject)).or_default();
+        if *excuses < EXCUSES_MAX.min(EXCUSES_PER_WORKER * workers) {
+            *excuses += 1;
+            self.efforts.remove(&(job, subject, None));
+        }
+    }
+
     pub fn retain(&mut self, is_running: impl Fn(JobId) -> bool) {
         self.efforts.retain(|&(job, ..), _| is_running(job));
+        self.excuses.retain(|&(job, _), _| is_running(job));
     }
 }

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use lazyjoin_catalog::{Job, Past};
 use lazyjoin_model::{JobId, Url, Work, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, RetainedWork};
+use lazyjoin_protocol::{Fault, NO_ROOM};
 
 use self::answering::Answering;
 use self::attach::Attach;
@@ -153,6 +154,21 @@ impl Jobs {
     /// Holds back the job that was just submitted until the quorum has logged it.
     pub fn add(&mut self, job: JobId, cluster: &Cluster) {
         self.runners.insert(job, Runner::Unlogged { sequence: cluster.catalog().sequence() });
+    }
+
+    pub fn answer(
+        &mut self,
+        worker: WorkerId,
+        (job, subject): (JobId, Subject),
+        answer: Answer,
+        cluster: &mut Cluster,
+    ) {
+        let Some(runner) = self.runners.get_mut(&job) else { return };
+        if matches!(&answer, Answer::Failed { fault: Fault::StorageUnavailable(why), .. } if why == NO_ROOM)
+        {
+            self.answering.excuse(job, subject, cluster.fleet.live().count());
+        }
+        runner.answer(worker, subject, answer, cluster);
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &mut Cluster) {

@@ -6,11 +6,11 @@ use lazyjoin_catalog::Command;
 use lazyjoin_leader::Input;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::*;
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{JobState, Request, Response};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_protocol::session::*;
+use lazyjoin_protocol::{Fault, NO_ROOM};
 
 use crate::script::{Script, ask, request, schema, submit};
 
@@ -233,6 +233,33 @@ fn a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it() {
         let failures = script.commands().filter(|it| matches!(it, Command::Fail(..)));
         assert_eq!(failures.count(), expected_failures);
     }
+}
+
+/// Each attempt takes ten steps, and is dropped after a minute.
+#[test]
+fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever() {
+    let minutes_until_failure = |reason: &str| {
+        let (mut script, _) = Script::inspecting(None);
+        let has_failed_after = |_: &u32| {
+            for beat in 0..120 {
+                script.now += Duration::from_millis(500);
+                for worker in 0..2 {
+                    let open = script.questions_of(worker).into_iter();
+                    let answering = open.map(|number| (number, 10)).filter(|_| beat > 1).collect();
+                    let beat = Event::Heartbeat(Heartbeat { answering, ..Heartbeat::default() });
+                    script.feed([Input::Event(WorkerId(worker), beat)]);
+                }
+                script.feed([Input::Tick]);
+                script.witness_and_confirm();
+            }
+            let fault = Fault::StorageUnavailable(reason.into());
+            script.answer_all(inspects, Answer::Failed { file: None, fault });
+            script.commands().any(|it| matches!(it, Command::Fail(..)))
+        };
+        (1..30).find(has_failed_after).expect("it never fails")
+    };
+    let (down, dropped) = (minutes_until_failure("down"), minutes_until_failure(NO_ROOM));
+    assert!(dropped >= down + 6, "{down} {dropped}");
 }
 
 #[test]
