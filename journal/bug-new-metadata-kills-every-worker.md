@@ -77,7 +77,7 @@ and the test of that is `they_also_do_if_every_request_is_made_anew_each_few_sec
 
 The cost is that a listing or a step of a commit may be done several times in a store that is late, and that a large table waits for 4 to 16 s behind one that hangs, where it waited for 2. No format or message changed.
 In a trial by hand, one read of metadata in 25 took 6 s, under 18 appends and 18 attaches of three large Iceberg and three wide Delta tables. Requests gave way 44 times, each append committed once, and each attach had the right count of rows.
-A worker passed its bound in that trial, as it did with no delays and before this fix, for [another reason](bug-new-wide-joins-at-once.md). No independent review has attacked this yet.
+A worker passed its bound in that trial, as it did with no delays and before this fix, for [another reason](bug-new-wide-joins-at-once.md). [An independent review](#the-attack-on-giving-way) then attacked it.
 
 ## What is still open
 
@@ -177,3 +177,32 @@ Only read: while one table is silent, its neighbours are passed over for as long
 | 15 s | 146 |
 
 A table kept its parsed metadata while it waited, and every 2 s another began. That [has since been fixed](#slow-stores).
+
+### The attack on giving way
+
+**Healthy jobs failed as stuck.** The leader counts repeated work as progress only three times over, and a table that is 20 s late is dropped three times on each worker that is asked.
+Large Delta tables were attached at once on workers of 16 MiB, from a store that was late with one read of each listing. The stall timeout was the default, of 120 s.
+
+| Tables | Workers | Late by | Before this review | After it |
+|--:|--:|--:|---|---|
+| 2 | 3 | 20 s | All attached, in 26 s | |
+| 8 | 1 | 20 s | All attached, in 391 s | |
+| 8 | 3 | 20 s | Two failed | All attached, in 292 s |
+| 16 | 3 | 10 s | Three failed | All attached, in 258 s |
+| 16 | 6 | 20 s | | All attached, in 555 s |
+
+The work of a request that its worker has dropped now counts as new when it is done again (`leader/src/jobs/answering.rs`). That holds six times for each live worker, and at most 48 times, so that dead tables cannot keep each other's jobs alive.
+The test is `work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever`, which fails without the fix. No message changed its shape.
+
+**The cost in time is large where many large tables are late at once.** Each is dropped in turn before any is let finish, and the third row took 27 s before requests were counted at all. Dead tables also fail later:
+three on two workers all failed within 613 s, where they had within 307. The mechanism stays, since the old bug passed a promised bound on memory by any amount, and this one costs time.
+By reading, a dry run has 7 s for its look at the output, so it can fail as stuck if that is a large table and another one hangs.
+
+**No commit went wrong.** Five runs each appended twelve joins at once to four large tables in S3, three runs to Delta and two to Iceberg, on one or two workers of 16 MiB. Four in five writes of a commit were held for 5 to 14 s, half of them after they had landed.
+Requests gave way 240 times. All 60 joins exited with 0, each table had exactly their rows in exactly three new versions, and no worker passed its bound. Catalogs were not tried. By reading, a publication that gives way is repeated as one
+that lost its worker is. It then counts as a request that went unanswered, so a job that later cannot go on in a catalog's table may end as unknown instead of as failed.
+
+One Delta commit was also dropped at each of 15 requests that follow its write, up to the upload of its checkpoint. No checkpoint was cut short, and `deltalake` read the right rows each time. The checkpoint is mostly left out, with no warning, as [delta.md](../docs/delta.md) now says.
+
+**The changed tests are sound.** `a_table_waits_with_steps_for_as_long_as_another_is_being_read` demanded a minute's wait in order to bound memory. It still demands that, with as many steps, of large tables. For small ones that wait was the bug, and the allowance now bounds them,
+which `tables_whose_store_answers_late_are_not_all_held_at_once` checks. That test demands of large tables what it did as an expected failure. The other former expected failure allows 20 s where it allowed 200, and its fourth case is still expected to fail.

@@ -46,6 +46,13 @@ The cause was not found. The kernel counted no kill for lack of memory, no test 
 
 `local` showed the last line of that coordinator's log, which said nothing. It now shows the node's error, or the signal that ended it. The test is `a_node_that_did_not_start_is_reported_with_its_error_or_its_signal`.
 
+A third process, a coordinator that the testbed was starting, ended with no error too, and its log is lost. An independent review did not find that cause either. A signal from another program, meant for an earlier owner of the id, would fit all three, but nothing shows it.
+The review read the places that send signals in the engine, the tests, the cases and the audit. Two could signal an id just after it was given up: the runner of the cases killed a case's process group after reaping it,
+and the binary's tests could signal a command that had ended while they waited for something else. Both are mended, with no test. Their windows were so short that neither is a likely cause.
+
+A coordinator that got SIGTERM, SIGINT or SIGHUP exited with 0, and did not log why. Every node now logs the signal, and the testbed reports the exit status or the signal of a node that ends early.
+The test is `whoever_ends_a_node_with_a_signal_leaves_a_trace`.
+
 ## What it cost
 
 Nothing. No format or message between nodes changed.

@@ -21,4 +21,7 @@ The cause is not known, and no fix was tried. By reading, the limit on columns h
 
 ## The attempt to break it
 
-There is no fix to attack.
+There is no fix to attack. An independent review checked that the test passes whether the bug shows or not. It passed ten times while its processes were stopped for up to 7 s about every 8 s, and the bug showed in six of those.
+
+It also sampled the workers during four rounds of such joins into a shared folder, once for each load. Their anonymous memory peaked at 29 MiB with one join at a time, at 38 with three and at 46 with six, and at 6 with six joins of ten columns.
+Code added 33 to 42 MiB. So the growth comes with the columns of open joins, but the review did not find what holds it, and tried no fix.
