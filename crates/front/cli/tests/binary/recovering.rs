@@ -97,6 +97,21 @@ fn copies(cluster: &Cluster, version: &str) -> BTreeMap<PathBuf, Vec<PathBuf>> {
     copies
 }
 
+/// The command is refused with exit code 2. One that had to send its request twice, as after a stall, rightly
+/// exits with 3, since its own first copy could be the job that has committed. It is then repeated.
+fn assert_is_spent(shell: &Shell, command: &str, job: &str) {
+    wait_until(|| {
+        let outcome = shell.spawn(&format!("{command} --json")).wait();
+        let refusal = format!("`{job}` committed");
+        assert!(
+            outcome.stderr.contains(&refusal) && outcome.stdout.contains(&refusal),
+            "{outcome:?}"
+        );
+        assert!(matches!(outcome.code, Some(2 | 3)), "{outcome:?}");
+        outcome.code == Some(2)
+    });
+}
+
 fn wait_until_whole(shell: &Shell, name: &str) {
     wait_until(|| {
         let table = listed(shell, name);
@@ -730,8 +745,8 @@ fn the_id_of_a_job_whose_table_was_replaced_does_not_run_again_after_a_recovery(
     for _ in 0..2 {
         lose_coordinators(&cluster);
         shell.ok("recover");
-        shell.fails(monday, 2, &["`monday` committed"]);
-        shell.fails(dropped, 2, &["`night.1` committed"]);
+        assert_is_spent(&shell, monday, "monday");
+        assert_is_spent(&shell, dropped, "night.1");
         shell.ok("load t parcels --replace --job-id tuesday");
         assert_eq!(shell.tables(), ["t"]);
         assert!(exports(&shell, &["t"]) == before);
@@ -759,7 +774,7 @@ fn the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it() {
         }
         lose_coordinators(&cluster);
         shell.ok("recover");
-        shell.fails(monday, 2, &["`monday` committed"]);
+        assert_is_spent(&shell, monday, "monday");
         assert!(exports(&shell, &["t"]) == before);
     }
 }
@@ -821,5 +836,5 @@ fn the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_tur
     }
     lose_coordinators(&cluster);
     shell.ok("recover");
-    shell.fails(monday, 2, &["`monday` committed"]);
+    assert_is_spent(&shell, monday, "monday");
 }
