@@ -24,4 +24,4 @@ One more request in a recovery. No format or message has changed.
 
 ## The attempt to break it
 
-An independent review read the fix against drops and replacements during a second recovery, and found nothing. It did not repeat the experiment.
+An independent review read the fix against drops and replacements during a second recovery, and found nothing. It did not repeat the experiment. The test failed with the fix switched off.

@@ -29,7 +29,7 @@ If the worker's `--data` is lost together with the catalog, only the manifests o
 `an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog` is expected to fail. The same holds if the worker dies before it has saved the first sight of a file, which takes up to a second.
 
 It also holds if that `--data` was lost earlier, and the input has not been mounted since. Attaches are refused until the catalog is lost, and are then accepted. That part could be fixed, by an order with which the leader
-gives a worker the catalog's history. It was found after the messages of this protocol version had been fixed, and has not been tried.
+gives a worker the catalog's history. It was found after the messages of this protocol version had been fixed.
 
 ## The attempt to break it
 
@@ -44,3 +44,5 @@ The file has no checksum. One that was cut short, emptied or overwritten stopped
 
 By reading, the new write soon after a start could fail two tests by chance. `damaged_scratch_is_reported_and_the_task_waits_for_a_new_scan` now leaves drafts alone, which can vanish as it reads them.
 `a_worker_carries_on_when_its_folder_is_wiped` now repeats a removal that has met a new file. Neither checks less.
+
+The fix's own test and the new ones each failed with their fix switched off.

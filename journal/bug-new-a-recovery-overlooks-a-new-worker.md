@@ -35,5 +35,5 @@ An independent review broke it in three ways. The first two were shown on real p
 - A folder of that name, or any other list that cannot be read, made the worker's whole listing fail, so `recover` exited with 3 every time. Such a list now counts as none, and is written again.
 - A list that was wiped under a running worker stayed away until the next session. Each answer as a witness now looks at the file, which costs one small read. The test is `a_list_that_was_wiped_under_the_worker_is_written_again`.
 
-It held against lists that were cut short, emptied, overwritten or had a bit flipped, and with a `--data` from 0e7bf43. A worker that had missed a retirement made `recover` exit with 3. After `retire --force`,
+It held against lists that were cut short, emptied, overwritten or had a bit flipped, with a `--data` from 0e7bf43, and with another cluster's list. The process test failed with the fix switched off. A worker that had missed a retirement made `recover` exit with 3. After `retire --force`,
 an attach and a further recovery went through. Full and hung disks were only read for, beside the existing tests of disks, and 400 workers were not run: their list has about 10 kB.

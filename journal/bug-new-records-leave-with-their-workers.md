@@ -33,4 +33,8 @@ By reading, the latest records were written first, and so were the first to be f
 The test is `records_that_were_taken_over_displace_none_and_the_earliest_is_forgotten_first`.
 
 A table that was dropped and made again, and the id of a refused join, were judged rightly after every worker had been wiped in turn and the catalog recovered.
-A worker that keeps no manifest, and whose disk is wiped while it runs, gets the records only at its next start.
+A worker that keeps no manifest, and whose disk is wiped while it runs, gets the records only at its next start. With three keepers that were wiped in turn as they ran, the id stayed spent.
+A wiped worker of 16 MiB had 20,000 records within half a second, and stayed within its bound. Slow links were not run. The process tests and the scripted one failed with their fix switched off.
+
+`the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it` failed once in five runs under stalls. The client had sent its request twice, and so rightly exited with 3, since its own first copy could have been the job that committed.
+That test and `the_id_of_a_job_whose_table_was_replaced_does_not_run_again_after_a_recovery` now repeat the command in that case. Every try must name the committed job, and the last must exit with 2. They then passed ten runs of ten under stalls.
