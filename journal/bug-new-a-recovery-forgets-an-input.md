@@ -28,9 +28,6 @@ There is one new event, and one small file in `--data`. An input that was accept
 If the worker's `--data` is lost together with the catalog, only the manifests of attached tables still tell. The worker then looks like a new one that rightly has no files, as in [A2](bug-a2-a-worker-that-never-started.md).
 `an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog` is expected to fail. The same holds if the worker dies before it has saved the first sight of a file, which takes up to a second.
 
-It also holds if that `--data` was lost earlier, and the input has not been mounted since. Attaches are refused until the catalog is lost, and are then accepted. That part could be fixed, by an order with which the leader
-gives a worker the catalog's history. It was found after the messages of this protocol version had been fixed.
-
 ## The attempt to break it
 
 An independent review got `attach` to exit with 0 and too few rows in three ways, on real processes.
@@ -38,7 +35,8 @@ An independent review got `attach` to exit with 0 and too few rows in three ways
 - The coordinators went back to a backup from before the input had files, and the worker returned only after the recovery. The backup had a history of that input, so the worker's was ignored.
   It now counts whenever the worker's mark is from before the recovery. The test is `an_input_that_a_backup_knows_as_empty_is_missed_though_its_worker_returns_after_the_recovery`.
 - The worker's `--data` was wiped while it ran, and it never wrote the history again. It now compares the file each time that it answers as a witness. The test is `the_history_of_an_input_is_written_again_once_it_was_wiped_under_its_worker`.
-- The third is the `--data` that was lost earlier, which is still open.
+- The worker's `--data` had been lost earlier, and its input had not been mounted since. Attaches were refused until the catalog was lost, and were then accepted.
+  The leader now tells a worker what it has forgotten, in one new order. The test is `a_wiped_worker_learns_the_history_of_its_input_in_time_for_a_recovery`.
 
 The file has no checksum. One that was cut short, emptied or overwritten stopped neither the worker nor `recover`, and a flipped bit in the path got an attach refused. Its first name [could overwrite a foreign file](bug-new-a-recovery-overlooks-a-new-worker.md#the-attempt-to-break-it).
 

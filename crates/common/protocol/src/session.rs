@@ -181,6 +181,8 @@ pub enum Order {
     Members(Arc<[(WorkerId, Address)]>),
     /// For a worker whose disk may be empty or old: what others have witnessed, to be recorded if there is room.
     EarlierRecords(Vec<Fact>),
+    /// What the catalog knows of the worker's input, if the worker's disk has forgotten some of that.
+    InputHistory(InputHistory),
 }
 
 /// What a worker needs to know about a join.

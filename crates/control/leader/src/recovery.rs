@@ -10,6 +10,7 @@ use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Failure, InputHistory, Table, Timestamp, WorkerId, fallback_name};
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
+use lazyjoin_protocol::session::Order;
 
 use crate::Cluster;
 use crate::clients::keys::revocations;
@@ -132,17 +133,21 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
 }
 
 /// Takes a worker's word on what its `--input` has been, if the catalog may have lost that. Otherwise
-/// the catalog knows better, since only it hears of `--accept-input`.
+/// the catalog knows better, since only it hears of `--accept-input`. The worker is told what it has forgotten.
 pub fn recall_input(
     worker: WorkerId,
     history: InputHistory,
     sessions: &Sessions,
     cluster: &mut Cluster,
 ) {
+    let merged = cluster.catalog().inputs().history(worker).merged(history.clone());
+    if merged != history {
+        cluster.outbox.order(worker, Order::InputHistory(merged.clone()));
+    }
     let catalog = cluster.catalog();
     let is_unknown = catalog.recovery().epoch() > 0 && !catalog.inputs().has_history(worker);
     if catalog.needs_recovery() || is_unknown || sessions.is_first_since_recovery(worker, catalog) {
-        set_history(worker, catalog.inputs().history(worker).merged(history), cluster);
+        set_history(worker, merged, cluster);
     }
 }
 

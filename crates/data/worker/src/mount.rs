@@ -68,6 +68,16 @@ impl Mount {
         lock(&self.history).clone()
     }
 
+    /// Adds what the catalog knows, so that it outlasts the catalog. Does not block.
+    pub fn recall(&self, known: InputHistory) {
+        self.change_history(|own| known.merged(own));
+    }
+
+    fn change_history(&self, change: impl FnOnce(InputHistory) -> InputHistory) {
+        let mut history = lock(&self.history);
+        *history = change(history.clone());
+    }
+
     /// Returns whether `--data` has the history now. Blocks.
     pub fn save_history(&self, disk: &Disk) -> bool {
         let mut saved = lock(&self.saved);
@@ -96,8 +106,7 @@ impl Mount {
         let mut occupied = lock(&self.occupied);
         let state = inspect(root, &mut occupied)
             .unwrap_or_else(|error| InputState::Unreadable(format!("{}: {error}", root.display())));
-        let history = self.history().including(&state);
-        *lock(&self.history) = history;
+        self.change_history(|it| it.including(&state));
         *lock(&self.state) = state.clone();
         state
     }

@@ -333,6 +333,7 @@ impl Process {
             Order::IsolateNext => {}
             Order::DrainComplete => self.is_drain_complete = true,
             Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
+            Order::InputHistory(_) => {}
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
             Order::Peers(peers) | Order::Members(peers) => {

@@ -219,6 +219,7 @@ impl Dispatcher {
                 let shared = node.clone();
                 node.disk.file_ops.detach(move || shared.store.drop_records.take_over(&facts));
             }
+            Order::InputHistory(history) => node.mount.recall(history),
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,
             // The session has already applied it.

@@ -109,6 +109,23 @@ fn the_history_of_an_input_is_written_again_once_it_was_wiped_under_its_worker()
     wait_until(|| history.exists());
 }
 
+#[test]
+fn a_wiped_worker_learns_the_history_of_its_input_in_time_for_a_recovery() {
+    let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
+    let wiped = Node::Worker(2);
+    shell.ok("load parcels parcels");
+    // Only this shows that the catalog has heard of the files, and it leaves no manifest to tell of them.
+    assert_attaches_all_rows(&shell, "seen scans");
+    shell.ok("drop seen");
+    cluster.wipe(wiped).unwrap();
+    unmount(&cluster, 2);
+    start(&cluster, [wiped]);
+    wait_until(|| fs::metadata(cluster.data_dir(wiped).join(HISTORY)).is_ok_and(|it| it.len() > 4));
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    shell.fails("attach scans scans", 1, &[&address(&cluster, 2), "is now empty"]);
+}
+
 /// No disk is left that has seen the files.
 #[test]
 fn an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog() {
