@@ -389,7 +389,7 @@ The review also found that [tasks went round among full disks](bug-new-tasks-go-
 
 ## An attempt at late retirements
 
-In seed 541003758, a retirement's two copies share one slow outbound link with seven copies of a join. The smaller arrives after 28 s, and the larger not in time.
+In seed 541003758, a retirement's two copies share one slow outbound link with the copies of a join. The smaller arrives after 28 s, and the larger not in time.
 In 841004024, its two copies of 7.3 MB cross a rack's uplink beside the fetches of two joins, and neither arrives in 63 s. Nothing is stuck in either: each transfer gets its part of the link, and a join has many.
 `a_retirement_is_not_held_up_by_the_transfers_of_joins` expects both to fail.
 

@@ -144,7 +144,7 @@ fn a_retirement_is_not_held_up_by_a_join_on_the_only_worker_that_can_take_its_fi
     is_known_to_fail("Late retirements", "never retires", 829_000_415);
 }
 
-/// In the first, two copies share one slow link with seven of a join. In the second, two copies share
+/// In the first, two copies share one slow link with those of a join. In the second, two copies share
 /// a rack's uplink with the fetches of two joins.
 #[test]
 fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
