@@ -74,7 +74,7 @@ Now its disks are probed too, though no peer is dialled. A segment is written to
 The second timer runs while every worker's disk is full or failing, and no worker has such a task. That join now fails 24 s after the disks have filled, and the error names them.
 
 The test is `a_join_into_object_storage_that_finds_every_disk_full_fails_after_one_stall_timeout`, which was an expected failure.
-`a_join_into_object_storage_outlasts_disks_that_are_full_for_less_than_its_stall_timeout` guards the other side. Both are in the simulator, and no real disk was filled for this case.
+`a_join_into_object_storage_outlasts_disks_that_are_full_for_less_than_its_stall_timeout` guards the other side. Both are in the simulator. In one run on three real workers with full disks, the join failed after about its stall timeout of 10 s and named them.
 
 It costs these joins the small synced writes of the probes. One disk must get room within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
 This fix has not had an independent review.

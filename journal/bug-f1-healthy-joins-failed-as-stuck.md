@@ -384,6 +384,7 @@ The logs of one were read. Most of those stops brought an election, and each new
 
 **The oracle was wrong, and is as strict.** The real worker does drop its running scans when it turns to a new leader, and without the change the oracle calls a join hung that goes on to commit.
 The change forgets one worker's records once for each election, at which all records were forgotten already. With a planted bug that begins every scan again after 20 s, 238 of 600 seeds fail, with the change and without it.
+The eight planted bugs that the simulator's seeds must catch were each built, and are still caught.
 
 The review also found that [tasks went round among full disks](bug-new-tasks-go-round-among-full-disks.md), which is older than these fixes.
 

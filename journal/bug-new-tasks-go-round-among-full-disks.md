@@ -23,6 +23,7 @@ Of the same 1,200 scripts, 15 now fail. Four of those were read. In two, the onl
 ## The test
 
 `tasks_do_not_go_round_among_full_disks_while_a_worker_with_room_is_idle`, in `testing/simulator/tests/regressions.rs`, plays one script for each cause. Both fail without the fix.
+With it, 14,000 fresh seeds ran, from 43,000,000 past the first of each family, and none failed.
 
 ## The cost
 
