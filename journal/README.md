@@ -204,6 +204,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: an Iceberg partition's value replaced the values in its files](bug-new-a-partition-overrides-its-file.md)
 - [After a recovery, an attach did not miss a disk that was no longer mounted](bug-new-a-recovery-forgets-an-input.md)
 - [A recovery overlooked workers that had come since the last manifest](bug-new-a-recovery-overlooks-a-new-worker.md)
+- [A copy that was lost during its repair counted as made](bug-new-a-repair-counts-a-lost-copy.md)
 - [A recovery brought back neither version of a table that was being replaced](bug-new-a-replaced-table-vanishes.md)
 - [A worker that is stopped by a second signal can abort](bug-new-a-second-signal-aborts.md)
 - [A slow disk was taken for a slow link, and small files were left unmerged](bug-new-a-slow-disk-leaves-files-unmerged.md)
@@ -214,11 +215,14 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A test raced the second request for an inspection](bug-new-a-test-races-an-inspection.md)
 - [A test relied on a repeated attach that proved nothing](bug-new-a-test-relied-on-an-unproven-repeat.md)
 - [New: a key that its own table could not hold matched nothing](bug-new-a-widened-key-matches-nothing.md)
+- [A clean-up that was withdrawn left its notice in the job's folder](bug-new-a-withdrawn-clean-up-leaves-its-notice.md)
 - [New: an intent could be applied to another table of the same name](bug-new-an-intent-and-another-table.md)
+- [`recover` could not run on backups from before a `replace-coordinator`](bug-new-backups-from-before-a-replacement.md)
 - [New: a folder with an offset did not equal its own text, and an escaped name stayed escaped](bug-new-folder-with-an-offset.md)
 - [New: a replacement brought back rows that another writer had deleted from an Iceberg table](bug-new-iceberg-unmarked-removal.md)
 - [New: an INT96 lost its nanoseconds in a Delta or Iceberg result](bug-new-int96-loses-nanoseconds.md)
 - [Requests and replies could fill a node's memory](bug-new-large-requests-and-replies.md)
+- [A worker with almost no descriptors left aborted when it opened a Delta table](bug-new-last-descriptors.md)
 - [An Iceberg catalog could accept the commit of a join that had failed](bug-new-late-iceberg-commit.md)
 - [After long requests, a repeated job id was refused too soon](bug-new-long-requests-end-repeats-early.md)
 - [New: two members of a struct with one name got the same values](bug-new-members-of-one-name.md)
@@ -236,6 +240,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: the Spark plugin wrote a column that read back as nulls](bug-new-spark-physical-names.md)
 - [New: the Spark plugin wrote nulls into a Parquet column that is `NOT NULL`](bug-new-spark-unchecked-nulls.md)
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
+- [Tasks went round among full disks while a worker with room was idle](bug-new-tasks-go-round-among-full-disks.md)
 - [Tests that one stall, or another test, could fail](bug-new-tests-after-one-stall.md)
 - [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
 - [Tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md)
