@@ -94,7 +94,11 @@ A join of five workers really committed twice, on real processes. Every disk wen
 In ten of twelve runs the first `recover` restored the first manifest. In all twelve, the second brought back a table with every key once, the other commit's files were then deleted, and a third `recover` found the cluster healthy. 4,000 seeds of the simulator from 7300000000 passed.
 
 **The fix had a new bug.** The second `recover` gave the table other files under the same version, such as 45 in place of 47. `cat --if-version --segments` accepted the old version, so a task that was run again could add a share of the second commit to shares of the first, with exit code 0.
-The version that `segments` prints now ends in a digest of the files' checksums. `--if-version` takes either form, and Ray's and Spark's tasks pass the longer one. Spark's had passed none.
-The fix's test on real processes now demands the refusal. The cost is that this version is no longer equal to the one in `tables`, with which it begins. A reader of a whole table keeps the list with which it began, and needed no change.
+`segments` now also prints an `exact_version`, which ends in a digest of the files' checksums. `--if-version` takes either form, and Ray's and Spark's tasks pass the longer one. Spark's had passed none.
+The fix's test on real processes now demands the refusal. A reader of a whole table keeps the list with which it began, and needed no change.
 
 The expected failure that was removed demanded a later order of the second commit, which was a means and no promise. Its replacements demand the table itself.
+
+A further review read the digest. A version's files and their order never change, only their holders, so a repair, a retirement or a failover cannot change it.
+It had first taken the place of `version`, which earlier releases document as the table's version, and which a host may compare with that of `tables`. So `version` has its old meaning again, and the test demands that.
+A host of your own is therefore protected from the second commit only once it passes `exact_version`.

@@ -179,7 +179,7 @@ def segments(it):
     table = it.join("P1", "a join", truth, *tables, "--on", "id")
     told = it.ask("P152", "segments", table)
     shares = [numbers for first in range(3) if (numbers := ",".join(map(str, range(first, len(told["segments"]), 3))))]
-    read = lambda share: it.cat("P152", table, "--if-version", told["version"], "--segments", share, "--prefer", it.cluster.address(it.rng.choice(it.cluster.workers)))
+    read = lambda share: it.cat("P152", table, "--if-version", told.get("exact_version", told["version"]), "--segments", share, "--prefer", it.cluster.address(it.rng.choice(it.cluster.workers)))
     in_order = lambda parts: [hashlib.sha1(str(part.to_pydict()).encode()).hexdigest() for part in parts]
     first, second = list(map(read, shares)), list(map(read, shares))
     it.claim("P152", "a table that was read in three shares", pa.concat_tables(first), truth)

@@ -74,7 +74,7 @@ private object SegmentRDD {
     val locations = mutable.Map.empty[String, Option[String]]
     val loads = mutable.Map.empty[Option[String], Long].withDefaultValue(0)
     val listing = lease.cluster.client.run("segments", lease.job)
-    val version = listing.get("version").asText
+    val version = listing.get("exact_version").asText
     val listed = listing.get("segments").asScala.toSeq
     val assigned = listed.filter(_.get("rows").asLong > 0).map { json =>
       val segment =

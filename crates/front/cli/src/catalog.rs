@@ -129,8 +129,8 @@ pub async fn segments(client: &Client, name: &str) -> CliResult {
         }));
         segments.push(json!({ "index": index, "rows": rows, "bytes": bytes, "decoded_bytes": file.stats.decoded_bytes, "holders": holders }));
     }
-    let (version, rows) = (exact_version(&listed), listed.rows());
-    let json = json!({ "table": name, "version": version, "rows": rows, "segments": segments });
+    let (version, exact, rows) = (listed.job.to_string(), exact_version(&listed), listed.rows());
+    let json = json!({ "table": name, "version": version, "exact_version": exact, "rows": rows, "segments": segments });
     Ok(Report { text: table(["segment", "holders", "rows", "size"], 2, lines), json })
 }
 

@@ -51,7 +51,7 @@ pub struct ReadArgs {
     #[arg(long = "column", short = 'c', value_name = "NAME")]
     columns: Vec<String>,
     /// Fail unless the table still has this version, from `lazyjoin tables --json`. With
-    /// --segments, take it from `lazyjoin segments --json`
+    /// --segments, take `exact_version` from `lazyjoin segments --json`
     #[arg(long, value_name = "VERSION")]
     if_version: Option<String>,
     /// Read only these files, numbered as in `lazyjoin segments`, such as 0,5,7-9. Their rows

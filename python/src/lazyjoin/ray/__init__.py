@@ -123,8 +123,8 @@ class Cluster(Client):
         if not workers:
             raise FailedError(f"no worker is left to read `{table}` from", "stuck")
         command = ["cat", f"--coordinators={self._coordinator.address}"]
-        # The listing's version also names its files. If it is another job's, the tasks fail.
-        is_same = listing["version"].startswith(opened.version)
-        command += [f"--if-version={listing['version'] if is_same else opened.version}"]
+        # The exact version also names the files. If the listing is another job's, the tasks fail.
+        is_same = listing["version"] == opened.version
+        command += [f"--if-version={listing['exact_version'] if is_same else opened.version}"]
         command += [f"--column={name}" for name in opened.schema.names if columns]
         return open_dataset(table, command, opened.schema, listing["segments"], workers)

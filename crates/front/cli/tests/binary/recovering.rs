@@ -156,7 +156,9 @@ fn a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_fi
     cluster.wait_until_up().unwrap();
     let read_share = || {
         let listing = shell.json("segments scans");
-        format!("head scans --segments 0 --if-version {}", listing["version"].as_str().unwrap())
+        assert_eq!(listing["version"], shell.json("describe scans")["version"]);
+        let version = listing["exact_version"].as_str().unwrap();
+        format!("head scans --segments 0 --if-version {version}")
     };
     let share_of_first = read_share();
     shell.ok("load parcels parcels");
