@@ -1,7 +1,7 @@
 //! Gives one schema to plain files that have gained columns or widened types over time. Columns and
 //! the members of structs are matched by name, as with Spark's `mergeSchema`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow_schema::DataType::{Date32, Date64, Duration, Int64, Time32, Time64, Timestamp};
 use arrow_schema::{Field as Hint, TimeUnit};
@@ -52,8 +52,18 @@ pub fn unify(ours: &Schema, theirs: &Schema) -> Result<Schema, SchemaError> {
     };
     let new = theirs.iter().filter(|field| !own_names.contains_key(field.name()));
     let fields = ours.iter().map(unify).chain(new.map(|field| added(field, &own_spellings)));
-    let schema = encode(&fields.collect::<Result<Vec<_>, _>>()?);
-    let schema = schema.map_err(|_| SchemaError::Malformed)?;
+    let mut fields = fields.collect::<Result<Vec<_>, _>>()?;
+    let ranges = ours.iter().chain(&theirs).flat_map(|it| it.metadata.range_indexes.clone());
+    let ranges = BTreeSet::from_iter(ranges);
+    // It would be null in the files that have its values only as a range.
+    if let Some(field) = fields.iter().find(|it| ranges.contains(it.name())) {
+        return Err(SchemaError::RangeIndex { column: field.name().to_owned() });
+    }
+    fields.iter_mut().for_each(|it| it.metadata.range_indexes.clear());
+    if let Some(first) = fields.first_mut() {
+        first.metadata.range_indexes = ranges;
+    }
+    let schema = encode(&fields).map_err(|_| SchemaError::Malformed)?;
     // Each is within the limits on a schema, but their union may not be.
     decode(&schema).map(|_| schema)
 }
@@ -72,6 +82,7 @@ impl Field {
     /// The column as a result has it, whose files all store it alike and under its own name.
     pub fn rewritten(mut self) -> Field {
         (self.metadata.evolution, self.metadata.stored_as) = Default::default();
+        self.metadata.range_indexes.clear();
         self
     }
 

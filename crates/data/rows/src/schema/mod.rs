@@ -73,6 +73,11 @@ pub enum SchemaError {
     TooLarge(String),
     #[error("column `{column}` is in some files but not in others; give all the same columns")]
     Missing { column: String },
+    #[error(
+        "column `{column}` is stored in some files, while pandas wrote it only as a RangeIndex in \
+         others; write them all with `index=True`"
+    )]
+    RangeIndex { column: String },
     #[error("two folders of one path give column `{column}` different values; rename one")]
     TwoFolders { column: String },
     #[error("column `{ours}` is spelled `{theirs}` in some files; give it one name")]
@@ -263,6 +268,10 @@ pub(crate) fn fields_of(footer: &FileMetaData) -> Result<Vec<Field>, ParquetErro
         let stored = stored.filter(|it| hint::leaves(it).len() == hint::leaves(&derived).len());
         let hint = stored.cloned().unwrap_or(derived).with_nullable(node.is_optional());
         fields.push(Field { metadata: documents.metadata_of(&node), node, hint });
+    }
+    let unstored = documents.range_index().filter(|&it| !names.contains(it));
+    if let Some(first) = fields.first_mut().filter(|_| footer.num_rows() > 0) {
+        first.metadata.range_indexes.extend(unstored.map(str::to_owned));
     }
     Ok(fields)
 }

@@ -267,3 +267,33 @@ pq.write_table(pa.table({"id": [1]}), "ids.parquet")
     assert_eq!(shell.sql("SELECT s.* FROM 'parts/*/*.parquet'"), [["3", "5"], ["3", "5"]]);
     shell.fails("join unlike ids.parquet --on id --into more", 2, &["`s`"]);
 }
+
+/// pandas stores an index of evenly spaced integers only as a range in its footer.
+#[test]
+fn an_index_that_some_files_have_only_as_a_range_is_not_read_as_nulls() {
+    let (Lake { s3, mut shell }, cluster) = Lake::on_cluster();
+    let write = |shell: &Shell, path: &str, rows: &str, name: &str| {
+        std::fs::create_dir_all(shell.path(path).parent().unwrap()).unwrap();
+        let range =
+            format!(r#"{{"kind": "range", "name": {name}, "start": 1, "stop": 3, "step": 1}}"#);
+        let document = format!(r#"{{"index_columns": [{range}], "columns": []}}"#);
+        shell.sql(&format!("COPY ({rows}) TO '{path}' (KV_METADATA {{pandas: '{document}'}})"));
+    };
+    let id = r#""id""#;
+    // The range outlasts the widening of the only column beside it.
+    write(&shell, "t/0.parquet", "SELECT range::INT AS v FROM range(2)", id);
+    write(&shell, "t/1.parquet", "SELECT range AS v FROM range(2)", "null");
+    write(&shell, "t/2.parquet", "SELECT 7 AS v, 9 AS id", "null");
+    s3.put(&shell.path("t"), "t").unwrap();
+    copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
+    for line in ["attach t t", "attach t s3://lake/t", "load t t"] {
+        shell.fails(line, 2, &["`id`", "RangeIndex"]);
+    }
+    shell.env.clear();
+    shell.fails("join t t/2.parquet --on id --how semi --into out", 2, &["`id`", "RangeIndex"]);
+
+    // No value is lost in a file that has no rows or also stores the index, or if the index has no name.
+    write(&shell, "t/0.parquet", "SELECT range::INT AS v FROM range(0)", id);
+    write(&shell, "t/2.parquet", "SELECT 7 AS v, 9 AS id", id);
+    assert_eq!(shell.json("join t t/2.parquet --on id --how semi --into out")["rows"], 1);
+}

@@ -9,6 +9,8 @@ mod geo;
 mod pandas;
 pub(super) mod spark;
 
+use std::collections::BTreeSet;
+
 use parquet::file::metadata::KeyValue;
 use parquet::schema::types::Type;
 use serde::de::DeserializeOwned;
@@ -25,11 +27,15 @@ pub struct Metadata {
     pub pandas: Option<pandas::Column>,
     pub geo: Option<geo::Column>,
     pub categories: Categories,
-    /// These two describe a table's files, and are not passed on to a result.
+    /// These three describe a table's files, and are not passed on to a result.
     #[serde(default)]
     pub evolution: Evolution,
     #[serde(default)]
     pub stored_as: Option<StoredAs>,
+    /// On a table's first column: the names of the indexes that some file has only as a range in
+    /// pandas' document. pandas stores the same index as a column unless its values are evenly spaced.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub range_indexes: BTreeSet<String>,
 }
 
 impl Metadata {
@@ -66,6 +72,10 @@ impl Documents {
         }
     }
 
+    pub fn range_index(&self) -> Option<&str> {
+        self.pandas.range_index.as_deref()
+    }
+
     pub fn metadata_of(&self, node: &Type) -> Metadata {
         Metadata {
             spark: self.spark.column(node),
@@ -95,7 +105,7 @@ pub fn unify(ours: &Field, theirs: &Field, node: &Type) -> Option<Metadata> {
     let pandas = [&ours.pandas, &theirs.pandas].into_iter().flatten().cloned();
     let (pandas, evolution) =
         (pandas.reduce(pandas::Column::unify), ours.evolution.max(theirs.evolution));
-    Some(Metadata { spark, pandas, geo, categories, evolution, stored_as: None })
+    Some(Metadata { spark, pandas, geo, categories, evolution, ..Metadata::default() })
 }
 
 /// The keys and JSON documents of pandas and GeoParquet, which Arrow's readers look for in a footer

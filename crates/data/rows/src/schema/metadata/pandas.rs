@@ -48,6 +48,8 @@ pub struct Document {
     /// The level of each index column. A `RangeIndex` is not among them, because it is not a
     /// column, and numbers the rows of only one file.
     levels: HashMap<String, usize>,
+    /// The name of the `RangeIndex`, if there is one and it has a name.
+    pub range_index: Option<String>,
 }
 
 impl Document {
@@ -57,7 +59,12 @@ impl Document {
             Some((it["field_name"].as_str().or(it["name"].as_str())?.to_owned(), it.clone()))
         };
         let levels = list("index_columns").filter_map(Value::as_str).map(str::to_owned).zip(0..);
-        Document { columns: list("columns").filter_map(named).collect(), levels: levels.collect() }
+        let range_index = list("index_columns").find_map(|it| match &it["name"] {
+            Value::Null => None,
+            name => Some(name.as_str().map_or_else(|| name.to_string(), str::to_owned)),
+        });
+        let columns = list("columns").filter_map(named).collect();
+        Document { columns, levels: levels.collect(), range_index }
     }
 
     pub fn column(&self, name: &str) -> Option<Column> {
