@@ -187,3 +187,6 @@ Reading found no way in which the lease loses or serves anything that the code b
 - **Stalls.** `a_lone_coordinator_that_only_slept_goes_on_in_its_era_with_most_of_its_workers` held 9 runs of 9. The case of the coordinator that ran on showed its bug in 4 of 9, since a stall makes it a sleeper.
   `./test` only reports a case of a known issue that does not show it.
 - **The changed checks** are as strict or stricter. The lone coordinator's unit test demanded the bug, and its replacement keeps the 2 s of listening. The search only gained a size. The case that left `known-issues.txt` holds with its check unchanged.
+
+A further review read the rule for hellos, and did not break it. The testbed, `lazyjoin local` and a join with no cluster give their workers the lone coordinator's own address, so they keep the exemption.
+Nineteen tests of the binary, among them five with a lone coordinator, passed three times with stalls of up to 7 s. A worker that spells the address otherwise, as `localhost`, ends the exemption, which costs only the wait of N4.

@@ -149,7 +149,12 @@ pub(crate) fn value(field: &Field, text: &str) -> Option<Column> {
             values.push_bytes(decoded.as_bytes());
         }
         DataType::Int64 if leaf.physical == Physical::Int32 => {
-            values.words.push(text.parse::<i32>().ok()? as u64);
+            let number = match field.value_type() {
+                DataType::Int8 => text.parse::<i8>().ok()?.into(),
+                DataType::Int16 => text.parse::<i16>().ok()?.into(),
+                _ => text.parse::<i32>().ok()?,
+            };
+            values.words.push(number as u64);
         }
         DataType::Int64 => values.words.push(text.parse::<i64>().ok()? as u64),
         DataType::Date32 => values.words.push(ValueType::Date.number(text)? as u64),

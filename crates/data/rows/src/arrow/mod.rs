@@ -156,7 +156,9 @@ fn streamed(field: &Field) -> Result<Hint, ArrowTableError> {
     }
     let mut leaves = field.leaves().into_iter();
     let read = field.arrow_field().map_err(|_| SchemaError::Malformed)?;
+    let mut stated = field.leaf_hints().into_iter();
     Ok(hint::map_leaves(&read, &mut |hint| {
+        let stated = stated.next().map(|it| hint::value_type(it.data_type()));
         hint.clone().with_data_type(match (leaves.next(), hint::value_type(hint.data_type())) {
             (Some(Leaf { is_interval: true, .. }), _) => {
                 DataType::Interval(IntervalUnit::MonthDayNano)
@@ -166,6 +168,17 @@ fn streamed(field: &Field) -> Result<Hint, ArrowTableError> {
                 if field.is_from_spark() =>
             {
                 DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+            }
+            // Arrow's reader drops the zone if the writer stored another unit than it had in memory.
+            (_, DataType::Timestamp(unit, read @ Some(_)))
+                if let Some(DataType::Timestamp(_, zone @ Some(_))) = stated
+                    && zone != read =>
+            {
+                DataType::Timestamp(*unit, zone.clone())
+            }
+            // Only the order of strings and bytes is known, so this dictionary would state a false one.
+            (_, values) if hint::is_ordered(hint) && !schema::is_categorical(hint) => {
+                values.clone()
             }
             _ => hint.data_type().clone(),
         })

@@ -35,6 +35,11 @@ impl Statistics {
             Err(FileError::Corrupt(_) | FileError::TooLarge(_)) => None,
             footer => Some(footer?),
         };
+        // fastparquet takes a categorical's first and last category for its least and greatest value, and
+        // can count nulls that it has not stored.
+        let is_fastparquet = |writer: &str| writer.starts_with("fastparquet");
+        let footer =
+            footer.filter(|it| !it.file_metadata().created_by().is_some_and(is_fastparquet));
         Ok(Statistics { footer, plans })
     }
 

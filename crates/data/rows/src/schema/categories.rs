@@ -96,7 +96,7 @@ impl Field {
 }
 
 /// Only strings are read back as categories. pyarrow reads a dictionary of numbers as numbers.
-fn is_categorical(hint: &Hint) -> bool {
+pub fn is_categorical(hint: &Hint) -> bool {
     matches!(hint.data_type(), DataType::Dictionary(_, values) if values.is_string() || values.is_binary())
 }
 

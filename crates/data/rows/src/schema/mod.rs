@@ -41,7 +41,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
-pub(crate) use categories::ORDERED_BYTES_MAX as CATEGORY_BYTES_MAX;
+pub(crate) use categories::{ORDERED_BYTES_MAX as CATEGORY_BYTES_MAX, is_categorical};
 pub use delta::DeltaSchema;
 pub use delta_columns::DeltaColumns;
 pub(crate) use entries::{Entries, EntryFormat};
@@ -176,6 +176,10 @@ impl Field {
         leaf::leaves(&self.node)
     }
 
+    pub fn leaf_hints(&self) -> Vec<&Hint> {
+        hint::leaves(&self.hint)
+    }
+
     /// The fields of a struct. Any other type has none, and nor has a struct with a collated string
     /// anywhere in it, because its fields would not carry their collations.
     pub fn struct_fields(&self) -> Vec<Field> {
@@ -236,7 +240,7 @@ impl Field {
         Some(field)
     }
 
-    fn value_type(&self) -> &DataType {
+    pub fn value_type(&self) -> &DataType {
         hint::value_type(self.hint.data_type())
     }
 }

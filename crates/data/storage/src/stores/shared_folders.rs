@@ -23,7 +23,7 @@ use futures::executor::block_on;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use lazyjoin_model::JOB_FOLDER_PREFIX;
+use lazyjoin_model::{DELTA_LOG_FOLDER, JOB_FOLDER_PREFIX};
 use lazyjoin_rows::{Roots, open_real_file, open_real_folder};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -258,6 +258,12 @@ impl ObjectStore for SharedFolders {
             if !this.at(&folder, is_folder).await? {
                 return Ok::<_, Error>(stream::empty().boxed());
             }
+            // The library skips such a link, and the table would seem to end at an earlier version.
+            if folder.filename() == Some(DELTA_LOG_FOLDER)
+                && let Some(name) = this.at(&folder, dangling_link).await?
+            {
+                return Err(refusal(format!("`/{folder}/{name}` is a link to nothing")));
+            }
             // Outside the runtime, this library lists on the thread that asks it to.
             let next = move |rest: Option<Open<BoxStream<'static, _>>>| {
                 let (files, name) = (this.files.clone(), folder.clone());
@@ -446,6 +452,17 @@ fn is_folder(real: PathBuf) -> io::Result<bool> {
         }
         about => Ok(about?.is_dir()),
     }
+}
+
+/// The name of a symbolic link in this folder whose target does not exist.
+fn dangling_link(folder: PathBuf) -> io::Result<Option<String>> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type().is_ok_and(|it| it.is_symlink()) && !entry.path().try_exists()? {
+            return Ok(Some(entry.file_name().to_string_lossy().into_owned()));
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) fn object_meta(location: Path, about: &fs::Metadata) -> ObjectMeta {

@@ -73,6 +73,11 @@ future = dict(minReaderVersion=3, minWriterVersion=7, readerFeatures=["teleporta
 commit("t/future", lambda it: it.get("protocol", {}).update(future))
 commit("t/elsewhere", lambda it: it.get("add", {}).update(path="ftp://host/0.parquet"))
 commit("t/vacuumed", lambda it: it.get("add", {}).update(path="gone.parquet"))
+def narrow(action):
+    if "metaData" in action:
+        action["metaData"]["schemaString"] = action["metaData"]["schemaString"].replace('"date"', '"byte"')
+    action.get("add", {}).update(partitionValues={"day": "300"})
+commit("t/too-wide", narrow, partition_by=["day"])
 DeltaTable.create("t/empty", rows([1]).schema)
 
 # Every column is greater in the second file, and the first cannot be read.
@@ -219,6 +224,7 @@ fn what_cannot_be_read_rightly_is_refused_by_name() {
             ("future", "teleportation"),
             ("elsewhere", "unknown kind of store"),
             ("vacuumed", "gone.parquet` has changed or gone"),
+            ("too-wide", "out of range"),
             ("history@v9", "version"),
             ("cleaned@v1", "Delta log cannot be read"),
         ] {
@@ -231,6 +237,22 @@ fn what_cannot_be_read_rightly_is_refused_by_name() {
         shell.fails(&copy(&format!("{place}/deleted")), 2, &["deletion vector", "corrupt"]);
     }
     assert!(!shell.path("out").exists());
+}
+
+/// As git-annex and DVC leave a file whose contents have not been fetched.
+#[test]
+fn a_commit_that_is_a_link_to_nothing_is_not_passed_over() {
+    let Lake { shell, .. } = with_tables(Lake::alone());
+    let mut log = entries(&shell.path("t/history/_delta_log"));
+    log.retain(|file| file.extension().is_some_and(|it| it == "json"));
+    let latest = log.into_iter().max().unwrap();
+    fs::rename(&latest, shell.path("fetched")).unwrap();
+    std::os::unix::fs::symlink(shell.path("contents"), &latest).unwrap();
+    shell.fails(&copy("t/history"), 2, &["link to nothing"]);
+
+    fs::rename(shell.path("fetched"), shell.path("contents")).unwrap();
+    shell.ok(&copy("t/history"));
+    shell.check_sql("out", &expected("history"));
 }
 
 fn damage_deletion_vectors(shell: &Shell) {

@@ -134,3 +134,12 @@ fn a_nan_is_found_though_statistics_leave_it_out() {
     shell.ok("join t.parquet t.parquet --on id --how semi --into out --left-where `ratio > 5`");
     shell.check_sql("out", "SELECT 1::BIGINT AS id, 'NaN'::DOUBLE AS ratio");
 }
+
+/// fastparquet wrote the file with `stats=True`. Its categories are 20, 10 and 30, and it says that the least is 20.
+#[test]
+fn the_bounds_that_fastparquet_states_for_a_categorical_skip_no_row() {
+    let shell = Shell::empty();
+    fs::write(shell.path("t.parquet"), include_bytes!("fastparquet-categorical.parquet")).unwrap();
+    let join = "join t.parquet t.parquet --on id --how semi --into out --left-where size=10";
+    assert_eq!(shell.json(join)["rows"], 1);
+}

@@ -11,8 +11,9 @@ use arrow_array::{
     ArrayRef, DurationSecondArray, IntervalYearMonthArray, RecordBatch, StringArray,
 };
 use arrow_ipc::reader::StreamReader;
-use arrow_schema::ArrowError;
+use arrow_schema::{ArrowError, DataType, Field, Schema, TimeUnit};
 use lazyjoin_testbed::Node;
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, encode_arrow_schema};
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
@@ -211,4 +212,25 @@ fn an_int96_that_fastparquet_wrote_is_streamed() {
     shell.ok("load t t.parquet");
     let rows = json!([["1969-12-31T23:59:59"], [null], ["2027-01-02T03:04:05"]]);
     assert_eq!(shell.json("head t")["head"], rows);
+}
+
+#[test]
+fn a_stream_keeps_a_zone_in_any_unit_and_states_no_false_order_of_numbers() {
+    let (_cluster, shell) = cluster(2);
+    // What pyarrow makes of an ordered categorical of numbers, and of nanoseconds with `coerce_timestamps="us"`.
+    let oslo = |unit| DataType::Timestamp(unit, Some("Europe/Oslo".into()));
+    let sizes = DataType::Dictionary(DataType::Int8.into(), DataType::Int64.into());
+    let hints = Schema::new(vec![
+        Field::new("seen", oslo(TimeUnit::Nanosecond), true),
+        Field::new("size", sizes, true).with_dict_is_ordered(true),
+    ]);
+    let (key, hints) = (ARROW_SCHEMA_META_KEY, encode_arrow_schema(&hints));
+    shell.sql(&format!(
+        "COPY (SELECT TIMESTAMPTZ '2027-01-01 23:30:00Z' AS seen, 20::BIGINT AS size) \
+         TO 't.parquet' (KV_METADATA {{'{key}': '{hints}'}})"
+    ));
+    shell.ok("load t t.parquet");
+    let head = shell.json("head t");
+    assert_eq!(head["head"], json!([["2027-01-02T00:30:00+01:00", "20"]]));
+    assert_eq!(head["columns"][1]["type"], "Int64");
 }
