@@ -108,6 +108,18 @@ The metadata cannot settle either, so the file now does (`write/true_partition.r
 Otherwise, and if it has no field ids, the replacement is refused as before. Then all 84 such tables were right, and none was refused. So were nine that Spark wrote, compacted and expired in turn with lazyjoin's replacements.
 
 `pyicebergs_own_partitions_are_replaced_after_their_snapshots_have_expired` fails without this. `a_partition_is_not_replaced_if_a_file_with_field_ids_has_its_rows_among_others` guards the refusal.
-It costs a read of those columns before the commit, one file at a time on one worker, which was not measured. No format or message changed. Nobody else has yet tried to break the reading of the file.
+It costs a read of those columns before the commit, one file at a time on one worker, which was not measured. No format or message changed.
 
 The changed test of the null bucket demands all that it did, and two refusals more. It and the new tests run one command after another, and wait for no clock.
+
+## The attempt to break the reading of the file
+
+An independent review read it for transforms, promoted types, other specs, NaN, both zeros, nulls, nested sources, delete files, empty files and other formats. It found three faults, and ran each:
+
+- **Deleted rows came back, with exit code 0.** A delete file is listed where its data file is. If that is under 1.5 and has rows of 1.50000001, a replacement of 1.5 rightly kept the data file, but removed the delete file.
+  That happened with bounds too. A delete file under a double that may have been rounded now stays. `a_deleted_row_does_not_return_when_the_double_that_it_was_rounded_to_is_replaced` shows it.
+- **An Avro file with no bounds was removed on the word of its manifest,** although its double may have been rounded. lazyjoin cannot read it, so the replacement is now refused.
+- **A file with no rows had a replacement refused,** since no row showed its partition. Its manifest is now believed. `a_file_whose_double_cannot_be_read_has_a_replacement_refused_unless_it_is_empty` shows these two.
+
+Each failed without its fix. The first costs delete files that apply to nothing, in tables that are partitioned by a double, until a compaction removes them. The second costs a refusal. No format or message changed.
+The columns are read again for each race that the commit loses. Neither that time nor the memory was measured.

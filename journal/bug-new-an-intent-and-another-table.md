@@ -33,7 +33,10 @@ A Delta intent now carries the table's id for this, so an append too is held to 
 The check cannot be made if a Delta checkpoint already covers the entry, or if the earlier Iceberg metadata file has been deleted. A later search for the job, as by a repeat of its `--job-id`, finds it committed in the new table.
 
 `a_write_that_has_landed_in_another_table_is_not_reported_as_committed` exits with 0 without the check, for both formats, with `--append` and with `--replace`. The check costs each commit to a Delta table or an Iceberg folder one more read of the table's metadata,
-which was not measured. Nobody else has yet tried to break it. The expected failure is deterministic, because the test server holds every try of the write until the table has been made again.
+which was not measured. The expected failure is deterministic, because the test server holds every try of the write until the table has been made again.
+
+A further review read this check for a healthy commit that it could end as unknown, and found none. An intent that creates its table has no id to compare, as one of an earlier build has none. One that follows a rival's creation takes the rival's id.
+The check reads the very version that the intent was made on, so a later `CREATE OR REPLACE` or `RESTORE` does not change it. A fault of the store during the read is tried again, and is never taken for a lost race.
 
 ## The attempt to break it
 

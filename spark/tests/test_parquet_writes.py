@@ -129,3 +129,19 @@ def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
 
 def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")
+
+
+@pytest.mark.xfail(strict=True, reason='the known issue "Cached joins"')
+def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
+    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
+    spark.sql(f"CREATE TABLE signs USING parquet AS {zeros}")
+
+    def write(table: str) -> None:
+        joined = spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z FROM signs a JOIN signs b USING (k)")
+        try:
+            joined.cache().write.partitionBy("z").saveAsTable(table)
+        finally:
+            joined.unpersist()
+
+    # If the rows of a join that was handed over happen to be written, the count still fails this.
+    assert check_write(spark, write, "cached") == Joins()

@@ -677,6 +677,78 @@ for name, metrics in [("full", "full"), ("none", "none"), ("unmapped", "counts")
 }
 
 #[test]
+fn a_file_whose_double_cannot_be_read_has_a_replacement_refused_unless_it_is_empty() {
+    let lake = Lake::alone();
+    let code = r#"
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+rows = pa.table({"id": [1], "rate": [1.5]})
+pq.write_table(rows, "new.parquet")
+for name, format, count in [("empty", FileFormat.PARQUET, 0), ("avro", FileFormat.AVRO, 1)]:
+    table = catalog.create_table(f"n.{name}", rows.schema)
+    table.update_spec().add_identity("rate").commit()
+    with open(name, "wb") as out:
+        out.write(b"Obj\x01") if count else pq.write_table(table.schema().as_arrow().empty_table(), out)
+    file = DataFile.from_args(
+        content=DataFileContent.DATA, file_path=f"file://{here}/{name}", file_format=format,
+        partition=Record(1.5), record_count=count, file_size_in_bytes=os.path.getsize(name))
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let join = "join new.parquet ids.parquet --on id --format iceberg --replace-partitions";
+    lake.shell.fails(&format!("{join} --into warehouse/n/avro"), 2, &["rewrite it first"]);
+    lake.shell.ok(&format!("{join} --into warehouse/n/empty"));
+    lake.shell.ok("join warehouse/n/empty ids.parquet --on id --into out");
+    lake.shell.check_sql("out", "FROM 'new.parquet'");
+}
+
+/// A delete file is listed where its data file is, which is under the rounded value.
+#[test]
+fn a_deleted_row_does_not_return_when_the_double_that_it_was_rounded_to_is_replaced() {
+    let lake = Lake::alone();
+    let code = r#"
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
+from unittest.mock import patch
+rows = pa.table({"id": [1, 2, 1, 3], "rate": [1.50000001, 1.50000001, 1.5, 7.0]})
+pq.write_table(rows.take([1, 2]), "expected.parquet")
+pq.write_table(rows.take([2]), "new.parquet")
+for name in ["full", "none"]:
+    table = catalog.create_table(f"n.{name}", rows.schema, properties={"write.metadata.metrics.default": name})
+    table.update_spec().add_identity("rate").commit()
+    table.append(rows)
+    table.delete("id = 3")
+    [file] = [it.file for it in table.scan().plan_files() if it.file.record_count == 2]
+    assert file.partition[0] == 1.5
+    field = lambda name, kind, id: pa.field(name, kind, False, {"PARQUET:field_id": str(id)})
+    schema = pa.schema([field("file_path", pa.string(), 2147483546), field("pos", pa.int64(), 2147483545)])
+    path = f"{here}/{name}-deletes.parquet"
+    pq.write_table(pa.table([[file.file_path], [0]], schema=schema), path)
+    deletes = DataFile.from_args(
+        content=DataFileContent.POSITION_DELETES, file_path=f"file://{path}", file_format=FileFormat.PARQUET,
+        partition=file.partition, record_count=1, file_size_in_bytes=os.path.getsize(path))
+    deletes.spec_id = file.spec_id
+    with patch.object(ManifestWriterV2, "content", lambda _: ManifestContent.DELETES):
+        with table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(deletes)
+    add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    for table in ["warehouse/n/full", "warehouse/n/none"] {
+        let check = || {
+            lake.shell.ok(&format!("join {table} ids.parquet --on id --into out --replace"));
+            lake.shell.check_sql("out", "FROM 'expected.parquet'");
+        };
+        check();
+        let into = format!("--into {table} --format iceberg --replace-partitions");
+        lake.shell.ok(&format!("join new.parquet ids.parquet --on id {into}"));
+        check();
+    }
+}
+
+#[test]
 fn a_partition_is_not_replaced_if_a_file_with_field_ids_has_its_rows_among_others() {
     let lake = Lake::alone();
     let code = r#"

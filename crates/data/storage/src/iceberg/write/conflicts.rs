@@ -6,9 +6,9 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileFormat, Datum, Literal, ManifestEntry, ManifestFile,
-    ManifestStatus, Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot,
-    Struct, Transform,
+    DataContentType, DataFile, Datum, Literal, ManifestEntry, ManifestFile, ManifestStatus,
+    Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct,
+    Transform,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -285,16 +285,15 @@ fn is_nan(value: &Literal) -> bool {
     matches!(value, Literal::Primitive(it) if it.is_nan())
 }
 
-/// Whether a data file is listed under a double that [may have been rounded](Range::before_rounding), and has
-/// no bounds to tell.
+/// Whether a file is listed under a double that [may have been rounded](Range::before_rounding), and has no
+/// bounds to tell. A delete file there may be for data files of several true values, whatever its bounds.
 fn may_be_rounded(file: &DataFile, spec: &PartitionSpec) -> bool {
+    let is_data = file.content_type() == DataContentType::Data;
     let may_be = |(field, stated): (&PartitionField, Option<&Literal>)| {
         matches!(stated, Some(Literal::Primitive(PrimitiveLiteral::Double(it))) if f64::from(it.0 as f32) == it.0)
-            && !file.lower_bounds().contains_key(&field.source_id)
+            && !(is_data && file.lower_bounds().contains_key(&field.source_id))
     };
-    file.content_type() == DataContentType::Data
-        && file.file_format() == DataFileFormat::Parquet
-        && spec.fields().iter().zip(file.partition().iter()).any(may_be)
+    file.record_count() > 0 && spec.fields().iter().zip(file.partition().iter()).any(may_be)
 }
 
 fn rounded(partition: &Struct) -> Struct {
