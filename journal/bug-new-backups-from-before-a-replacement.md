@@ -32,4 +32,4 @@ Two errors are longer. No format or protocol has changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review only read the change, which lengthens two errors, and found no fault. No existing test was changed.

@@ -46,4 +46,6 @@ A node that is refused threads now waits as one whose threads hang, where it use
 
 ## The attempt to break it
 
-Not yet made.
+An independent review found no fault. It compared the executor with the kernel's, which starts, blocks and ends in the same way. It read the pools and the kept thread for a deadlock, and each new passing fault for a bad file or setting that it could hide.
+Only the system's own errors for a refused thread or descriptor are tried again. It then refused a worker and a coordinator every thread while an attach waited, and each exited with 0 within about a second of SIGTERM.
+The four tests passed eleven times while all their processes were stopped at random, for up to 8 s at a time. They use a clock only to let the shortage last, and no existing test was changed.
