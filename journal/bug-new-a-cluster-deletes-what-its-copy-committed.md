@@ -94,3 +94,13 @@ It [now waits](bug-new-tests-after-one-stall.md) for that clean-up before it cou
 
 The replaced test is as strict as the old one. That one demanded that a failed job keeps files which a copy has merely listed, and any failed job that has merged has such files, so it contradicted P87.
 The new one demands what matters, that no committed file is gone, and runs the real check of the commit. It also demands that both outcomes occur, and its clock is simulated.
+
+### The attack on those four fixes
+
+Another independent review looked for a way in which they delete a file that a commit names, and found none. By reading, all that goes with no notice, or in spite of a claim, is under `_staging/` and is no list.
+A commit needs only its lists and its data files, and a copy that is still merging fails for the lost object. A refused claim counts only if it is then seen to exist, and the look for notices still follows it.
+A job's folder is named by a random id and not by `--job-id`, so two commands with no cluster never share one.
+
+In 20 rounds for Delta and 20 for Iceberg, three such commands with one `--job-id` appended to a local table at once, and one of them was interrupted or killed at a random time. The other two always exited with 0,
+and the table gained the rows once. The two cases with a restored copy hold. The four new process tests around the flags passed ten times while their processes were stopped for up to 7 s about every 8 s.
+The changes to `a_cluster_reads_and_writes_tables_in_a_shared_folder` and to the tests' S3 server weaken no check.

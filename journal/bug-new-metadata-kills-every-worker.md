@@ -198,6 +198,10 @@ The test is `work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not
 three on two workers all failed within 613 s, where they had within 307. The mechanism stays, since the old bug passed a promised bound on memory by any amount, and this one costs time.
 By reading, a dry run has 7 s for its look at the output, so it can fail as stuck if that is a large table and another one hangs.
 
+A further review asked whether a doomed job still fails in time. It always fails, since each request has only so many excuses, and an excuse alone restarts no timer. But each new try does, so the job can last about 50 tries,
+where the documents still said that work which is thrown away is no progress. In the scripted test, with two workers and a stall timeout of a minute, it fails after nine minutes instead of three. No such job was run on real processes.
+The leader cannot tell a table that hangs from one that is late until it has been left to wait, and to undo the change would fail healthy jobs again. So this is now part of the known issue A7, and that test is expected to fail for it.
+
 **No commit went wrong.** Five runs each appended twelve joins at once to four large tables in S3, three runs to Delta and two to Iceberg, on one or two workers of 16 MiB. Four in five writes of a commit were held for 5 to 14 s, half of them after they had landed.
 Requests gave way 240 times. All 60 joins exited with 0, each table had exactly their rows in exactly three new versions, and no worker passed its bound. Catalogs were not tried. By reading, a publication that gives way is repeated as one
 that lost its worker is. It then counts as a request that went unanswered, so a job that later cannot go on in a catalog's table may end as unknown instead of as failed.

@@ -59,4 +59,6 @@ Nothing. No format or message between nodes changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read every test that signals a command, since that now fails if the command has been reaped. It failed then before too, for lack of such a process. Each of those commands is a node,
+is held by a pause or at a gate, or has far too much work to end first. Five of those tests and `whoever_ends_a_node_with_a_signal_leaves_a_trace` passed ten times while their processes were stopped for up to 7 s about every 8 s.
+That review did not look at the other changes above.

@@ -75,7 +75,13 @@ An audit found that a job which was settled late had no counts of matches, again
 or 50 later jobs have ended. No stored type has changed, and the cost is at most 50 more plans and ledgers in the catalog. `a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown` now demands the counts, and failed before.
 
 After those 50 jobs, or where there is no record of the first run, only the table is left, and its receipt has no such counts. Adding them would change what every commit writes, and was not tried.
-That is the known issue "Lost counts", and `a_repeat_with_no_cluster_reports_the_counts_of_matches` is expected to fail. The fix has had no independent review.
+That is the known issue "Lost counts", and `a_repeat_with_no_cluster_reports_the_counts_of_matches` is expected to fail.
+
+An independent review broke the fix for a job that had lost a race in a catalog, and ended as unknown because an earlier request might still land. That job has no intent, so it still lost its counts,
+and its summary now said wrongly that an earlier run had committed and nothing was added. A job that is settled late now takes its sealed summary, with or without an intent (`catalog/src/intents.rs`). That costs nothing.
+`a_job_whose_write_lands_after_it_had_lost_its_race_keeps_its_summary` failed before, with that warning.
+
+The review also had 0e7bf43 commit one job, end another as unknown, and restart. The new build started on those disks, reported both jobs as before, answered their repeats with exit codes 0 and 3, and committed a third.
 
 ## What is still open
 

@@ -103,15 +103,32 @@ pub(crate) fn failed(writing: Option<&Writing>, failure: Failure) -> Outcome {
 
 /// The outcome of a job that its table shows to have committed.
 pub(crate) fn settle(job: &Job, commit: Commit) -> Result<Outcome, Denial> {
-    let table = job.request.destination().ok_or(Denial::WrongDestination)?;
     let writing = job.join.as_ref().and_then(|join| join.writing.as_deref());
-    let mut summary = match writing {
+    let summary = match writing {
         Some(Writing { sealed: Some(sealed), intent: Some(_), .. }) => sealed.summary.clone(),
-        _ => {
-            let warning = "an earlier run of this job had committed, so nothing was added".into();
-            Summary { warnings: vec![warning], ..Summary::default() }
-        }
+        _ => only_warning("an earlier run of this job had committed, so nothing was added"),
     };
+    committed(job, summary, commit)
+}
+
+/// The same for a job that has ended as unknown. The commit is this very job's, even if it had given up
+/// its intent. Nothing is deleted, since the catalog may no longer have its lists.
+pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
+    let sealed = ended.job.join.as_ref().and_then(|join| join.writing.as_ref()?.sealed.as_ref());
+    let lost =
+        "the job's commit was found later, so its times, traffic and counts of matches are lost";
+    let summary = sealed.map_or_else(|| only_warning(lost), |it| it.summary.clone());
+    ended.outcome = committed(&ended.job, summary, commit)?;
+    ended.job.join = None;
+    Ok(())
+}
+
+fn only_warning(warning: &str) -> Summary {
+    Summary { warnings: vec![warning.into()], ..Summary::default() }
+}
+
+fn committed(job: &Job, mut summary: Summary, commit: Commit) -> Result<Outcome, Denial> {
+    let table = job.request.destination().ok_or(Denial::WrongDestination)?;
     match job.request.write.format {
         OutputFormat::Files(_) => {
             summary.file_list = Some(table.folder_of(job.id).join(FILE_LIST_NAME))
@@ -120,17 +137,6 @@ pub(crate) fn settle(job: &Job, commit: Commit) -> Result<Outcome, Denial> {
     }
     let (Commit { files, rows, bytes, .. }, redundancy) = (commit, Some(Redundancy::ObjectStore));
     Ok(Outcome::Committed(Summary { files, rows, bytes, redundancy, ..summary }))
-}
-
-/// The same for a job that has ended as unknown. Nothing is deleted, since the catalog may no longer
-/// have its lists.
-pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
-    ended.outcome = settle(&ended.job, commit)?;
-    if let (None, Outcome::Committed(summary)) = (ended.job.join.take(), &mut ended.outcome) {
-        let warning = "the job's commit was found later, so its times, traffic and counts of matches are lost";
-        summary.warnings = vec![warning.into()];
-    }
-    Ok(())
 }
 
 /// Returns what may be deleted in object storage once the job has ended so, if it writes there.

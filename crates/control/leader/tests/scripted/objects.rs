@@ -260,6 +260,8 @@ fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever(
     };
     let (down, dropped) = (minutes_until_failure("down"), minutes_until_failure(NO_ROOM));
     assert!(dropped >= down + 6, "{down} {dropped}");
+    let check = || assert!(dropped <= down, "it fails late, after {dropped} and not {down}");
+    lazyjoin_testbed::known_issue("A7", "it fails late", check);
 }
 
 #[test]
@@ -362,6 +364,25 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
     script.reply_to(repeat).unwrap();
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+}
+
+#[test]
+fn a_job_whose_write_lands_after_it_had_lost_its_race_keeps_its_summary() {
+    let mut script = Script::publishing();
+    script.fail_writes(&Fault::StorageUnavailable("no answer".into()), 1);
+    script.work_until(publishes);
+    let lost = StorageResponse::LostRace { is_reversible: true };
+    script.answer_all(publishes, Answer::Storage(lost));
+    script.feed([ask(Request::Cancel("join".into())), Input::Tick]);
+    assert!(matches!(script.ending(), Some((Outcome::Unknown(_), false))));
+
+    script.feed([ask(Request::Submit(request_of_join(&script).into()))]);
+    script.work_until(finds);
+    script.answer_all(finds, Answer::Storage(StorageResponse::Committed(Commit::default())));
+    let Some((Outcome::Committed(found), false)) = script.ending() else { panic!("unknown") };
+    let intended = script.intended().unwrap();
+    assert!(!intended.workers.is_empty());
+    assert_eq!((&found.warnings, &found.workers), (&intended.warnings, &intended.workers));
 }
 
 #[test]
