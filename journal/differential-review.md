@@ -110,3 +110,22 @@ After the fixes to the engine it made this pass on new seeds, with no faults, an
 | The plugin's writes | Spark 4.1 without it | 30 |
 
 None of lazyjoin's values was wrong. Two comparisons differed, because DuckDB reads a key of over 38 digits as a double. pyarrow read both results rightly.
+
+## A sixth review, of what writers put in footers
+
+It read the schemas, statistics and streams, and probed by hand what no generator made: indexes and dtypes of pandas, rare Arrow types, the statistics of five writers, odd folders, and Delta logs with gaps and damage.
+It found [an index that was read as nulls](bug-new-a-range-index-reads-as-null.md), [false statistics](bug-new-statistics-of-fastparquet.md), [a lost time zone](bug-new-a-stream-loses-a-zone.md) and [two kinds of damage to a log](bug-new-a-damaged-delta-log.md).
+It also ran 14 configurations of the earlier generators on new seeds, with no cluster and on four workers, and with no faults. It ran Spark only through the existing trial of types.
+
+| When | Comparisons |
+|---|--:|
+| Before those fixes | 10,675 |
+| With them, before the one for streams was narrowed | 7,330 |
+| With them as they are | 4,261 |
+
+None of lazyjoin's values was wrong. Seven comparisons differed from DuckDB in the known ways: four by an INT96 key with nanoseconds, two by a key of over 38 digits, and one by a part of a `TIMESTAMP_NS`. These differences were left:
+
+- pandas reads a column of integers as floats if it has a null and no masked dtype. So large integers are rounded, by pandas, in a result that joins them with another file's nulls. The result's files have every digit.
+- fastparquet reads a widened column of a result without its masked dtype or its time zone, and failed on some results with strings. It is not among the readers that [types.md](../docs/types.md) names.
+- An index of pandas that has the name of a column keeps its values and loses that name.
+- A result that is partitioned by a column whose name begins with a dot has hidden folders, and one whose name differs from another column's only in case does not read back with both.
