@@ -55,22 +55,18 @@ impl Claim {
     }
 }
 
-/// Whether a store that has no claim should be given one. Blocks.
-pub fn is_needed(store: &Path) -> bool {
-    may_hide_locks(store) || is_elsewhere(store)
+/// Whether a store that has no claim should be given one. `locks_twice` says whether the open store can be
+/// locked although this process has locked it already. Blocks.
+pub fn is_needed(store: &Path, locks_twice: impl FnOnce(File) -> bool) -> bool {
+    let may_hide_locks = |file: File| io::Result::Ok(!is_local(&file)? || locks_twice(file));
+    File::open(store).and_then(may_hide_locks).unwrap_or(false) || is_elsewhere(store)
 }
 
 /// A store that is a link or a mount may lie in a folder of input, and only its claim tells it apart there.
 fn is_elsewhere(store: &Path) -> bool {
     let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
-    store.is_symlink()
-        || device(store).is_some_and(|it| Some(it) != store.parent().and_then(device))
-}
-
-/// The caller has locked the folder, so a second lock must be refused.
-fn may_hide_locks(folder: &Path) -> bool {
-    let is_hidden = |file: File| io::Result::Ok(!is_local(&file)? || file.try_lock().is_ok());
-    File::open(folder).and_then(is_hidden).unwrap_or(false)
+    let devices = device(store).zip(store.parent().and_then(device));
+    store.is_symlink() || devices.is_some_and(|(own, above)| own != above)
 }
 
 #[cfg(target_os = "linux")]
@@ -91,10 +87,9 @@ mod tests {
 
     #[test]
     fn a_restart_takes_over_a_claim_and_a_rival_does_not() {
-        // Nobody has locked it, so its locks seem not to work.
         let store = tempfile::tempdir().unwrap();
         let [mut first, mut second] = [(); 2].map(|()| Claim::new(store.path().into()));
-        let is_needed = is_needed(store.path());
+        let is_needed = is_needed(store.path(), |_| true);
         assert!(first.renew(is_needed).is_ok() && first.renew(is_needed).is_ok());
         assert!(second.renew(is_needed).is_ok() && second.renew(is_needed).is_ok());
         assert!(first.renew(is_needed).is_err() && second.renew(is_needed).is_err());

@@ -52,8 +52,20 @@ impl DataLock {
         let outcomes = paths.into_iter().enumerate().map(|(at, path)| self.hold_one(at, path));
         outcomes.fold(Ok(()), Result::and)?;
         // Every segment that is stored comes through here, and must not wait for the looks of the others.
-        let is_needed = claim::is_needed(&store);
+        let is_needed = self.needs_claim(&store);
         lock(&self.1).renew(is_needed)
+    }
+
+    /// A second lock says something about the file system only while the first is held on the same folder.
+    /// The store may have been made or replaced since the last look, or the worker may be stopping.
+    fn needs_claim(&self, store: &Path) -> bool {
+        claim::is_needed(store, |second| {
+            let identity_of = |file: &File| file.metadata().ok().map(identity);
+            let present = identity_of(&second);
+            let locks = lock(&self.0);
+            let held = locks.get(1).and_then(|(_, held)| identity_of(held.as_ref()?));
+            held.is_some() && held == present && second.try_lock().is_ok()
+        })
     }
 
     fn hold_one(&self, at: usize, path: PathBuf) -> Result<(), WorkerError> {
@@ -101,5 +113,29 @@ pub async fn watch(disk: &Arc<Disk>) -> WorkerError {
             Err(WorkerError::DataInUse { .. }) => conflicts += 1,
             _ => conflicts = 0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_store_that_appears_between_two_looks_is_not_taken_for_one_without_locks() {
+        let data = tempfile::tempdir().unwrap();
+        let (locks, store) = (DataLock::new(data.path()), data.path().join("store"));
+        locks.hold().unwrap();
+        fs::create_dir(&store).unwrap();
+        let when_new = locks.needs_claim(&store);
+
+        locks.hold().unwrap();
+        let when_locked = locks.needs_claim(&store);
+
+        fs::rename(&store, data.path().join("former")).unwrap();
+        fs::create_dir(&store).unwrap();
+        let when_replaced = locks.needs_claim(&store);
+        assert_eq!([when_new, when_replaced], [when_locked; 2]);
     }
 }
