@@ -195,13 +195,16 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A cluster deleted the table that its restored copy had committed](bug-new-a-cluster-deletes-what-its-copy-committed.md)
 - [A commit in a folder changed some of an Iceberg table's metadata](bug-new-a-commit-rewrites-iceberg-metadata.md)
 - [A commit was reported because it could be seen, though it was not synced](bug-new-a-commit-that-was-seen-but-not-synced.md)
+- [New: two kinds of damage to a Delta log went unnoticed](bug-new-a-damaged-delta-log.md)
 - [A draining worker left a join that needed it](bug-new-a-drain-ends-on-silence.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)
 - [A hosted node lost its data when it could not read its keys](bug-new-a-hosted-node-was-wiped.md)
 - [A second recovery gave a table's name to an older version](bug-new-a-late-recovery-takes-a-name.md)
 - [A load committed a table that no command could give back](bug-new-a-load-that-cannot-be-read.md)
 - [A merge shifted the columns after one with no type](bug-new-a-merge-shifts-columns.md)
+- [A worker takes a new store for one whose locks do not work](bug-new-a-needless-claim.md)
 - [New: an Iceberg partition's value replaced the values in its files](bug-new-a-partition-overrides-its-file.md)
+- [New: an index of pandas was null in some files of a folder](bug-new-a-range-index-reads-as-null.md)
 - [After a recovery, an attach did not miss a disk that was no longer mounted](bug-new-a-recovery-forgets-an-input.md)
 - [A recovery overlooked workers that had come since the last manifest](bug-new-a-recovery-overlooks-a-new-worker.md)
 - [A copy that was lost during its repair counted as made](bug-new-a-repair-counts-a-lost-copy.md)
@@ -209,6 +212,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A worker that is stopped by a second signal can abort](bug-new-a-second-signal-aborts.md)
 - [A slow disk was taken for a slow link, and small files were left unmerged](bug-new-a-slow-disk-leaves-files-unmerged.md)
 - [An attach took in the files of a worker's own store](bug-new-a-store-inside-an-input.md)
+- [New: a stream lost a time zone, and gave numbers a false order](bug-new-a-stream-loses-a-zone.md)
 - [A recovery gave a table's name to a table of another cluster](bug-new-a-table-of-another-cluster.md)
 - [A test outlasted its own idle connections](bug-new-a-test-outlasts-its-connections.md)
 - [A test of the scrub raced the repair that it waited for](bug-new-a-test-races-a-repair.md)
@@ -240,6 +244,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: the Spark plugin wrote a column that read back as nulls](bug-new-spark-physical-names.md)
 - [New: the Spark plugin wrote nulls into a Parquet column that is `NOT NULL`](bug-new-spark-unchecked-nulls.md)
 - [New: the Spark plugin dropped every row under a filter on a variant](bug-new-spark-variant-filter.md)
+- [New: a filter skipped rows by the statistics of fastparquet](bug-new-statistics-of-fastparquet.md)
 - [Tasks went round among full disks while a worker with room was idle](bug-new-tasks-go-round-among-full-disks.md)
 - [Tests that one stall, or another test, could fail](bug-new-tests-after-one-stall.md)
 - [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
