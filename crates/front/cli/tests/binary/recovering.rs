@@ -595,7 +595,7 @@ fn generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones() {
     lose_coordinators(&cluster);
     shell.ok("recover");
     for job in ["chosen", &generated] {
-        shell.fails(&format!("load t parcels --job-id {job}"), 2, &[job]);
+        assert_is_spent(&shell, &format!("load t parcels --job-id {job}"), job);
     }
 }
 
