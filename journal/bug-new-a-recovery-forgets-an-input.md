@@ -44,3 +44,13 @@ By reading, the new write soon after a start could fail two tests by chance. `da
 `a_worker_carries_on_when_its_folder_is_wiped` now repeats a removal that has met a new file. Neither checks less.
 
 The fix's own test and the new ones each failed with their fix switched off.
+
+A second independent review tried those mends on real processes, and got no short attach.
+
+- A machine was replaced at the same address, with an empty input or with one at another path. The attach was refused until `--accept-input`, and once more after a recovery, as the costs above say.
+  The acceptance then outlasted a restart of the worker, a restart of the leader, a wipe of the worker and a further recovery.
+- An input that was emptied while there was no leader needed no flag, nor did a machine that was retired and then replaced. While an attached table still names the emptied files, a recovery takes the input for one that held files, so it must be accepted.
+- A worker lost its history and its input, and its disk was full, failing or hung when its session began. Loads went through, and attaches were refused. It wrote the history once the disk was mended, and the attach was still refused after a recovery.
+
+It found the two changed tests as strict as before: spilled files are never drafts, and the repeated removal waits for the folder to be gone. It also read the other tests, cases and checks that list, copy, wipe or damage a worker's `--data`.
+It found no further test in `./test` that the new files can fail, since those stop the worker first, look only at the store, or allow for files that vanish.

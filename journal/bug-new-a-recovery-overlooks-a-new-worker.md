@@ -37,3 +37,5 @@ An independent review broke it in three ways. The first two were shown on real p
 
 It held against lists that were cut short, emptied, overwritten or had a bit flipped, with a `--data` from 0e7bf43, and with another cluster's list. The process test failed with the fix switched off. A worker that had missed a retirement made `recover` exit with 3. After `retire --force`,
 an attach and a further recovery went through. Full and hung disks were only read for, beside the existing tests of disks, and 400 workers were not run: their list has about 10 kB.
+
+A second independent review took the list from a worker, and made its disk full, failing or hung as its session began. Loads went through, the worker wrote the list once the disk was mended, and a recovery then succeeded.

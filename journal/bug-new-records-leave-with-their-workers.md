@@ -38,3 +38,13 @@ A wiped worker of 16 MiB had 20,000 records within half a second, and stayed wit
 
 `the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it` failed once in five runs under stalls. The client had sent its request twice, and so rightly exited with 3, since its own first copy could have been the job that committed.
 That test and `the_id_of_a_job_whose_table_was_replaced_does_not_run_again_after_a_recovery` now repeat the command in that case. Every try must name the committed job, and the last must exit with 2. They then passed ten runs of ten under stalls.
+
+A second independent review tried those mends on real processes, and changed no code.
+
+- A worker whose disk hung as it started wrote the records once the disk answered. One whose disk was full or failing did not try again when it was mended, and so goes without them until its next start or the next recovery.
+  That matters only if every other worker loses them too. With two others that had them, the id stayed spent.
+- With 19,000 records and all that the leader sends limited to 200 kbit/s, a load just after one worker's restart took 15 s instead of 0.2 s. That worker kept its session. When all three workers restarted at once, the first load failed with exit code 1,
+  since its request got no answer. In one run, a load went through after 30 s. In the other, a worker was declared down and the second load failed too, and that run was ended after 29 s. So the records can cost time on a very slow link.
+
+Its verdict is that the repeated command is sound. A client that has sent its request twice cannot tell that the forgotten job is not its own, so exit code 3 is right. Only that case gives both that code and the refusal's text, and a client that always doubted would never end the wait.
+Without stalls, the first try exited with 2 after each of ten recoveries. `generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones` had the same flaw, and failed once in 30 runs under stalls. It now makes the same check, which also demands more of the text.
