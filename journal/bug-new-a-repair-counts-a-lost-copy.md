@@ -26,4 +26,11 @@ Such a repair takes one more round. No format or message changed.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review broke it on real processes. Only one leader remembers the loss. If the next one takes over before the worker's sync has ended, it hears only that the copy is made, and counts it.
+The file then had one copy. By reading, the same held for a repair that the leader had given up just before.
+
+So the fix is now also at the cause: a worker reports a copy as made only if its inventory still has it (`worker/src/dispatch/copies.rs`). A loss is taken out of the inventory before it is reported, so it is either seen then or reported later.
+That holds for the copies of joins and loads too. It costs one look into a table in memory, and no format or message changed.
+
+`a_copy_that_is_lost_during_its_repair_is_made_again_under_the_next_leader` holds the sync, deletes the file and restarts the leader. With only the first fix, the file was not made again in 3 runs of 3, which were ended after 45 s.
+With both, it passed 10 runs of 10, and 10 more under stalls.

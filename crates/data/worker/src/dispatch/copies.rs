@@ -10,7 +10,7 @@ use std::time::Instant;
 use futures::FutureExt;
 use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Arrival, Event};
+use lazyjoin_protocol::session::{Arrival, Event, StoredCopy};
 use lazyjoin_wire::Meter;
 use tokio::sync::Semaphore;
 use tokio::task::Id;
@@ -37,7 +37,7 @@ pub struct Copies {
 struct RunningCopy {
     /// Absent for a temporary replica, which has several sources.
     from: Option<WorkerId>,
-    file_bytes: u64,
+    stats: FileStats,
     meter: Meter,
     disk_steps: Steps,
     spawned: Spawned,
@@ -71,8 +71,7 @@ impl Copies {
         let disk_steps = file.watch.steps().clone();
         let work = transfer::copy(file, context.peer(from), twin, turn, meter.clone(), received);
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy =
-            RunningCopy { from: Some(from), file_bytes: stats.bytes, meter, disk_steps, spawned };
+        let copy = RunningCopy { from: Some(from), stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -91,7 +90,7 @@ impl Copies {
         let disk_steps = file.watch.steps().clone();
         let work = transfer::replicate(file, location, holders, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy = RunningCopy { from: None, file_bytes: stats.bytes, meter, disk_steps, spawned };
+        let copy = RunningCopy { from: None, stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -114,6 +113,7 @@ impl Copies {
             return;
         };
         let (from, bytes, now) = (copy.from, copy.meter.bytes_read(), Instant::now());
+        let is_held = context.node.store.inventory.holds(StoredCopy::new(segment, &copy.stats));
         self.running.remove(&segment);
         match (from, &outcome) {
             (Some(from), Err(TransferError::Broken(_))) => {
@@ -125,6 +125,11 @@ impl Copies {
             }
             _ => {}
         }
+        // The file is watched from when it has its name. A loss since then may have been reported
+        // already, even to an earlier leader, and would never be reported again.
+        let lost = || Fault::Transfer("the copy was lost as soon as it was stored".into());
+        let outcome = outcome
+            .and_then(|()| is_held.then_some(()).ok_or_else(|| TransferError::Local(lost())));
         let outcome = outcome.map_err(|error| {
             tracing::debug!(%segment, ?from, ?error, "a copy failed");
             match error {
@@ -150,7 +155,7 @@ impl Copies {
     pub fn progress(&self) -> impl Iterator<Item = Arrival> {
         self.running.iter().filter_map(|(&segment, copy)| {
             let bytes = copy.meter.bytes_read();
-            let fraction = (bytes as f32 / copy.file_bytes as f32).min(1.0);
+            let fraction = (bytes as f32 / copy.stats.bytes as f32).min(1.0);
             let bytes = bytes + copy.disk_steps.load(Ordering::Relaxed);
             (bytes > 0).then_some(Arrival { id: segment, fraction, bytes })
         })

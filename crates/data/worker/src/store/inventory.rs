@@ -224,6 +224,11 @@ impl Inventory {
         state.copies.iter().filter(|(_, it)| is_wanted(**it)).map(|(copy, _)| *copy).collect()
     }
 
+    /// Whether the copy was stored or listed, and has not been reported lost since. Does not block.
+    pub fn holds(&self, copy: StoredCopy) -> bool {
+        self.condition(copy).is_some_and(|it| it != Condition::ReportedLost)
+    }
+
     /// Does not block.
     pub(super) fn condition(&self, copy: StoredCopy) -> Option<Condition> {
         lock(&self.state).copies.get(&copy).copied()

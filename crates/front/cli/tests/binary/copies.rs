@@ -125,6 +125,34 @@ fn files_move_when_a_worker_changes_its_rack_and_the_last_of_a_rack_cannot_retir
     shell.fails(&format!("retire {last}"), 2, &["too few racks", "--force"]);
 }
 
+/// The first leader hears that the new copy is lost, and the second must not hear that it is made.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_copy_that_is_lost_during_its_repair_is_made_again_under_the_next_leader() {
+    let (shell, leader, worker) = (Shell::new(), Node::Coordinator(0), Node::Worker(0));
+    let env = shell.preload(include_str!("slow_name.c"), "SLOW_NAME");
+    let spec = ClusterSpec { coordinators: 1, http: true, env, ..spec(2) };
+    let cluster = Cluster::start(spec.with_env("LAZYJOIN_SCRUB_INTERVAL", "1s")).unwrap();
+    let shell = shell.on(&cluster);
+    shell.ok("load parcels parcels --stall-timeout 10m");
+    let file = parquet_files(&cluster.data_dir(worker).join("store")).remove(0);
+    ["held", "armed"].into_iter().for_each(|flag| std::fs::write(shell.path(flag), "").unwrap());
+    let losses =
+        || crate::monitoring::metric(&cluster, worker, "lazyjoin_worker_lost_copies_total");
+    for count in [1.0, 2.0] {
+        wait_until(|| file.exists());
+        std::fs::remove_file(&file).unwrap();
+        wait_until(|| losses() >= Some(count));
+    }
+
+    cluster.restart(leader).unwrap();
+    wait_until(|| cluster.status().unwrap().is_some());
+    // Time for the worker to list its store, which would otherwise show the loss. The outcome is the same.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::fs::remove_file(shell.path("held")).unwrap();
+    wait_until(|| file.exists());
+}
+
 /// One worker's files are copied again while it is down. Meanwhile the copies on the source workers
 /// are damaged, which those workers have not noticed. The returning third copy must survive.
 #[test]
