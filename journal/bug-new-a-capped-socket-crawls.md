@@ -29,4 +29,5 @@ On loopback, a connection to a capped worker can have 128 KiB or more in the ker
 
 ## The attempt to break it
 
-Not yet made.
+An independent review doubted the rule, since the socket's own segment size is not that of its sender. It tried the same calls on bare loopback sockets, with a reader of 1 MB/s and 0 to 8 MiB sent before the cut.
+With the old rule, the four that had sent 40 kB or more moved about 160 kB/s. With the new one, all six moved 1 MB/s, also with the largest segment, of 65,483 bytes. That was on one Linux kernel. Nothing was changed.

@@ -8,8 +8,8 @@ With every process stopped for up to 2 s about every 4 s, `the_files_of_a_forgot
 
 ## What caused it
 
-A worker that seems silent has its clean-up given to a second one as well. When one answers, the other's question is withdrawn, and it stopped wherever it was.
-If it had written its notice by then, nobody removed it, since the job's clean-up counted as done. This was found by reading, from the object that was left.
+A worker that seems silent has its clean-up given to a second one as well. A worker drops its questions when its session with the leader ends, and so the first stopped wherever it was.
+If it had written its notice by then, nobody removed it, since the second worker's answer made the job's clean-up count as done. This was found by reading, from the object that was left.
 
 ## The fix
 
@@ -18,7 +18,7 @@ A worker that dies at that moment can still leave its notice.
 
 ## The test
 
-The test above then passed 70 runs of 70 under the same stalls. No test shows the bug every time.
+The test above then passed 70 runs of 70 under the same stalls. `a_worker_that_loses_its_leader_during_a_cleanup_still_removes_its_notice` holds the first worker's notice until the second has finished, and then restarts the leader.
 
 ## What it cost
 
@@ -27,3 +27,6 @@ A withdrawn clean-up makes its remaining requests. No format or message changed.
 ## The attempt to break it
 
 An independent review read it. The flags are safe however long a clean-up is paused, so one that goes on after its withdrawal deletes nothing that it could not before. No stall was staged for it.
+
+A second review found no way to break it either. The cause was first written down as a withdrawal by the leader when another worker answers. The leader never withdraws a clean-up, and the text above now names the end of a session.
+That review added the second test. Without the fix, the notice was not removed in 3 runs of 3, which were ended after 45 s. With it, the test passed 10 runs of 10, and 10 more under stalls.

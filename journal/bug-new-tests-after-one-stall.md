@@ -62,3 +62,25 @@ Nothing. No format or message between nodes changed.
 An independent review read every test that signals a command, since that now fails if the command has been reaped. It failed then before too, for lack of such a process. Each of those commands is a node,
 is held by a pause or at a gate, or has far too much work to end first. Five of those tests and `whoever_ends_a_node_with_a_signal_leaves_a_trace` passed ten times while their processes were stopped for up to 7 s about every 8 s.
 That review did not look at the other changes above.
+
+A second review read each changed test against the old one. It restored what four of them had lost, and found a fault of the system behind a fifth.
+
+| Test | The verdict |
+|---|---|
+| `a_table_outlasts_an_empty_disk…` | Weaker. The copy was taken before the two workers died, so they could have witnessed a later position and exposed it, whatever the coordinators did. They now die first, and the copy is of the paused coordinator. |
+| `a_coordinator_restarts…` | Its restart is as strict. It had lost a load just after a coordinator and three fifths of the workers die together, which `a_load_commits_just_after_a_coordinator_and_most_workers_have_died_together` brings back. That starts them again only if the coordinators have no leader and ask for them, as N4 says they do after a stall. |
+| `two_workers_go_on…` | Looser, since coordinators that never led again would have passed. It now loads again while nobody leads, and then demands "cannot be confirmed" as before. |
+| `long_lists.rs` | Rightly changed. A listing that begins again under each leader ends once a leader lasts, and the guarantees say that each starts the stall timeout afresh. But no quorum took megabytes of names there any more, so the quick `a_folder_with_megabytes_of_names_is_attached_within_memory` has three coordinators again. |
+| `an_attach_under_a_supervisor…` | The third death was the system's fault, against P148, and is described below. The test stays as it is, for a leader that lasts. |
+| `a_join_that_misses_its_answer…`, `the_metrics_name_a_table…`, `a_job_whose_log_is_deleted…` | Rightly changed. The first two speak to one coordinator's address only, and the third forbade a true answer of a second leader. Their checks are the same. |
+| `metrics_and_logs…`, `a_report_names…`, `a_client_outwaits…` | They demand the same values and events, of whoever leads. |
+| `absent_workers…` | As strict. It deletes only copies of the manifest that the old test assumed were not there. |
+
+The four changed or new tests passed 10 runs of 10, and 10 more with a stall of up to 6 s about every 20 s. The first two also passed 6 runs of 6 with a stall of 6 s just after their kills.
+
+### A leader that is lost with a worker
+
+Only the leader's memory says what a worker is reading, until the worker is lost and the suspicion is logged. If the leader is lost in between, the next one gives the file to a worker with no warning, which dies too.
+The job then fails by name as usual. `a_file_kills_no_second_worker_though_the_leader_is_lost_with_the_first` shows it on real processes, and is expected to fail. It is the known issue "Fatal files".
+
+No fix was tried. One would have to log every read before it is ordered, or have a new leader try every unfinished read in a child process.

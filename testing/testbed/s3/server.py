@@ -29,6 +29,7 @@ ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")
 # The clean-up of an earlier job writes these, which must not pass for the first upload of the next.
 FLAG = re.compile(r"/(flags/(claim|notice)-[0-9a-f]+|_committed)$")
+NOTICE = re.compile(r"/flags/notice-[0-9a-f]+")
 
 
 class Server:
@@ -38,6 +39,7 @@ class Server:
         self.largest_read_bytes, self.withheld, self.hint_writes = 0, [], 0
         # A job also lists its output folder before it starts. Only a listing that follows an upload is held.
         self.has_segments, self.written = False, set()
+        self.notices, self.deleted_notices = set(), set()
         self.changed = threading.Condition()
         # moto checks a condition and then writes in two steps, so only this lock makes a conditional write atomic.
         self.backend = threading.Lock()
@@ -75,6 +77,8 @@ class Server:
             self.refused += 1
             return refuse(respond, "503 Slow Down", "SlowDown")
         step = step_of(request)
+        if step == "notice":
+            self.notices.update(NOTICE.findall(request["PATH_INFO"]))
         self.wait_at(step)
         if self.mode == "down":
             return hang_up(request, respond)
@@ -132,6 +136,10 @@ class Server:
             return [json.dumps(document).encode()]
         if request.get("CONTENT_LENGTH"):
             request["wsgi.input"] = BytesIO(request["wsgi.input"].read(int(request["CONTENT_LENGTH"])))
+            if request["QUERY_STRING"].startswith("delete"):
+                self.deleted_notices.update(NOTICE.findall(request["wsgi.input"].getvalue().decode()))
+        if request["REQUEST_METHOD"] == "DELETE":
+            self.deleted_notices.update(NOTICE.findall(request["PATH_INFO"]))
         with self.backend:
             return [b"".join(self.moto(request, respond))]
 
@@ -140,7 +148,7 @@ class Server:
         with self.changed:
             if step == "inspection" and self.has_segments and self.gate == "inspections":
                 step = self.gate
-            if step == "hint" and self.is_holding:
+            if step in ("hint", "notice") and self.is_holding:
                 return
             if step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
                 self.is_holding = True
@@ -157,7 +165,7 @@ class Server:
 
     def counts(self):
         return {"is_holding": self.is_holding, "served_bytes": self.served_bytes, "largest_read_bytes": self.largest_read_bytes, "refused": self.refused,
-                "hint_writes": self.hint_writes}
+                "hint_writes": self.hint_writes, "open_notices": len(self.notices - self.deleted_notices)}
 
     def put(self, source, key):
         source = Path(source)
@@ -223,6 +231,8 @@ def step_of(request):
         return "commit"
     if method == "PUT" and path.endswith("/version-hint.text"):
         return "hint"
+    if method == "PUT" and NOTICE.search(path):
+        return "notice"
     if method in ("PUT", "POST") and SEGMENT.search(path) and not FLAG.search(path):
         return "upload"
     if method == "GET" and "lazyjoin-" in request["QUERY_STRING"]:

@@ -83,6 +83,8 @@ pub enum Gate {
     Answer,
     /// One write of an Iceberg folder's version hint, before it takes effect. Later ones pass.
     Hint,
+    /// One write of a clean-up's notice, before it takes effect. Later ones pass.
+    Notice,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -97,6 +99,8 @@ pub struct Counts {
     pub refused: u64,
     /// How many writes of a version hint were carried out, or had their condition fail.
     pub hint_writes: u64,
+    /// How many notices of clean-ups have been sent, and not been named in a deletion.
+    pub open_notices: u64,
 }
 
 impl S3 {

@@ -89,8 +89,8 @@ pub async fn run_storage_request(
     }))
 }
 
-/// A clean-up runs to its end even if its question is withdrawn, as when another worker has answered
-/// first. Nobody would remove the notice that it has put in the job's folder.
+/// A clean-up runs to its end even if its question is dropped with the session. If another worker has
+/// answered meanwhile, nobody else would remove the notice that it has put in the job's folder.
 async fn clean_up(
     watch: &InputWatch,
     work: impl Future<Output = Result<(), Fault>> + Send + 'static,

@@ -3,10 +3,11 @@
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 use std::fs;
+use std::time::Instant;
 
 use arrow_array::RecordBatch;
-use lazyjoin_testbed::s3::S3;
-use lazyjoin_testbed::{Cluster, ClusterSpec, Outcome};
+use lazyjoin_testbed::s3::{Gate, S3};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node, Outcome};
 use parquet::file::properties::WriterProperties;
 
 use crate::harness::{JOIN, Shell, spec, wait_until};
@@ -140,6 +141,29 @@ fn an_attach_under_a_supervisor_kills_each_holder_at_most_once() {
     assert_eq!(outcome.code, Some(2), "{outcome:#?}");
     assert!(outcome.stderr.contains(FILE) && outcome.stderr.contains("kills the process"));
     assert!((1..=2).contains(&deaths), "{deaths}");
+}
+
+#[test]
+fn a_file_kills_no_second_worker_though_the_leader_is_lost_with_the_first() {
+    let poisoned = Poisoned::start_from(ClusterSpec { coordinators: 1, ..spec(4) }, 0);
+    let (Poisoned { cluster, shell, s3 }, leader) = (&poisoned, Node::Coordinator(0));
+    let attach = "attach scans s3://lake/scans/ --job-id a --stall-timeout 10m";
+    poisoned.set("overflow");
+    s3.set_gate(Some(Gate::Read)).unwrap();
+    shell.spawn(attach).until(|_| s3.counts().unwrap().is_holding);
+    cluster.pause(leader);
+    s3.set_gate(None).unwrap();
+    // After a stall of the machine, the reader may have given up its leader and lived.
+    let began = Instant::now();
+    wait_until(|| poisoned.restart_dead_workers() > 0 || began.elapsed().as_secs() > 10);
+    cluster.restart(leader).unwrap();
+
+    let (outcome, deaths) = poisoned.supervise(attach);
+    assert_eq!(outcome.code, Some(2), "{outcome:#?}");
+    assert!(outcome.stderr.contains(FILE) && outcome.stderr.contains("kills the process"));
+    lazyjoin_testbed::known_issue("Fatal files", "one more dies", || {
+        assert_eq!(deaths, 0, "one more dies");
+    });
 }
 
 #[test]

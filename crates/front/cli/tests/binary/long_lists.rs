@@ -19,7 +19,8 @@ fn small_workers() -> ClusterSpec {
 #[test]
 fn a_folder_with_megabytes_of_names_is_attached_within_memory() {
     const FILES: usize = 6000;
-    let (cluster, shell) = cluster_from(small_workers());
+    // This listing is quick, and so can also show that a quorum takes megabytes of names.
+    let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 3, ..small_workers() });
     let deep = vec!["d".repeat(250); 14].join("/");
     let file = |number| cluster.input_dir(0).join(format!("t/{deep}/{number}.parquet"));
     samples::write(&file(0), [("id", numbers(0..1))]);

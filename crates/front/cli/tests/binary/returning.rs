@@ -30,13 +30,12 @@ fn a_table_outlasts_an_empty_disk_beside_the_half_of_the_cluster_that_missed_it(
     let [emptied, witness, away] = [0, 1, 2].map(Node::Coordinator);
     let [w0, w1, w2, w3] = [0, 1, 2, 3].map(Node::Worker);
     // It misses the table by going back to this copy. If it stayed away while the workers die, a
-    // stall of the machine would rightly leave the other two waiting for them.
-    cluster.kill(away);
-    copy_folder(&cluster.data_dir(away), &shell.path("before"));
-    start(&cluster, [away]);
-    wait_until(|| !shell.json("status")["coordinators"].to_string().contains("false"));
-    cluster.wait_until_up().unwrap();
+    // stall of the machine would rightly leave the other two waiting for them. The workers die first,
+    // or a position that they witnessed later would expose the copy.
     [w2, w3].into_iter().for_each(|node| cluster.kill(node));
+    cluster.pause(away);
+    copy_folder(&cluster.data_dir(away), &shell.path("before"));
+    cluster.resume(away);
     shell.ok("load parcels parcels --stall-timeout 10m");
 
     cluster.nodes().for_each(|node| cluster.kill(node));
@@ -65,6 +64,26 @@ fn a_coordinator_restarts_while_another_and_most_workers_are_dead() {
     cluster.restart(Node::Coordinator(0)).unwrap();
     cluster.wait_until_up().unwrap();
     assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn a_load_commits_just_after_a_coordinator_and_most_workers_have_died_together() {
+    let (cluster, shell) = cluster(5);
+    let dead = [Node::Worker(2), Node::Worker(3), Node::Worker(4), Node::Coordinator(2)];
+    dead.into_iter().for_each(|node| cluster.kill(node));
+    let folder = shell.path("parcels").display().to_string();
+    let mut load = cluster.spawn(&["load", "parcels", &folder, "--stall-timeout", "10m"]).unwrap();
+    // Only a stall of the machine leaves the other two without a leader, which is N4.
+    let mut waits = false;
+    wait_until(|| {
+        waits = cluster.run(&["status"]).unwrap().stderr.contains("must hear from more nodes");
+        waits || load.has_ended()
+    });
+    if waits {
+        println!("the coordinators wait for the workers");
+        start(&cluster, dead);
+    }
+    load.wait().unwrap().succeeded().unwrap();
 }
 
 /// The others are down while it is formed, and so cannot object.
@@ -285,12 +304,16 @@ fn after_most_workers_died_at_once() -> (Cluster, Shell) {
 #[test]
 fn two_workers_go_on_when_all_others_die_at_once() {
     let (_cluster, shell) = after_most_workers_died_at_once();
-    let load = shell.spawn("load parcels parcels --stall-timeout 10s").wait();
-    // On a machine that stalls again and again, no leader may last long enough to say what it lacks.
-    let waits = ["cannot be confirmed", "does not lead"].iter().any(|it| load.stderr.contains(it));
-    assert!(load.code == Some(0) || waits, "{load:#?}");
-    lazyjoin_testbed::known_issue("N4", "they wait", || {
-        assert_eq!(load.code, Some(0), "they wait");
+    // After a stall of the machine there may be no leader to say what it lacks, but one must come.
+    let (mut tries, mut load) = (0, None);
+    wait_until(|| {
+        tries += 1;
+        let outcome = shell.spawn(&format!("load t{tries} parcels --stall-timeout 10s")).wait();
+        let said = &load.insert(outcome).stderr;
+        said.contains("cannot be confirmed") || !said.contains("does not lead")
+    });
+    lazyjoin_testbed::known_issue("N4", "cannot be confirmed", || {
+        assert_eq!(load.as_ref().unwrap().code, Some(0), "{load:#?}");
     });
 }
 

@@ -1,7 +1,7 @@
 //! Whatever S3 does, a join ends in a clear answer, and readers see all of its result or none.
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, ClusterSpec};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{Running, spec, wait_until};
 use crate::s3::{JOIN, Lake};
@@ -129,6 +129,27 @@ fn a_job_that_fails_in_a_full_store_frees_the_room_of_its_staged_files() {
     wait_until(|| !has("_staging/index-"));
     let stay = has(".parquet");
     lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
+}
+
+#[test]
+fn a_worker_that_loses_its_leader_during_a_cleanup_still_removes_its_notice() {
+    let Lake { s3, shell } = Lake::alone();
+    let cluster =
+        Cluster::start(ClusterSpec { coordinators: 1, env: s3.env(), ..spec(2) }).unwrap();
+    let lake = Lake { s3, shell: shell.on(&cluster) };
+    let join = lake.join_up_to(Gate::Inspections, "--job-id j");
+    lake.shell.ok("cancel j");
+    lake.s3.set_gate(Some(Gate::Notice)).unwrap();
+    join.exits(1);
+    // The other worker is asked as well, and cleans up before the first one's notice is there.
+    wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains(".parquet")));
+    assert!(lake.s3.counts().unwrap().is_holding);
+    // Time for the leader to log that, or the next one would clean up again. The outcome is the same.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.restart(Node::Coordinator(0)).unwrap();
+    cluster.wait_until_up().unwrap();
+    lake.release(ServerMode::Normal);
+    wait_until(|| lake.s3.counts().unwrap().open_notices == 0);
 }
 
 /// A flag would be refused by a full store, or be left by a process that exits before it has deleted it.
