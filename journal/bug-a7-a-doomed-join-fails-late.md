@@ -77,7 +77,7 @@ The test is `a_join_into_object_storage_that_finds_every_disk_full_fails_after_o
 `a_join_into_object_storage_outlasts_disks_that_are_full_for_less_than_its_stall_timeout` guards the other side. Both are in the simulator. In one run on three real workers with full disks, the join failed after about its stall timeout of 10 s and named them.
 
 It costs these joins the small synced writes of the probes. One disk must get room within `--stall-timeout`, even if the join had other work for longer. No format or message changes.
-This fix has not had an independent review.
+An independent review [did not break this fix](#the-attempt-to-break-it).
 
 ## What is still open
 
@@ -112,3 +112,13 @@ The changed test of an attach is as strict. It demanded patience for a worker th
 A third review tried to fail a healthy join by a passing cut of its only holder, and could not. All of 400 random scripts committed, each with up to five cuts of up to three fifths of the stall timeout.
 On real processes with a stall timeout of 20 s, connections to the holder were refused for 8, 13 and 17 s, and each result was exact. With a lasting cut, the join failed after 20 s and named the holder.
 A doomed join that borrowed another's progress at a hung disk was [fixed too](bug-f1-healthy-joins-failed-as-stuck.md#the-seeds-that-were-left).
+
+A fourth review attacked the probes of a join into object storage, and did not break them. By reading, no such join can do without a disk: every task begins by making a file in the folder that the probe tries, even if its result is empty.
+On real processes, with a stall timeout of 15 s:
+
+- The only worker's disk filled during a slow upload, and stayed full for 33 s. The join committed after 41 s, and was exact.
+- All three disks were full or failing for the first 9 s, once under each placement. Each result was exact.
+- The only coordinator was restarted during that slow upload, so the task had to be done again on the full disk. The join failed one stall timeout later and named the disk, which is right.
+
+In the simulator, 1,500 such joins had every disk full or failing for up to three fifths of the stall timeout, some with a new leader or a new session meanwhile. Fourteen failed, and none of those errors named every worker as unable to write, as one from this timer would.
+They are [an open part of F1](bug-f1-healthy-joins-failed-as-stuck.md#long-work-that-fails-once). A disk that is slow but has room was not tried. By reading: a late answer leaves the earlier finding as it was, and is no fault. The changed test was an expected failure, and is now stricter.

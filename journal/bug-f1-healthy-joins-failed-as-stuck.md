@@ -388,6 +388,14 @@ The eight planted bugs that the simulator's seeds must catch were each built, an
 
 The review also found that [tasks went round among full disks](bug-new-tasks-go-round-among-full-disks.md), which is older than these fixes.
 
+## Long work that fails once
+
+This is open. A review played 1,500 random joins into object storage, in which every disk was full or failing up to three times, each time for at most three fifths of a stall timeout of 20 or 40 s. Fourteen were failed as stuck.
+Four were read. In each, a fault had cost work that takes most of a stall timeout or longer. One was played again with a result that stays in the cluster, and failed in the same way.
+
+Once a worker has failed at something, its work counts as progress only beyond the point that an earlier attempt reached. So a scan of 20 s that fails at its end uses up a stall timeout of 20 s while it is done again.
+That rule is what lets a join that goes in circles [fail in time](bug-a7-a-doomed-join-fails-late.md), and no change to it was tried. `a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout` is expected to fail.
+
 ## An attempt at late retirements
 
 In seed 541003758, a retirement's two copies share one slow outbound link with the copies of a join. The smaller arrives after 28 s, and the larger not in time.

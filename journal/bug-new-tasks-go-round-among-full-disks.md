@@ -36,4 +36,15 @@ Where the only workers with room have links fifty times slower than the full one
 
 ## The attempt to break it
 
-Not yet made.
+An independent review lost or doubled no row, and found no worker shunned for good: being offered a task last bars nobody, and one stored segment ends it.
+On four real workers under `--placement even`, joins into object storage were exact with one disk with room, with one that got room after 8 s, with a different one, and then with all four.
+A search of the tests that use `even` or `weighted` found none on real processes that demands exact shares. The fix changed no existing test.
+
+**It found the fix incomplete.** In 800 random scripts, most disks were full for good, and the only others were full for up to 40 s. Seven joins were failed as stuck, with a stall timeout of 120 s.
+A worker whose disk had room again still counted as failing, since only a stored segment cleared it. So it waited its turn among the full ones, at each of which a task took 20 s to fail, or it could not pass its share.
+
+The leader's [probes](bug-a7-a-doomed-join-fails-late.md#full-disks-hung-workers-and-cuts) already knew which disks had room, and now the scheduler is told. A worker whose last probe failed is offered a task after all others, and while there is one, the others may pass their shares.
+The next probe that succeeds ends that, as does a stored segment. No format or message changes. `a_task_goes_to_a_disk_that_has_room_again_before_those_that_are_still_full` plays one script for each cause, and both fail without this.
+
+One of the 800 still fails. Its one task takes over 30 s and was lost three times, which is [an open part of F1](bug-f1-healthy-joins-failed-as-stuck.md#long-work-that-fails-once).
+Another 1,000 scripts had full, failing or hung disks and cut ports, and were played with and without this change. The same eight failed, which were not read, and none took 1.5 times as long. This change has had no review of its own.

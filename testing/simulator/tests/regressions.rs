@@ -232,6 +232,19 @@ fn tasks_do_not_go_round_among_full_disks_while_a_worker_with_room_is_idle() {
 }
 
 #[test]
+fn a_task_goes_to_a_disk_that_has_room_again_before_those_that_are_still_full() {
+    lines_with(&timed("one-disk-gets-room-again"), ["LOG Intend"]);
+    lines_with(&timed("one-disk-gets-room-after-its-share"), ["LOG Intend"]);
+}
+
+#[test]
+fn a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout() {
+    known_issue("F1", "no progress for 20 s", || {
+        lines_with(&timed("long-scan-fails-once"), ["LOG Commit"]);
+    });
+}
+
+#[test]
 fn a_join_ends_though_only_very_slow_workers_have_room() {
     known_issue("F1", "has no `LOG Commit`", || {
         lines_with(&timed("only-slow-workers-have-room"), ["LOG Commit"]);

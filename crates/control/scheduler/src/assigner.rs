@@ -7,7 +7,7 @@
 use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId, are_pulls_tiny};
 
 use crate::state::JoinState;
-use crate::{Step, View, racks};
+use crate::{Fleet, Step, View, racks};
 
 /// No task can finish before the scan does, so filling the links until then takes many open
 /// tasks. This part of a share is what a lost worker can waste.
@@ -50,6 +50,8 @@ impl Assigner {
             // Or two workers that hang could pass the last task back and forth.
             workers.sort_by_key(|&worker| join.receivers[worker].backed_off_at);
         }
+        // A task may take long to fail there, and the probes go on until that disk has room again.
+        workers.sort_by_key(|&worker| view.fleet.has_failed_probe(worker));
         workers.into_iter().for_each(|worker| self.assign(worker, join, view, out));
     }
 
@@ -128,9 +130,14 @@ pub(crate) fn quota(worker: WorkerId, join: &JoinState, view: View) -> f64 {
 }
 
 /// Whether the worker may pass its quota, because another keeps failing. Or those that fail would pass
-/// their shares round for ever, while the sound ones sat idle.
+/// their shares round for ever, while the sound ones sat idle. One that has itself failed may have room
+/// again, which only a probe shows.
 fn stands_in(worker: WorkerId, view: View) -> bool {
-    !view.fleet.keeps_failing(worker) && view.fleet.live().any(|it| view.fleet.keeps_failing(it))
+    let fleet = view.fleet;
+    let is_any = |fails: fn(&Fleet, WorkerId) -> bool| {
+        !fails(fleet, worker) && fleet.live().any(|it| fails(fleet, it))
+    };
+    is_any(Fleet::keeps_failing) || is_any(Fleet::has_failed_probe)
 }
 
 fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool {

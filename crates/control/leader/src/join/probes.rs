@@ -131,6 +131,7 @@ impl Probes {
             if finding.disk_fault == Some(Fault::DiskFull) && disk_fault.is_none() {
                 fleet.end_backoff(worker);
             }
+            fleet.note_probe(worker, disk_fault.is_some());
             let at = fleet.now();
             let faulty_since = disk_fault.is_some().then(|| finding.faulty_since.unwrap_or(at));
             *finding = Finding { at, is_owed: false, disk_fault, faulty_since, unreached };

@@ -67,6 +67,8 @@ struct Worker {
     waits_across_cut: bool,
     /// Since it last stored anything. Its scans may still succeed, in memory.
     is_disk_full: bool,
+    /// Whether it could not write the small file of its last probe, and has stored nothing since.
+    has_failed_probe: bool,
     backoff: Duration,
     backed_off_until: Duration,
     last_fault: Option<String>,
@@ -186,6 +188,7 @@ impl Fleet {
             | Event::Job(_, JobEvent::TaskFailed(_, Fault::DiskFull)) => worker.is_disk_full = true,
             Event::Copied(_, Ok(())) | Event::Job(_, JobEvent::Written(..)) => {
                 (worker.backoff, worker.is_disk_full) = (worker.backoff / 4, false);
+                worker.has_failed_probe = false;
             }
             Event::Job(_, JobEvent::Scanned(_)) if !worker.is_disk_full => worker.backoff /= 4,
             _ => {}
@@ -195,6 +198,14 @@ impl Fleet {
     /// Whether its disk was full when it last tried to store something, or it has failed time after time.
     pub(crate) fn keeps_failing(&self, worker: WorkerId) -> bool {
         self.workers[worker].is_disk_full || self.workers[worker].backoff >= BACKOFF_MAX / 2
+    }
+
+    pub fn note_probe(&mut self, worker: WorkerId, has_failed: bool) {
+        self.workers[worker].has_failed_probe = has_failed;
+    }
+
+    pub(crate) fn has_failed_probe(&self, worker: WorkerId) -> bool {
+        self.workers[worker].has_failed_probe
     }
 
     pub fn note_idle(&mut self) {
