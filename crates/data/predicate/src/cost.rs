@@ -31,7 +31,7 @@ const KEPT_COPIES_MAX: usize = 8;
 pub struct Footprint {
     pub fixed_bytes: usize,
     /// How many copies of the row's text.
-    copies: usize,
+    pub copies: usize,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -54,6 +54,12 @@ impl KeyExpression {
         &self.0.root.data_type
     }
 
+    /// The most that one key takes: so many bytes, and so many copies of its operands' text.
+    pub fn bytes_and_copies(&self) -> (usize, usize) {
+        let value = self.0.root.cost.value;
+        (value.fixed_bytes, value.copies)
+    }
+
     /// As [`Predicate::operand_paths`](crate::Predicate::operand_paths).
     pub fn operand_paths(&self) -> impl Iterator<Item = (usize, &[usize])> {
         self.0.operand_paths()

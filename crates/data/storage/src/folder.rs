@@ -21,7 +21,7 @@ use crate::bucket::{Entry, path};
 use crate::fault::fault;
 use crate::formats::check_names;
 use crate::found::{Found, WAITING_FILES_MAX};
-use crate::steps::step;
+use crate::steps::{StepCounter, step};
 use crate::stores::shared_folders::{OUTSIDE, object_meta};
 use crate::{Bucket, Result, blocking_at};
 
@@ -221,7 +221,7 @@ fn list_on_disk(shared: &[PathBuf], folder: &Url, mut found: Found) -> Result<()
     };
     let go_on = || {
         step();
-        failure.get().is_none()
+        failure.get().is_none() && !StepCounter::current().is_abandoned()
     };
     let mut visit = |file| drop(add(file).map_err(|fault| failure.set(fault)));
     let searched = roots.visit(&start, &go_on, &mut visit);
@@ -268,4 +268,22 @@ pub(crate) fn listed(url: Url, meta: ObjectMeta) -> Result<ListedObject> {
 /// Whether an object belongs to a plain Parquet input.
 fn is_visible(relative: &str) -> bool {
     !relative.split('/').any(is_left_out)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A search that finds no file would not notice that nobody takes its files.
+    #[test]
+    fn the_search_of_a_shared_folder_stops_when_nobody_waits_for_it() {
+        let shared = tempfile::tempdir().unwrap();
+        std::fs::create_dir(shared.path().join("empty")).unwrap();
+        let url = Url::parse(&format!("file://{}", shared.path().display())).unwrap();
+        let list = || list_on_disk(&[shared.path().into()], &url, Found::channel().0);
+        let steps = StepCounter::default();
+        assert!(steps.clone().around(list).is_ok());
+        steps.abandon();
+        assert!(steps.around(list).is_err());
+    }
 }

@@ -108,6 +108,14 @@ impl Reader {
         Reader { deleted, ..self }
     }
 
+    /// For a caller that adds to each row. A batch then has at most `rows_max` rows, and its strings
+    /// get only one of so many `shares` of their memory.
+    pub fn leaving_room(self, rows_max: usize, shares: usize) -> Reader {
+        let rows_max = rows_max.clamp(1, self.rows_max);
+        let column_bytes = (self.column_bytes / shares.max(1)).max(1);
+        Reader { rows_max, rows_wanted: rows_max, column_bytes, ..self }
+    }
+
     /// Returns a batch, and how many of its leading rows are the next rows of the file, which is
     /// zero if they were all deleted. Returns `None` after the last row group.
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {

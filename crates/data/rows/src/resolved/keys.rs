@@ -35,7 +35,7 @@ pub struct Key {
 pub struct ComputedKey {
     /// As the user wrote it.
     text: String,
-    expression: KeyExpression,
+    pub expression: KeyExpression,
     pub operands: Vec<Operand>,
 }
 

@@ -12,9 +12,9 @@ use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
 use lazyjoin_model::PartitionValues;
 
-use crate::column::{Batch, Column};
+use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
-    Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, converted,
+    Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
 };
 use crate::resolved::{ComputedKey, Condition, Shipped};
 use crate::schema::{Leaf, Operand, Widening};
@@ -27,6 +27,8 @@ const GATHERED_BATCHES_MAX: usize = 32;
 /// The memory for evaluating a predicate, as a multiple of a batch's. One batch's worth holds its
 /// operands.
 const EVALUATION_BATCHES: usize = 3;
+/// So many copies of a batch's text fit in its keys. With more, the batches are made smaller.
+const KEY_COPIES: usize = 8;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -41,6 +43,8 @@ pub(crate) struct SplitReader<'a> {
     /// The rows that passed, which [`SplitReader::next`] lends out.
     output: Batch,
     batch_bytes: usize,
+    /// How many rows fit in a batch once their constants and keys have been added.
+    rows_max: usize,
     /// The position in its file of the split's first row.
     pub first_row: u64,
     pub count: RowCounts,
@@ -117,9 +121,12 @@ impl<'a> SplitReader<'a> {
         let operands =
             operand_sources(condition.map_or(&[], |it| &it.operands), &input, values, &mut read)?;
         let kinds = Vec::from_iter(columns.iter().flat_map(|it| &it.leaves).map(Leaf::kind));
+        let (added_bytes, copies) = growth(&outputs, &operands);
+        let rows_max = (batch_bytes / added_bytes.max(1)).max(1);
         let reader =
             Reader::new(input, &read, groups, split.page_spiller, page_bytes, batch_bytes)?
-                .without(deleted);
+                .without(deleted)
+                .leaving_room(rows_max, copies.div_ceil(KEY_COPIES));
         let output = Batch::new(&kinds);
         Ok(SplitReader {
             reader,
@@ -129,6 +136,7 @@ impl<'a> SplitReader<'a> {
             operands,
             output,
             batch_bytes,
+            rows_max,
             first_row,
             count,
         })
@@ -148,6 +156,8 @@ impl<'a> SplitReader<'a> {
 
         self.output.advance(self.output.rows(), self.batch_bytes / self.outputs.len().max(1));
         let (mut has_read, mut gathered) = (false, 0);
+        let adds =
+            self.outputs.iter().any(|it| !matches!(it, OutputSource::Read(LeafSource::Leaf(_))));
         for _ in 0..GATHERED_BATCHES_MAX {
             let Some((batch, rows)) = self.reader.next()? else { break };
             has_read = true;
@@ -164,6 +174,7 @@ impl<'a> SplitReader<'a> {
                 None => BooleanBuffer::new_set(rows),
             };
             let passing: Vec<_> = mask.set_indices().collect();
+            let mut row_bytes = vec![0; if adds { passing.len() } else { 0 }];
             for (source, column) in self.outputs.iter().zip(&mut self.output.columns) {
                 match source {
                     OutputSource::Read(source) => source.append(batch, &passing, column),
@@ -172,10 +183,18 @@ impl<'a> SplitReader<'a> {
                         key.append(&operands, &mask, memory_bytes, self.cancelled, column)?;
                     }
                 }
+                // The reader has checked only the row that the file stores.
+                if adds && column.values.kind == Kind::Bytes {
+                    let words = &column.values.words[gathered..];
+                    row_bytes.iter_mut().zip(words).for_each(|(sum, &it)| *sum += length_of(it));
+                    check_row(row_bytes.iter().copied().max().unwrap_or(0))?;
+                }
             }
             self.count.read += rows as u64;
             gathered += passing.len();
-            if gathered >= GATHERED_ROWS || 2 * self.output.bytes() >= self.batch_bytes {
+            if gathered >= GATHERED_ROWS.min(self.rows_max)
+                || 2 * self.output.bytes() >= self.batch_bytes
+            {
                 break;
             }
         }
@@ -206,6 +225,27 @@ impl<'a> SplitReader<'a> {
         let evaluation_bytes = usize::from(evaluates) * EVALUATION_BATCHES * self.batch_bytes;
         self.reader.transient_bytes().max(evaluation_bytes)
     }
+}
+
+/// The bytes that constants and keys add to each row, and how many copies of its text the keys hold.
+/// A constant counts in full, since an operand or a run repeats it for every row.
+fn growth(outputs: &[OutputSource], operands: &[LeafSource]) -> (usize, usize) {
+    let constant_bytes = |source: &LeafSource| match source {
+        LeafSource::Leaf(_) => 0,
+        LeafSource::Constant(value) => SLOT_BYTES + value.values.data.len(),
+    };
+    let (mut bytes, mut copies) = (operands.iter().map(constant_bytes).sum(), 0);
+    for output in outputs {
+        bytes += match output {
+            OutputSource::Read(source) => constant_bytes(source),
+            OutputSource::Computed(key, sources) => {
+                let (key_bytes, key_copies) = key.expression.bytes_and_copies();
+                copies += key_copies;
+                key_bytes + (1 + key_copies) * sources.iter().map(constant_bytes).sum::<usize>()
+            }
+        };
+    }
+    (bytes, copies)
 }
 
 /// Finds the source of each leaf of `column`. The column is added to `read`, the list of columns to

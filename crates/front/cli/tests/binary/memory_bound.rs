@@ -4,7 +4,9 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, BinaryArray, Decimal128Array, ListArray, RecordBatch, UInt8Array};
+use arrow_array::{
+    ArrayRef, BinaryArray, Decimal128Array, ListArray, RecordBatch, StringArray, UInt8Array,
+};
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::Field;
 use lazyjoin_testbed::{Cluster, ClusterSpec};
@@ -12,6 +14,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use rand::prelude::*;
+use serde_json::json;
 
 use crate::harness::{Shell, assert_within_memory, cluster_from, copy_folder, parquet_files, spec};
 use crate::samples::{self, numbers};
@@ -256,4 +259,90 @@ fn a_popular_key_is_joined_with_the_scratch_that_the_sizing_guide_asks_for() {
     shell.ok("attach r r");
     assert_eq!(shell.json("join l r --on k --into out")["rows"], 3 * rows);
     assert_within_memory(&cluster);
+}
+
+/// Joins `l`, whose rows have these texts, with its first row on 64 keys that each add so many `letters`.
+fn join_on_many_keys(texts: Vec<String>, letters: usize) -> (Cluster, Shell, String) {
+    let (cluster, shell) = small_cluster(2, 1024 * MIB);
+    let texts: ArrayRef = Arc::new(StringArray::from(texts));
+    samples::write(&cluster.input_dir(0).join("r/0.parquet"), [("v", texts.slice(0, 1))]);
+    samples::write(&cluster.input_dir(0).join("l/0.parquet"), [("v", texts)]);
+    shell.ok("attach l l");
+    shell.ok("attach r r");
+    let keys = Vec::from_iter((0..64).map(|it| format!("v||'{it}{}'", "x".repeat(letters))));
+    (cluster, shell, format!("join l r --on {} --how semi --into out", keys.join(",")))
+}
+
+#[test]
+fn many_computed_keys_do_not_multiply_a_batch() {
+    let texts = Vec::from_iter((0..2048).map(|it| it.to_string()));
+    let (cluster, shell, join) = join_on_many_keys(texts, 900);
+    assert_eq!(shell.json(&join)["rows"], 1);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_row_that_its_computed_keys_take_past_the_limit_is_refused() {
+    let (cluster, shell, join) = join_on_many_keys(vec!["a".into(), "b".repeat(MIB)], 0);
+    shell.fails(&join, 2, &["l/0.parquet", "a row", "--memory"]);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_long_partition_value_is_not_repeated_for_a_whole_batch() {
+    let shell = Shell::new();
+    let worker_args = vec![format!("--shared={}", shell.path("").display())];
+    let spec = ClusterSpec { worker_args, memory_bytes: 16 << 20, ..spec(2) };
+    let cluster = Cluster::start(spec).unwrap();
+    let shell = shell.on(&cluster);
+    let (table, data) = (shell.path("l"), shell.path("l/0.parquet"));
+    samples::write(&data, [("k", numbers(0..2048))]);
+    samples::write(&shell.path("r/0.parquet"), [("k", numbers(0..3))]);
+    let field =
+        |name, kind| json!({ "name": name, "type": kind, "nullable": true, "metadata": {} });
+    let schema = json!({ "type": "struct", "fields": [field("k", "long"), field("p", "string")] });
+    let protocol = json!({ "protocol": { "minReaderVersion": 1, "minWriterVersion": 2 } });
+    let metadata = json!({ "metaData": {
+        "id": "l", "format": { "provider": "parquet", "options": {} }, "configuration": {},
+        "schemaString": schema.to_string(), "partitionColumns": ["p"],
+    } });
+    let add = json!({ "add": {
+        "path": "0.parquet", "partitionValues": { "p": "x".repeat(50_000) },
+        "size": data.metadata().unwrap().len(), "modificationTime": 1, "dataChange": true,
+    } });
+    std::fs::create_dir(table.join("_delta_log")).unwrap();
+    let commit = table.join("_delta_log/00000000000000000000.json");
+    std::fs::write(commit, format!("{protocol}\n{metadata}\n{add}\n")).unwrap();
+    shell.ok(&format!("attach l file://{}", table.display()));
+    shell.ok("load r r");
+
+    let filtered = "--select k --left-where `p > 'y' OR k = 1`";
+    shell.ok(&format!("join l r --on k --into out {filtered} --dry-run"));
+    for (options, rows) in [(filtered, 1), ("", 3)] {
+        let join = format!("join l r --on k --into out --replace {options}");
+        assert_eq!(shell.json(&join)["rows"], rows);
+    }
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn the_columns_that_a_file_lacks_count_towards_its_batches() {
+    let (cluster, shell) = small_cluster(2, 1024 * MIB);
+    put(&cluster, vec![numbers(0..1); 3000], plain());
+    samples::write(&cluster.input_dir(0).join("l/1.parquet"), [("k", numbers(990..3100))]);
+    shell.ok("attach l l");
+    shell.ok("attach r r");
+    assert_eq!(shell.json("join l r --on k --into out")["rows"], 11);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_filter_that_copies_the_longest_row_stays_within_memory() {
+    let (cluster, shell) = small_cluster(2, 1024 * MIB);
+    put(&cluster, vec![Arc::new(StringArray::from(vec!["a".repeat(8_700_000)]))], plain());
+    shell.ok("attach l l");
+    shell.ok("attach r r");
+    let join = "join l r --on k --into out --left-where `lower(c0 || c0) <> 'a'`";
+    assert_eq!(shell.json(join)["rows"], 1);
+    lazyjoin_testbed::known_issue("Long texts", "took", || assert_within_memory(&cluster));
 }
