@@ -84,6 +84,15 @@ pub fn plain_layout(
                 // Plain folders promise nothing about nulls.
                 columns[source.column] = columns[source.column].with(&field.name, true);
             }
+            let name = &field.name;
+            if name.starts_with('.') {
+                return Err(LayoutError::HiddenPartition(name.clone()));
+            }
+            let own = (field.transform == Transform::Identity).then_some(source.column);
+            let mut others = columns.iter().enumerate().filter(|it| Some(it.0) != own);
+            if let Some((_, other)) = others.find(|it| it.1.name().eq_ignore_ascii_case(name)) {
+                return Err(LayoutError::PartitionLikeColumn(name.clone(), other.name().into()));
+            }
         }
     }
     let schema = schema::encode(&columns).map_err(|_| schema::SchemaError::Malformed)?;

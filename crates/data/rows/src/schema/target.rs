@@ -25,6 +25,10 @@ pub enum LayoutError {
     NoPartitionColumn(String),
     #[error("--partition-by has `{0}` twice; name it once")]
     PartitionedTwice(String),
+    #[error("--partition-by: readers would skip the folders of `{0}` as hidden; rename it")]
+    HiddenPartition(String),
+    #[error("--partition-by: readers would take the folders of `{0}` for column `{1}`; rename one")]
+    PartitionLikeColumn(String, String),
     #[error("cannot partition by {transform} of `{column}`, which is {kind}")]
     PartitionType { transform: String, column: String, kind: String },
     #[error("--partition-by leaves no column for the files to hold")]

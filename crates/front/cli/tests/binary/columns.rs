@@ -113,3 +113,19 @@ fn a_name_with_spaces_is_that_column_and_no_other() {
     shell.ok(&format!("{} --partition-by `id `", join("id")));
     assert!(entries(&shell.path("out")).last().unwrap().to_string_lossy().ends_with("=5"));
 }
+
+#[test]
+fn plain_files_are_not_partitioned_into_folders_that_readers_skip_or_take_for_another_column() {
+    let shell = Shell::empty();
+    shell.sql(
+        r#"COPY (SELECT 1 AS id, 2 AS ".p", 3 AS hub, 4 AS id_bucket) TO 'a.parquet';
+           COPY (SELECT 1 AS id, 5 AS "HUB") TO 'b.parquet'"#,
+    );
+    let join = "join a.parquet b.parquet --on id --into out --partition-by";
+    shell.fails(&format!("{join} .p"), 2, &["`.p`", "hidden"]);
+    shell.fails(&format!("{join} bucket(4,.p)"), 2, &["`.p_bucket`", "hidden"]);
+    shell.fails(&format!("{join} hub"), 2, &["`hub` for column `HUB`"]);
+    shell.fails(&format!("{join} bucket(4,id)"), 2, &["for column `id_bucket`"]);
+    assert!(!shell.path("out").exists());
+    shell.ok(&format!("{join} hub --how semi"));
+}
