@@ -102,3 +102,5 @@ The expected failure that was removed demanded a later order of the second commi
 A further review read the digest. A version's files and their order never change, only their holders, so a repair, a retirement or a failover cannot change it.
 It had first taken the place of `version`, which earlier releases document as the table's version, and which a host may compare with that of `tables`. So `version` has its old meaning again, and the test demands that.
 A host of your own is therefore protected from the second commit only once it passes `exact_version`.
+
+Another review ran that on a table that 0e7bf43 had loaded. `version` equalled that of `describe`, `--if-version` took both forms, and it refused one with another digest. It read Ray's and Spark's use of it, and did not run them.

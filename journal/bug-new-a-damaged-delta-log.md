@@ -23,4 +23,4 @@ The folder of a log on a disk is read once more for each listing. That was not m
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the fix, and ran both tests. A link whose target exists is still read, and so is an entry that is deleted during the listing and is no link. Every value that fits a `byte` or a `short` is parsed as before. It found no fault.

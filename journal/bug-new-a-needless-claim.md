@@ -23,4 +23,9 @@ The fault test is unchanged. The fix costs nothing, and changes no format.
 
 ## The attempt to break it
 
-Not yet made.
+An independent review reproduced the race on a real worker, by changing its `store` for another folder about 1.3 million times in 40 s. 0e7bf43 wrote nine claims, and the fixed build none.
+That shows the race and its fix. It does not prove that the failed run met it.
+
+Reading found one more way to the same claim, which the fix also closes: a store that could not be opened for the first lock, as for lack of descriptors. It found no way that is left, except a mount that is made between the looks at the two devices.
+Where locks do nothing, the first still succeeds and is kept, so the second is tried as before. The three tests of workers that share a store pass, one of them with such locks.
+The changed unit test is as strict about claims. That a second lock leads to one is left to that process test.

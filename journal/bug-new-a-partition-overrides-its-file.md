@@ -123,3 +123,5 @@ An independent review read it for transforms, promoted types, other specs, NaN, 
 
 Each failed without its fix. The first costs delete files that apply to nothing, in tables that are partitioned by a double, until a compaction removes them. The second costs a refusal. No format or message changed.
 The columns are read again for each race that the commit loses. Neither that time nor the memory was measured.
+
+A last review read those three fixes, ran their tests, and found no fault. A delete file that stays cannot reach the new rows: it names other files, or has an earlier sequence number than theirs.

@@ -23,4 +23,6 @@ Such a folder is refused even if the join would not have read that column. A sch
 
 ## The attempt to break it
 
-Not yet made.
+An independent review joined 18 folders of pandas, fastparquet and Polars with 0e7bf43 and with the fix. They had indexes with and without names, with `index=True` and `index=False`, also as a column or a folder, with Dask's name for one, with empty files and with `partition_cols`.
+Sixteen gave the same rows and metadata. The two that are now refused are those that had false nulls. Dask and Spark themselves were not run. Spark writes no document of pandas.
+0e7bf43 also attached and loaded all 18. On the same disks, the new build joined and streamed those 36 tables with the same rows.

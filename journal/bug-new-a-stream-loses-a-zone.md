@@ -23,4 +23,5 @@ Such a categorical takes more bytes in the stream. No stored format or message c
 
 ## The attempt to break it
 
-Not yet made.
+An independent review streamed six files of pyarrow, fastparquet and Polars that 0e7bf43 had loaded. They had zones in several units, also in lists, maps and structs, and ordered categoricals of strings, integers, floats, booleans, dates and timestamps.
+The values were those that pyarrow reads from the files, except that an INT96 has its stated zone, which pyarrow drops. Three files that 0e7bf43 could not stream, for an ordered categorical of booleans, are now read. It found no fault.

@@ -22,4 +22,4 @@ A filter reads every row group of such a file. That was not measured. No format 
 
 ## The attempt to break it
 
-Not yet made.
+An independent review read the fix, and ran its test. Such a file is treated as one whose statistics cannot be decoded, so it can only be read more fully, and is never refused. It found no fault.

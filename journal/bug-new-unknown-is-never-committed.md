@@ -102,3 +102,5 @@ And whatever lazyjoin does, the other program's own late write has the same effe
 
 A repeat of a committed attach, whose files could not be compared, said both that the job "may or may not commit" and that it "committed earlier". It now says only the second, with the same exit code and `error_kind`.
 `a_repeated_attach_notices_a_rewrite_of_the_same_size` checks that.
+
+A last review read the change to `settle_late`, and found no fault. It changes only which summary is reported, and not whether a job counts as committed.

@@ -128,4 +128,5 @@ None of lazyjoin's values was wrong. Seven comparisons differed from DuckDB in t
 - pandas reads a column of integers as floats if it has a null and no masked dtype. So large integers are rounded, by pandas, in a result that joins them with another file's nulls. The result's files have every digit.
 - fastparquet reads a widened column of a result without its masked dtype or its time zone, and failed on some results with strings. It is not among the readers that [types.md](../docs/types.md) names.
 - An index of pandas that has the name of a column keeps its values and loses that name.
-- A result that is partitioned by a column whose name begins with a dot has hidden folders, and one whose name differs from another column's only in case does not read back with both.
+
+A fourth difference, [folders that readers skip or take for another column](bug-new-folders-that-readers-misread.md), gave wrong answers with exit code 0, and is now refused. By their descriptions, the other three change no value in a result's files.
