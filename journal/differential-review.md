@@ -130,3 +130,6 @@ None of lazyjoin's values was wrong. Seven comparisons differed from DuckDB in t
 - An index of pandas that has the name of a column keeps its values and loses that name.
 
 A fourth difference, [folders that readers skip or take for another column](bug-new-folders-that-readers-misread.md), gave wrong answers with exit code 0, and is now refused. By their descriptions, the other three change no value in a result's files.
+
+A last pass ran seven of the generators on new seeds, with no faults. It made 6,357 comparisons with that refusal, and 6,215 more at ca16d329, some of those on four workers of 16 MiB. None of lazyjoin's values was wrong.
+Eleven differed from DuckDB in the known ways: four by an INT96 key with nanoseconds, four by a key of over 38 digits, and three by the date or a part of a `TIMESTAMP_NS`.
