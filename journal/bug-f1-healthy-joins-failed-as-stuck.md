@@ -396,6 +396,21 @@ Four were read. In each, a fault had cost work that takes most of a stall timeou
 Once a worker has failed at something, its work counts as progress only beyond the point that an earlier attempt reached. So a scan of 20 s that fails at its end uses up a stall timeout of 20 s while it is done again.
 That rule is what lets a join that goes in circles [fail in time](bug-a7-a-doomed-join-fails-late.md), and no change to it was tried. `a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout` is expected to fail.
 
+## The last fresh seeds
+
+On the last four builds, 62,500 fresh seeds of all families ran, from 48,000,000 to 51,000,000 past the first of each. None broke a promise of safety, and seven failed. All seven also fail on `55bcec80`. Only their faults and the ends of their traces were read.
+
+| Seeds | What happens | Known issue |
+|---|---|---|
+| 451001359 | The only two workers had been cut from each other, so each seemed to serve nobody. No worker was asked to merge the result's files for the 10 s that such a verdict lasts, which was the stall timeout. | Fixed |
+| 848001497, 851000584 | Joins have not ended at the cap of 1,500 s. Each run has a disk that is slow for good, and still advances. | A8 |
+| 1051003428 | Three joins share slow processors with no fault. Two have committed, and the third is still copying when the oracle's time is up. Why they are so slow was not traced. | A8 |
+| 851000067, 551001796 | A retirement is late, while a join runs and segments are still being stored. | Late retirements |
+| 649000246 | One of only two workers has a hung disk for good, so a commit lacks its second witness. | N4 |
+
+A merge needs no peer. So if no worker takes work, it now goes to one that only seems to serve nobody. The test is `files_are_merged_by_workers_that_seem_to_serve_nobody`, whose seed fails without that.
+No format or message changes, and this fix has had no independent review. With the fix, 3,000 further seeds of that family passed.
+
 ## An attempt at late retirements
 
 In seed 541003758, a retirement's two copies share one slow outbound link with the copies of a join. The smaller arrives after 28 s, and the larger not in time.

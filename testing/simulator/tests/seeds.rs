@@ -128,6 +128,12 @@ fn a_load_goes_on_while_a_lost_copy_is_slowly_made_again() {
     assert_eq!(run(1_030_002_588, false).violation, None);
 }
 
+/// The only two workers were cut from each other, so each seems to serve nobody. The stall timeout is 10 s.
+#[test]
+fn files_are_merged_by_workers_that_seem_to_serve_nobody() {
+    assert_eq!(run(451_001_359, false).violation, None);
+}
+
 #[track_caller]
 fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
     lazyjoin_testbed::known_issue(number, reason, || assert_eq!(run(seed, false).violation, None));

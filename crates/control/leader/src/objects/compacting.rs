@@ -93,6 +93,10 @@ impl Compacting {
         let is_slow =
             |it| fleet.is_slow(it, Direction::Inbound) || fleet.is_slow(it, Direction::Outbound);
         let mut workers = Vec::from_iter(fleet.live().filter(|&it| fleet.takes_work(it)));
+        // A merge needs no peer, so one that seems to serve nobody is better than none.
+        if workers.is_empty() {
+            workers.extend(fleet.live().filter(|&it| fleet.takes_copies(it)));
+        }
         if !workers.iter().all(|&it| is_slow(it)) {
             workers.retain(|&it| !is_slow(it));
         }

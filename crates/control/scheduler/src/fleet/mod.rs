@@ -236,7 +236,7 @@ impl Fleet {
     }
 
     /// Whether it could fetch a copy and keep it, which it can do without serving anyone.
-    pub(crate) fn takes_copies(&self, id: WorkerId) -> bool {
+    pub fn takes_copies(&self, id: WorkerId) -> bool {
         self.is_sound(id) && !self.is_leaving(id)
     }
 
