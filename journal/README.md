@@ -223,8 +223,10 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: an intent could be applied to another table of the same name](bug-new-an-intent-and-another-table.md)
 - [`recover` could not run on backups from before a `replace-coordinator`](bug-new-backups-from-before-a-replacement.md)
 - [New: a folder with an offset did not equal its own text, and an escaped name stayed escaped](bug-new-folder-with-an-offset.md)
+- [New: a result had folders that readers skip, or take for another column](bug-new-folders-that-readers-misread.md)
 - [New: a replacement brought back rows that another writer had deleted from an Iceberg table](bug-new-iceberg-unmarked-removal.md)
 - [New: an INT96 lost its nanoseconds in a Delta or Iceberg result](bug-new-int96-loses-nanoseconds.md)
+- [Computed keys and long partition values took a worker to gigabytes](bug-new-keys-and-constants-multiply-a-batch.md)
 - [Requests and replies could fill a node's memory](bug-new-large-requests-and-replies.md)
 - [A worker with almost no descriptors left aborted when it opened a Delta table](bug-new-last-descriptors.md)
 - [An Iceberg catalog could accept the commit of a join that had failed](bug-new-late-iceberg-commit.md)
