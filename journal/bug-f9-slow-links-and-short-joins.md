@@ -89,6 +89,20 @@ The real leader was projected with 72 seeds for each of three sizes, with the li
 No projection passes the bound when only receivers are slow. Five of the 144 joins of a second or two pass it when the link slows both ways.
 The night with 40 workers keeps it, so the simulator does not show what made the real one take 2.37 times as long. It has no packets and no sockets, which fits the inference above but does not prove it. Nothing was changed.
 
+### The last measurement
+
+Release builds alternated on an idle machine, one cluster at a time, with the disks in memory. Results were not compared with DuckDB's. Each time is over the same seed's calm run, for seeds 1 to 3.
+`0e7bf43` was in both [comparisons](cost-of-the-fixes.md#the-later-fixes), and so has two columns. They show how much one seed varies from run to run.
+
+| Night | Calm, s | `659d62f` | `0e7bf43` | `0e7bf43` again | `0f494292` |
+|---|--:|--:|--:|--:|--:|
+| The standard size, `slow-in` | 29 | 1.05, 1.06, 1.03 | 1.04, 1.03, 1.03 | 1.04, 1.04, 1.01 | 1.00, 1.04, 1.03 |
+| 40 workers with 2 MB each, `slow-in` | 18 | 1.20, 1.18, 1.06 | 1.13, 0.98, 1.16 | | |
+| 6 MB each at 8 Mbit/s, `slow-in` | 3 | **1.86**, 1.47, **1.65** | 1.29, 1.23, 1.38 | 1.34, 1.30, **1.97** | 1.26, 1.32, 1.30 |
+| The same, `late` | 3 | **1.56**, **1.76**, **1.57** | 1.33, 1.43, **2.24** | 1.15, **1.61**, **1.69** | 1.16, 1.44, **1.68** |
+
+So the joins of 3 s still pass the bound at times. The nights with tables in S3, and `late` on 40 workers, were not run again.
+
 ## The tests
 
 These are in the simulator's `models.rs`. They run the real leader on a virtual clock, so a machine's load does not change them.
