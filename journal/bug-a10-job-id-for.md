@@ -26,4 +26,4 @@ The protocol has a new request, and the binary a hidden command, `job-id-for`.
 ## The attempt to break it
 
 An independent review read `next_name_for` with gaps, unknown outcomes and a leader that is behind, and found no name that would repeat a committed try, but for the
-[known issue after a recovery](bug-a3-job-id-runs-again.md). The Python package passed its linter, mypy and its tests, of which those of Ray were not run. No existing test was changed.
+[bug after a recovery](bug-a3-job-id-runs-again.md) that was then open. The Python package passed its linter, mypy and its tests, of which those of Ray were not run. No existing test was changed.

@@ -63,7 +63,7 @@ After those fixes it made this pass, with no cluster and on four workers of 16 M
 | Python's `load`, `join` and `read` | a model | 294 |
 
 None of lazyjoin's values was wrong. One comparison differed, because DuckDB reads a key of 55 digits as a double. Eight cases stopped early, since pyarrow could not read a file of its own that `export` had copied unchanged.
-The pass had no import into a bucketed table, which is a known issue. These differences were left:
+The pass had no import into a bucketed table, which was then a known issue. These differences were left:
 
 - pyiceberg reads some null lists as empty ones, where its data files have nulls.
 - A Delta table that was converted from files with `uint8` columns is refused.
