@@ -409,7 +409,8 @@ On the last four builds, 62,500 fresh seeds of all families ran, from 48,000,000
 | 649000246 | One of only two workers has a hung disk for good, so a commit lacks its second witness. | N4 |
 
 A merge needs no peer. So if no worker takes work, it now goes to one that only seems to serve nobody. The test is `files_are_merged_by_workers_that_seem_to_serve_nobody`, whose seed fails without that.
-No format or message changes, and this fix has had no independent review. With the fix, 3,000 further seeds of that family passed.
+No format or message changes. With the fix, 3,000 further seeds of that family passed.
+An independent review read it and found no fault: a merge uses only the object store, and a worker that is leaving, backed off or hung still gets none. It ran that seed and 400 fresh ones, which passed.
 
 ## An attempt at late retirements
 

@@ -34,3 +34,7 @@ That holds for the copies of joins and loads too. It costs one look into a table
 
 `a_copy_that_is_lost_during_its_repair_is_made_again_under_the_next_leader` holds the sync, deletes the file and restarts the leader. With only the first fix, the file was not made again in 3 runs of 3, which were ended after 45 s.
 With both, it passed 10 runs of 10, and 10 more under stalls.
+
+A second independent review tried to make a commit or a repair wait for ever on that second fix, and could not. By reading, each way in which a copy succeeds leaves it in the inventory: a fetch, a link to a twin, a temporary replica, and a file that was there already.
+A file that was reported lost is not taken to be there already, so it is fetched anew. The leader treats the new failure as it does a broken transfer, and orders the copy again.
+On three real workers, loads and a join committed. Then all the stored table files of each worker were deleted in turn, each time they were made again within a second, and the result was unchanged. The review did not run the race itself.

@@ -26,4 +26,5 @@ Such a column must be renamed first, or the result be written as an Iceberg tabl
 
 ## The attempt to break it
 
-None was made by anyone but its author.
+An independent review looked for ordinary use that is now refused, and found none. It partitioned plain files by one column, by that column in another case, by two, by `bucket` and `truncate`, by a column together with its own `bucket`,
+and by a column whose twin has a suffix. Each was accepted. By reading, the check is reached only for plain files whose layout the caller has not stated. The fix changed no existing test.

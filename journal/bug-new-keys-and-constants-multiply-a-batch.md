@@ -41,4 +41,11 @@ No fix was tried, since that limit is meant to be the same on every worker, what
 
 ## The attempt to break it
 
-No second review has been made. The first ran its own requests again, and none in the table took a worker past 66 MiB. It cancelled the three longest after 10 to 15 s, as it had before.
+The review that found the bug ran its own requests again, and none in the table took a worker past 66 MiB. It cancelled the three longest after 10 to 15 s, as it had before.
+
+A second independent review lost or doubled no row. Six joins with `--memory 16MiB` each gave the rows that DuckDB gives. They had up to 20 computed keys, filters, long and null partition values, and a file that lacks a list and a struct.
+By reading, only the sizes of batches change. A row's partition depends on its key or its position, and not on its batch, and a search that is abandoned ends with an error, never with a part of its files.
+A row of 8 MiB in a partition's folder is still joined, also on a short computed key.
+
+**It found that the new check refuses more than it must.** A join on `lower(v)`, where `v` has 5 or 8 MiB, now exits with 2 on workers of 16 MiB, since the row and its key are added up.
+The code before the fix joined those rows, with peaks of 52 to 75 MiB, and promise P44 says that rows of up to 8 MiB are joined. Texts of 4 MiB are still joined, and so is the one of 5 MiB with `--memory 256MiB`.

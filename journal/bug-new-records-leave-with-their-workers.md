@@ -50,3 +50,4 @@ Both are the known issue "Records of drops". No fix was tried for them, and no t
 
 Its verdict is that the repeated command is sound. A client that has sent its request twice cannot tell that the forgotten job is not its own, so exit code 3 is right. Only that case gives both that code and the refusal's text, and a client that always doubted would never end the wait.
 Without stalls, the first try exited with 2 after each of ten recoveries. `generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones` had the same flaw, and failed once in 30 runs under stalls. It now makes the same check, which also demands more of the text.
+Another independent review read that change, and found it as strict: the test still ends only on exit code 2, and any try that commits fails it.

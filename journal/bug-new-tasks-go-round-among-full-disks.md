@@ -47,4 +47,7 @@ The leader's [probes](bug-a7-a-doomed-join-fails-late.md#full-disks-hung-workers
 The next probe that succeeds ends that, as does a stored segment. No format or message changes. `a_task_goes_to_a_disk_that_has_room_again_before_those_that_are_still_full` plays one script for each cause, and both fail without this.
 
 One of the 800 still fails. Its one task takes over 30 s and was lost three times, which is [an open part of F1](bug-f1-healthy-joins-failed-as-stuck.md#long-work-that-fails-once).
-Another 1,000 scripts had full, failing or hung disks and cut ports, and were played with and without this change. The same eight failed, which were not read, and none took 1.5 times as long. This change has had no review of its own.
+Another 1,000 scripts had full, failing or hung disks and cut ports, and were played with and without this change. The same eight failed, which were not read, and none took 1.5 times as long.
+
+A second independent review did not break that change. By reading, a failed probe only changes the order of offers and lets others pass their shares, so it bars no worker, and a new session clears it.
+The mark can outlast its join, until the worker next stores something or is probed. Until then the shares of `even` and `weighted` are not exact. Both new scripts were played with 40 other timings each, and all 80 joins reached their commit.
