@@ -32,7 +32,7 @@ fail without the fix. `the_search_of_a_shared_folder_stops_when_nobody_waits_for
 
 ## What it cost
 
-A row that passes the row limit only with its computed keys or partition values is now refused with exit code 2. A scan that adds to its rows also adds up their lengths, which was not timed. No format or message changed.
+A row that passes the row limit only with its partition values, or whose computed keys pass it together, is now refused with exit code 2. A scan that adds to its rows also adds up their lengths, which was not timed. No format or message changed.
 
 ## What is still open
 
@@ -47,5 +47,6 @@ A second independent review lost or doubled no row. Six joins with `--memory 16M
 By reading, only the sizes of batches change. A row's partition depends on its key or its position, and not on its batch, and a search that is abandoned ends with an error, never with a part of its files.
 A row of 8 MiB in a partition's folder is still joined, also on a short computed key.
 
-**It found that the new check refuses more than it must.** A join on `lower(v)`, where `v` has 5 or 8 MiB, now exits with 2 on workers of 16 MiB, since the row and its key are added up.
-The code before the fix joined those rows, with peaks of 52 to 75 MiB, and promise P44 says that rows of up to 8 MiB are joined. Texts of 4 MiB are still joined, and so is the one of 5 MiB with `--memory 256MiB`.
+**It found that the new check refused more than it must.** A join on `lower(v)`, where `v` has 5 or 8 MiB, exited with 2 on workers of 16 MiB, since the row and its key were added up.
+The code before the fix joined those rows, with peaks of 52 to 75 MiB, and promise P44 says that rows of up to 8 MiB are joined.
+So the keys are now added up apart from the row, and each sum has the row limit. Texts of 8 MiB on both sides were then joined with a peak of 70 MiB. The test is `a_long_row_is_joined_on_a_key_that_copies_it`. This last change has had no review of its own.

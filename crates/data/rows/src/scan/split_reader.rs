@@ -174,7 +174,7 @@ impl<'a> SplitReader<'a> {
                 None => BooleanBuffer::new_set(rows),
             };
             let passing: Vec<_> = mask.set_indices().collect();
-            let mut row_bytes = vec![0; if adds { passing.len() } else { 0 }];
+            let mut sums = [(); 2].map(|()| vec![0; if adds { passing.len() } else { 0 }]);
             for (source, column) in self.outputs.iter().zip(&mut self.output.columns) {
                 match source {
                     OutputSource::Read(source) => source.append(batch, &passing, column),
@@ -183,8 +183,11 @@ impl<'a> SplitReader<'a> {
                         key.append(&operands, &mask, memory_bytes, self.cancelled, column)?;
                     }
                 }
-                // The reader has checked only the row that the file stores.
+                // The reader has checked only the row that the file stores. The keys are added up
+                // apart from it, so that one key may copy the longest row.
                 if adds && column.values.kind == Kind::Bytes {
+                    let is_key = matches!(source, OutputSource::Computed(..));
+                    let row_bytes = &mut sums[usize::from(is_key)];
                     let words = &column.values.words[gathered..];
                     row_bytes.iter_mut().zip(words).for_each(|(sum, &it)| *sum += length_of(it));
                     check_row(row_bytes.iter().copied().max().unwrap_or(0))?;

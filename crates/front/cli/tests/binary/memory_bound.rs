@@ -289,6 +289,13 @@ fn a_row_that_its_computed_keys_take_past_the_limit_is_refused() {
 }
 
 #[test]
+fn a_long_row_is_joined_on_a_key_that_copies_it() {
+    let (cluster, shell, _) = join_on_many_keys(vec!["a".into(), "b".repeat(5 * MIB)], 0);
+    assert_eq!(shell.json("join l r --on lower(v) --how anti --into out")["rows"], 1);
+    assert_within_memory(&cluster);
+}
+
+#[test]
 fn a_long_partition_value_is_not_repeated_for_a_whole_batch() {
     let shell = Shell::new();
     let worker_args = vec![format!("--shared={}", shell.path("").display())];
