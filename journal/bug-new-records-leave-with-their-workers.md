@@ -46,7 +46,11 @@ A second independent review tried those mends on real processes, and changed no 
 - With 19,000 records and all that the leader sends limited to 200 kbit/s, a load just after one worker's restart took 15 s instead of 0.2 s. That worker kept its session. When all three workers restarted at once, the first load failed with exit code 1,
   since its request got no answer. In one run, a load went through after 30 s. In the other, a worker was declared down and the second load failed too, and that run was ended after 29 s. So the records can cost time on a very slow link.
 
-Both are the known issue "Records of drops". No fix was tried for them, and no test shows them.
+The first is now fixed. A worker keeps a list that its disk refused, and tries it again whenever it witnesses a change (`catch_up`). The cost is that list in memory, and one more look at the disk for each change until it is written.
+The test is `earlier_records_that_the_disk_refused_are_written_once_it_is_mended`.
+
+The slow link, and a disk that is wiped under a worker that keeps no manifest, are the known issue "Records of drops". No fix was tried for them.
+`earlier_records_return_to_a_disk_that_is_wiped_under_a_running_worker` is expected to fail for the wiped disk, and no test shows the slow link.
 
 Its verdict is that the repeated command is sound. A client that has sent its request twice cannot tell that the forgotten job is not its own, so exit code 3 is right. Only that case gives both that code and the refusal's text, and a client that always doubted would never end the wait.
 Without stalls, the first try exited with 2 after each of ten recoveries. `generated_job_names_stay_spent_without_taking_the_places_of_chosen_ones` had the same flaw, and failed once in 30 runs under stalls. It now makes the same check, which also demands more of the text.

@@ -75,6 +75,7 @@ pub async fn answer(
                 shared.witness.sync(position)?;
                 shared.members.save(position.cluster);
                 shared.mount.restore_history(&shared.disk);
+                shared.store.drop_records.catch_up();
                 recorded
             };
             file_ops.run(witness).await.map(synced)

@@ -35,12 +35,15 @@ pub struct DropRecords {
     is_stocked: AtomicBool,
     /// A listing could miss a record that is being moved.
     moving: Mutex<()>,
+    /// The leader's last list of earlier records, if the disk refused some of it.
+    owed: Mutex<Vec<Fact>>,
 }
 
 impl DropRecords {
     pub(super) fn new(disk: Arc<Disk>) -> DropRecords {
         let reserve = disk.data.join("spare-records");
-        DropRecords { disk, reserve, is_stocked: AtomicBool::new(false), moving: Mutex::default() }
+        let (is_stocked, moving, owed) = Default::default();
+        DropRecords { disk, reserve, is_stocked, moving, owed }
     }
 
     /// It succeeds only if every fact would survive a power cut. Call it with none too, which fills the reserve.
@@ -65,6 +68,19 @@ impl DropRecords {
         for kind in names::FACT_FOLDERS {
             if let Err(error) = self.fill_up(kind, facts) {
                 tracing::warn!(%error, kind, "cannot record the earlier drops");
+                *lock(&self.owed) = facts.to_vec();
+            }
+        }
+    }
+
+    /// Tries again to write the earlier records that the disk refused, since the leader sends them only once.
+    pub fn catch_up(&self) {
+        let owed = std::mem::take(&mut *lock(&self.owed));
+        let is_refused = |kind: &&str| self.fill_up(kind, &owed).is_err();
+        if !owed.is_empty() && names::FACT_FOLDERS.into_iter().filter(is_refused).count() > 0 {
+            let mut latest = lock(&self.owed);
+            if latest.is_empty() {
+                *latest = owed;
             }
         }
     }
@@ -278,6 +294,33 @@ mod tests {
         assert!(listed(data.path()).into_iter().eq((2..=latest).map(dropped)));
         records.record(&[dropped(latest + 1)]).unwrap();
         assert!(listed(data.path()).into_iter().eq((3..=latest + 1).map(dropped)));
+    }
+
+    #[test]
+    fn earlier_records_that_the_disk_refused_are_written_once_it_is_mended() {
+        let data = tempfile::tempdir().unwrap();
+        let (records, folder) = (start(data.path()), data.path().join("dropped"));
+        obstruct(&folder);
+        records.take_over(&[dropped(2), dropped(1)]);
+        records.catch_up();
+        assert_eq!(listed(data.path()), []);
+
+        fs::remove_file(&folder).unwrap();
+        records.catch_up();
+        assert_eq!(listed(data.path()), [dropped(1), dropped(2)]);
+    }
+
+    #[test]
+    fn earlier_records_return_to_a_disk_that_is_wiped_under_a_running_worker() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        records.take_over(&[dropped(1)]);
+        fs::remove_dir_all(data.path().join("dropped")).unwrap();
+        records.record(&[]).unwrap();
+        records.catch_up();
+        lazyjoin_testbed::known_issue("Records of drops", "the record is gone", || {
+            assert_eq!(listed(data.path()), [dropped(1)], "the record is gone");
+        });
     }
 
     #[test]
