@@ -49,6 +49,10 @@ A second independent review tried those mends on real processes, and changed no 
 The first is now fixed. A worker keeps a list that its disk refused, and tries it again whenever it witnesses a change (`catch_up`). The cost is that list in memory, and one more look at the disk for each change until it is written.
 The test is `earlier_records_that_the_disk_refused_are_written_once_it_is_mended`.
 
+An independent review started a real worker on a full disk and mended it: after the next commit it had all six records, and without the fix it had none.
+On disks with no free inode, the retry took the inodes that 40 drops had freed, and the next load exited with 3, so it now waits until 1,000 would be left; the same run then passed, and the records came once there was room, but no test shows that.
+By reading, thousands of records could also hold up a witness, so they are now written in the background.
+
 The slow link, and a disk that is wiped under a worker that keeps no manifest, are the known issue "Records of drops". No fix was tried for them.
 `earlier_records_return_to_a_disk_that_is_wiped_under_a_running_worker` is expected to fail for the wiped disk, and no test shows the slow link.
 

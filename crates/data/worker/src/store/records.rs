@@ -27,6 +27,8 @@ const SPARES: usize = 64;
 /// A disk that was full before it had a reserve may take an empty file but no folder, so stand-ins then
 /// lie in `--data` itself. Many would leave that folder no room to rename the worker's mark.
 const LOOSE_STAND_INS_MAX: usize = 8;
+/// Earlier records that are written late must not take the few inodes that drops have just freed.
+const INODES_LEFT_MIN: u64 = 1_000;
 
 pub struct DropRecords {
     disk: Arc<Disk>,
@@ -76,8 +78,14 @@ impl DropRecords {
     /// Tries again to write the earlier records that the disk refused, since the leader sends them only once.
     pub fn catch_up(&self) {
         let owed = std::mem::take(&mut *lock(&self.owed));
+        if owed.is_empty() {
+            return;
+        }
         let is_refused = |kind: &&str| self.fill_up(kind, &owed).is_err();
-        if !owed.is_empty() && names::FACT_FOLDERS.into_iter().filter(is_refused).count() > 0 {
+        // Some file systems have no count of inodes, and report none at all.
+        let is_short = rustix::fs::statvfs(&self.disk.data)
+            .is_ok_and(|it| it.f_files > 0 && it.f_favail < owed.len() as u64 + INODES_LEFT_MIN);
+        if is_short || names::FACT_FOLDERS.into_iter().filter(is_refused).count() > 0 {
             let mut latest = lock(&self.owed);
             if latest.is_empty() {
                 *latest = owed;
