@@ -252,6 +252,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Tests that could fail by chance](bug-new-tests-that-fail-by-chance.md)
 - [Tests that failed when the whole machine stalled](bug-new-tests-under-stalls.md)
 - [Two local clusters that started together could choose the same port](bug-new-two-local-clusters-choose-one-port.md)
+- [Two tests failed on a machine with ten times more work than it has cores](bug-new-two-tests-on-a-starved-machine.md)
 - [A job that had ended as unknown was never reported committed](bug-new-unknown-is-never-committed.md)
 - [Several wide joins at once take a small worker past its memory](bug-new-wide-joins-at-once.md)
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
