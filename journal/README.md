@@ -195,6 +195,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A cluster deleted the table that its restored copy had committed](bug-new-a-cluster-deletes-what-its-copy-committed.md)
 - [A commit in a folder changed some of an Iceberg table's metadata](bug-new-a-commit-rewrites-iceberg-metadata.md)
 - [A commit was reported because it could be seen, though it was not synced](bug-new-a-commit-that-was-seen-but-not-synced.md)
+- [A test took a slow removal of files for a late crash](bug-new-a-crash-that-seemed-too-late.md)
 - [New: two kinds of damage to a Delta log went unnoticed](bug-new-a-damaged-delta-log.md)
 - [A draining worker left a join that needed it](bug-new-a-drain-ends-on-silence.md)
 - [New: a glob matched half a letter](bug-new-a-glob-matches-half-a-letter.md)

@@ -68,8 +68,13 @@ fn a_hundred_workers_are_exact_through_slow_links_and_a_crash_in_namespaces() {
     let mut join = large.cluster.spawn_join(&large.data, "out", &[]).unwrap();
     let has_segments = || Ok((large.stored().len() > 20).then_some(()));
     large.cluster.wait_until("the first segments", has_segments).unwrap();
+    large.cluster.kill(Node::Worker(50));
+    // The join does not wait while the dead worker's files are removed, which is slow on a busy disk.
+    if join.has_ended() {
+        join.wait().unwrap().succeeded().unwrap();
+        panic!("the crash came too late to show anything");
+    }
     large.cluster.wipe(Node::Worker(50)).unwrap();
-    assert!(!join.has_ended(), "the crash came too late to show anything");
     join.wait().unwrap().succeeded().unwrap();
     large.check();
 }
