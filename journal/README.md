@@ -81,6 +81,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 
 ## Evidence
 
+- [400 machines against 20](four-hundred-machines.md)
 - [The baseline](baseline.md)
 - [The testbed](testbed.md)
 - [One definition of each scenario, and slow disks without root](scenarios.md)
@@ -98,7 +99,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 ## The bugs of release 0.1
 
 The letters stand for lost data, wrong answers, crashes, failures to finish, faulty tests, and limits that the documents admitted.
-[The README](../README.md#known-issues) lists what is still open.
+[The manual](../docs/known-issues.md) lists what is still open, and [this page](known-issues-of-d6c88c6.md) has the full text of what was open at d6c88c6.
 
 - [L1: an empty disk voted and vouched, and the witnesses shrank to whoever was alive](bug-l1-empty-disks-vote.md)
 - [L2: a founding ignored a running leader, and took silence for proof](bug-l2-silence-taken-for-proof.md)

@@ -1,4 +1,4 @@
-"""Draws the README's plot from records that `testbed scenario --record` wrote.
+"""Draws the plot of docs/benchmarks.md from records that `testbed scenario --record` wrote.
 
 python3 docs/runs/plot.py docs/runs/{spark,even,calm-and-pause}.jsonl > docs/nights.svg
 

@@ -1,4 +1,4 @@
-//! Tests that are expected to fail, because they show a bug that the README lists as a known issue.
+//! Tests that are expected to fail, because they show a bug that `docs/known-issues.md` lists.
 
 use std::panic::{self, AssertUnwindSafe};
 
