@@ -67,7 +67,7 @@ fn messages_change_only_with_the_protocol_version() {
     }
     assert_eq!(
         (PROTOCOL_VERSION, shapes.digest()),
-        (12, 1_729_046_062_709_054_672),
+        (13, 8_527_555_483_328_559_482),
         "raise the version if a message has changed, and then pin both here"
     );
 }

@@ -1,0 +1,61 @@
+//! The state of the cluster and of its nodes.
+
+use lazyjoin_model::{Address, ClusterId, KeyInfo, Site, WorkerId, WorkerState};
+use serde::{Deserialize, Serialize};
+
+use super::{JobStatus, TableStatus};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub cluster: ClusterId,
+    pub leader: Address,
+    pub coordinators: Vec<CoordinatorStatus>,
+    pub workers: Vec<WorkerStatus>,
+    /// The jobs that have not ended.
+    pub jobs: Vec<JobStatus>,
+    /// The tables that are short of copies.
+    pub short: Vec<TableStatus>,
+    /// How many tables have a manifest on some worker, and are unknown to the catalog.
+    pub unknown_tables: u64,
+    /// The keys that expire soon or have lately expired, and are not revoked, earliest first.
+    pub expiring_keys: Vec<KeyInfo>,
+    /// Why the latest change cannot be confirmed, and which workers to bring back.
+    pub unconfirmed: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoordinatorStatus {
+    pub address: Address,
+    /// Whether it answers the leader, and is a Raft voter rather than a learner.
+    pub is_voting: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub id: WorkerId,
+    pub address: Address,
+    pub site: Site,
+    pub state: WorkerState,
+    pub is_retiring: bool,
+    /// Whether its outbound link is rated slow. Readers then use it only for files that have no
+    /// other holder.
+    pub sends_slowly: bool,
+    pub inbound_bytes_per_second: Option<u64>,
+    pub outbound_bytes_per_second: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    NotAsked,
+    UnderWay {
+        /// The files that cannot yet do without the worker's copy.
+        files: u64,
+        bytes: u64,
+        /// It rises while the copies that stay are being made or read, since one file can take long.
+        steps: u64,
+        /// How often the verification of the copies that stay has begun again. `files` rises then.
+        restarts: u32,
+        obstacle: Option<String>,
+    },
+    Done,
+}

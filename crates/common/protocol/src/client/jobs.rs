@@ -1,0 +1,97 @@
+//! The state of a job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazyjoin_model::{
+    Address, Bottleneck, Direction, JobId, JobRequest, OrphanObjects, Outcome, Redundancy,
+    Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub id: JobId,
+    /// It is shared with the catalog, since it can be large and thousands can wait for one job.
+    pub request: Arc<JobRequest>,
+    /// How the job's stored files must be spread.
+    pub redundancy: Redundancy,
+    pub state: JobState,
+    /// What an ended job may still have in object storage that no table names.
+    pub orphans: Option<OrphanObjects>,
+    /// In the answer to a repeated submission, what has changed since the job committed.
+    pub repeat_warning: Option<String>,
+    /// The quorum's present members, so that a client that waits can follow their replacement.
+    pub coordinators: Vec<Address>,
+}
+
+/// The most jobs that one [`Request::Jobs`](super::Request::Jobs) lists.
+pub const LISTED_JOBS_MAX: u32 = 1000;
+
+/// One line of `lazyjoin jobs`. Unlike a [`JobStatus`], its size does not grow with the request, the
+/// error or the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedJob {
+    pub name: String,
+    /// `join`, `attach` or `load`.
+    pub kind: String,
+    pub into: String,
+    /// Known for a join for as long as its history is kept.
+    pub started_at: Option<Timestamp>,
+    pub state: ListedState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ListedState {
+    Running { fraction: f32 },
+    Committed { rows: u64, bytes: u64 },
+    Failed { error_kind: String },
+    Cancelled,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    Running(Progress),
+    Ended(Outcome),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub phase: Phase,
+    /// From 0 to 1. It can fall, when work is lost.
+    pub fraction: f32,
+    pub time_left: Option<Duration>,
+    /// What a join is waiting for at the moment.
+    pub bottleneck: Option<Bottleneck>,
+    pub slow_links: Vec<SlowLink>,
+    /// Why the outcome is unknown, once a write to object storage has gone unanswered for the whole
+    /// stall timeout.
+    pub unknown_outcome: Option<String>,
+    pub warnings: Vec<String>,
+}
+
+/// The earliest phase that has not ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    #[default]
+    Waiting,
+    Scanning,
+    Shuffling,
+    Copying,
+    /// The small files of a result in object storage are being merged.
+    Merging,
+    Committing,
+    /// The job is bound to write a version of a Delta table, and cannot be cancelled.
+    Publishing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowLink {
+    pub worker: Address,
+    pub direction: Direction,
+    pub bytes_per_second: u64,
+    /// The rate of a typical link in the cluster.
+    pub typical_bytes_per_second: u64,
+}

@@ -1,0 +1,46 @@
+//! What a worker tells the leader, grouped by subject.
+
+use lazyjoin_model::{InputHistory, InputState, JobId, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Answer, Heartbeat, JobEvent};
+use crate::Fault;
+use crate::parts::AnswerPart;
+
+/// From a worker to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    // The session
+    Heartbeat(Heartbeat),
+    /// Files of the answer that will follow with this number.
+    AnswerPart(u64, AnswerPart),
+    Answer(u64, Answer),
+
+    // Joins
+    Job(JobId, JobEvent),
+
+    // Copies and stored files
+    /// On success, the copy is synced and has the right checksum.
+    Copied(SegmentId, Result<(), Fault>),
+    /// A stored segment was found missing or damaged, and is no longer served.
+    Lost(SegmentId),
+    /// Some stored manifest was found missing or damaged, and is no longer listed.
+    ManifestLost,
+    /// A client has stored a file of this job. That can happen after the job has ended, so the
+    /// leader may have to delete it. Also sent when a file that was reported lost can be read
+    /// again.
+    Uploaded(JobId),
+
+    // Readers
+    /// Asks whether a reader or a client may have this access to the worker.
+    Authorize {
+        number: u64,
+        access: Access,
+    },
+
+    // Input
+    /// Sent when a session begins, and whenever the state changes.
+    Input(InputState),
+    /// What the worker's own disk remembers of its input. It comes before a session's first `Input`.
+    InputHistory(InputHistory),
+}

@@ -1,0 +1,61 @@
+//! How a session begins: who the worker is, and whether it is welcome.
+
+use lazyjoin_model::{Address, ClusterId, Incarnation, Roster, Site, WitnessedPosition, WorkerId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub address: Address,
+    pub site: Site,
+    pub incarnation: Incarnation,
+    /// The newest position in the quorum's log that the worker has witnessed.
+    pub witnessed_position: Option<WitnessedPosition>,
+    /// Whether a leader has had this very process witness a position. If not, the position was read
+    /// from a disk that may have been rolled back.
+    pub has_witnessed: bool,
+    pub capacity: Capacity,
+    /// `HOSTNAME:PATH` of its `--input`, if it has one.
+    pub input_path: Option<String>,
+    /// Its `--coordinators`, if that is one address. Any other may lead it to a standby.
+    pub sole_coordinator: Option<Address>,
+}
+
+impl Hello {
+    /// A retired address is open only to a new process with an empty disk.
+    pub fn is_retired_from(&self, roster: &Roster) -> bool {
+        let last = roster.retired(&self.address);
+        last.is_some_and(|last| last == self.incarnation || self.witnessed_position.is_some())
+    }
+}
+
+/// What a worker has to work with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// What one join has for holding rows, which a decoded partition should fit in.
+    pub join_memory_bytes: u64,
+    /// Memory and scratch for runs, and for the blocks of open tasks.
+    pub run_bytes_max: u64,
+    pub block_bytes_max: u64,
+    /// The largest task, in Parquet bytes, that the worker expects to receive without spilling it.
+    pub task_bytes_max: u64,
+    /// How many splits it scans at once.
+    pub scans: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HelloReply {
+    /// The session begins. A worker hangs up if it has seen another cluster, or a later term.
+    Welcome { worker: WorkerId, cluster: ClusterId, term: u64 },
+    /// This coordinator does not lead, or cannot welcome the worker yet. It has still recorded the
+    /// worker's witnessed position.
+    NotLeader { leader: Option<Address> },
+    /// The worker's witnessed position belongs to another cluster than this one.
+    WrongCluster { cluster: ClusterId },
+    /// The worker must stop. Only a new process with an empty disk may enrol at its address.
+    Retired,
+    /// The worker must stop, since another process that is running advertises the same address.
+    AddressInUse,
+    /// The position in the hello has a later term than the leader's, yet comes from an epoch of the
+    /// quorum that has ended, because a clock has jumped back. The worker replaces it and asks again.
+    Superseded { stale: WitnessedPosition, current: WitnessedPosition },
+}

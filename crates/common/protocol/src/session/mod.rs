@@ -1,0 +1,37 @@
+//! Between a worker and the leading coordinator.
+//!
+//! ```text
+//! worker                                   coordinator
+//!   Hello              ------------->
+//!                      <-------------      HelloReply
+//!   RetainedWork       ------------->      (only after a welcome)
+//!   Vec<Event> ...     <------------>      Vec<Order> ...
+//! ```
+//!
+//! Within a session, messages arrive in order or the session ends. A worker carries on with its
+//! tasks and copies between sessions, and [`RetainedWork`] lets the next leader take them over.
+//! Scans under way and unanswered questions end with their session.
+
+mod events;
+mod heartbeat;
+mod hello;
+mod inputs;
+mod jobs;
+mod orders;
+mod questions;
+mod scans;
+mod stored;
+mod tasks;
+
+pub use events::Event;
+pub use heartbeat::{Arrival, Computation, DOWN_AFTER, Flow, Heartbeat, HeartbeatTimes, Usage};
+pub use hello::{Capacity, Hello, HelloReply};
+pub use inputs::{Described, DescribedFile};
+pub use jobs::{JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork};
+pub use orders::Order;
+pub use questions::{Answer, Question};
+pub use scans::{Sample, Scan, Scanned};
+pub use stored::{ALLOWED_FILES_MAX, Access, StoredCopy};
+pub use tasks::{Task, Twin, Written};
+
+pub use crate::sources::{RackPreference, SourceList, Sources};

@@ -1,0 +1,102 @@
+//! What a leader tells a worker, grouped by subject.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazyjoin_model::{
+    Address, Fact, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{JobDescriptor, JobOrder, Question};
+
+/// From the leader to a worker. Orders take effect in the order in which they were sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    // The session
+    /// The leader's sign of life, sent at least once a second. `every` is how often the worker is
+    /// to send its own heartbeat, and `sent_at` comes back in
+    /// [`HeartbeatTimes`](super::HeartbeatTimes).
+    LeaderHeartbeat {
+        every: Duration,
+        sent_at: Duration,
+    },
+    /// Ends in an [`Event::Answer`](super::Event::Answer) with the same number. Questions do not
+    /// wait for each other.
+    Ask(u64, Question),
+    /// Nobody waits for the answer to this question any more, so the work on it must stop.
+    CancelQuestion(u64),
+
+    // Membership and keys
+    /// Additions to the roster. The id of a retired worker can come again, with a new address.
+    Peers(Arc<[(WorkerId, Address)]>),
+    /// As [`Order::Peers`], but the whole roster. A worker keeps both on its disk for a recovery, and
+    /// only this takes an address off that list.
+    Members(Arc<[(WorkerId, Address)]>),
+    /// The coordinators' addresses, sent once one of them has been replaced.
+    Coordinators(Vec<Address>),
+    /// All the keys that are revoked. It is the first order of every session.
+    Revoked(Arc<[KeyId]>),
+    /// Tells a draining worker that no join needs it any more, so it can stop.
+    DrainComplete,
+
+    // Joins
+    /// Starts a job. A worker that has it open keeps its runs and tasks.
+    Open(Arc<JobDescriptor>),
+    /// An order for a job that is not open is ignored.
+    Job(JobId, JobOrder),
+    /// Drops a job's runs, tasks and copies under way, but none of its stored segments.
+    Close(JobId),
+    /// The next order reads input that a worker was reading when it was lost. Its files are to be
+    /// tried in a child process first.
+    IsolateNext,
+
+    // Copies and stored files
+    /// Fetches a segment and syncs it. Ends in [`Event::Copied`](super::Event::Copied), at once if
+    /// it is already here. If the worker has written the segment's [`Twin`](super::Twin) with the
+    /// same `stats`, it keeps that file under the segment's name too, and fetches nothing.
+    Copy {
+        segment: SegmentId,
+        stats: FileStats,
+        from: WorkerId,
+    },
+    /// Like `Copy`, but makes a temporary replica of an input file, which each of the
+    /// `replica_sources` has at `source`.
+    Replicate {
+        copy: SegmentId,
+        stats: FileStats,
+        replica_sources: Vec<WorkerId>,
+        source: Location,
+    },
+    AbandonCopy(SegmentId),
+    /// Deletes all that is stored of a job. It follows the job's tombstone. This and the next two
+    /// are the only orders that delete stored data.
+    DeleteJob(JobId),
+    /// Deletes segments that the job's committed manifest does not name.
+    DeleteSegments(Vec<SegmentId>),
+    /// Deletes a surplus copy. Unlike an orphan, it may be wanted here again later.
+    Trim(SegmentId, FileStats),
+    /// Starts a full pass of the scrub now.
+    Scrub,
+
+    // Readers
+    /// This worker's files of a committed table that somebody has begun to read. It may serve them
+    /// without asking, until [`Order::RevokeReads`] or its next session.
+    AllowReads {
+        version: JobId,
+        files: Vec<(Location, FileStats)>,
+    },
+    /// This version of a table has been dropped or replaced, so its files may no longer be served.
+    RevokeReads(JobId),
+    /// The answer to the [`Event::Authorize`](super::Event::Authorize) with this number.
+    Authorization {
+        number: u64,
+        is_allowed: bool,
+    },
+
+    // What a disk may have forgotten
+    /// For a worker whose disk may be empty or old: what others have witnessed, to be recorded if there is room.
+    EarlierRecords(Vec<Fact>),
+    /// What the catalog knows of the worker's input, if the worker's disk has forgotten some of that.
+    InputHistory(InputHistory),
+}

@@ -1,0 +1,102 @@
+//! What a leader asks a worker, and the answers, grouped by subject.
+
+use lazyjoin_model::{
+    Address, Estimate, Fact, FileStats, JobId, KeySample, SegmentId, WitnessedPosition, WorkerId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Described, Sample, StoredCopy};
+use crate::Fault;
+use crate::objects::StorageRequest;
+use crate::objects::StorageResponse;
+use crate::packed::PackedText;
+
+/// A request from the leader that gets exactly one [`Answer`], unless it is cancelled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    // Health
+    /// Answered at once, to show that the process still runs.
+    Ping,
+    /// Writes, syncs and deletes a small file, and connects to the data port of each of these peers.
+    Probe(Vec<(WorkerId, Address)>),
+
+    // Input
+    /// Lists the Parquet files under a folder of `--input`, and reads each to its end.
+    Describe { folder: String },
+    /// Lists the same files with their sizes, and reads none.
+    List { folder: String },
+    /// Reads these files under `--input` against their checksums.
+    VerifyInputs(Vec<(String, FileStats)>),
+
+    // Planning
+    /// Looks for repeated keys in some rows of a split, for a join that is about to be planned.
+    Sample(Box<Sample>),
+    /// Estimates how much of a split such a join would ship.
+    SizeEstimate(Box<Sample>),
+
+    // Copies and stored files
+    /// Lists the stored segments of one job, or of all.
+    Inventory(Option<JobId>),
+    /// Asks which of these segments are not here, whole and synced. One that this incarnation has
+    /// neither written nor checked is read against its checksum first. If the disk fails to say,
+    /// the answer is [`Answer::Failed`].
+    Confirm(Vec<(SegmentId, FileStats)>),
+    /// Like [`Question::Confirm`], but reads every copy from the disk against its checksum, whoever
+    /// wrote it.
+    Verify(Vec<(SegmentId, FileStats)>),
+
+    // Witnesses and manifests
+    /// Syncs a record of these facts, and then this log position, unless the worker has a newer one.
+    Witness(WitnessedPosition, Vec<Fact>),
+    /// Syncs a committed job's manifest, as JSON, beside its segments.
+    StoreManifest { job: JobId, manifest: PackedText },
+    /// Reads the manifests that are kept here, and lists their jobs.
+    Manifests,
+
+    // Object storage
+    /// Something to do in object storage.
+    StorageRequest(StorageRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    // Health
+    Pong,
+    Probed {
+        disk_fault: Option<Fault>,
+        unreached: Vec<WorkerId>,
+    },
+
+    // Input
+    Described(Described),
+    /// Each path relative to `--input`, with its size.
+    Listed(Vec<(String, u64)>),
+    /// For each file that was asked about, whether it could be read and has its checksum.
+    InputsVerified(Vec<bool>),
+
+    // Planning
+    Sampled(KeySample),
+    SizeEstimated(Estimate),
+
+    // Copies and stored files
+    /// A file whose length has changed since it was stored is left out. So are the files of a folder
+    /// that has been unreadable for some time.
+    Inventory(Vec<StoredCopy>),
+    /// Those of the segments asked about that are missing or damaged.
+    MissingCopies(Vec<SegmentId>),
+
+    // Witnesses and manifests
+    Synced,
+    /// The jobs whose manifests are intact, and those whose manifests are damaged or cannot be read.
+    Manifests(Vec<JobId>, Vec<JobId>),
+
+    // Object storage
+    Storage(StorageResponse),
+
+    // Any question
+    /// `file` is the path that the fault concerns, if there is one.
+    Failed {
+        file: Option<String>,
+        fault: Fault,
+    },
+}

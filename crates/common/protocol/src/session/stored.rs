@@ -1,0 +1,31 @@
+//! The files in a worker's store, and who may read or add to them.
+
+use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId};
+use serde::{Deserialize, Serialize};
+
+/// The most files of all [`Order::AllowReads`](super::Order::AllowReads) that a worker remembers.
+/// It asks about any others.
+pub const ALLOWED_FILES_MAX: usize = 32_768;
+
+/// A segment in a worker's store, with the size and checksum that it had when it was stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredCopy {
+    pub segment: SegmentId,
+    pub bytes: u64,
+    pub checksum: Checksum,
+}
+
+impl StoredCopy {
+    pub fn new(segment: SegmentId, stats: &FileStats) -> StoredCopy {
+        StoredCopy { segment, bytes: stats.bytes, checksum: stats.checksum }
+    }
+}
+
+/// All that a key other than a node's can be allowed to do at a worker's data port.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Access {
+    /// Allowed if a committed table names this file, with these stats and this worker as a holder.
+    Read(Location, FileStats),
+    /// Allowed if this job is a load that is running.
+    Upload(JobId),
+}

@@ -1,0 +1,38 @@
+//! Pulling a few partitions, and joining them into a segment.
+
+use lazyjoin_model::{Cover, FileStats, RowChecksum, SegmentId, Sides, WorkerId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    pub id: SegmentId,
+    pub cover: Cover,
+    /// An estimate of the size of all its blocks.
+    pub bytes: u64,
+    /// A task that would yield more rows fails with [`Fault::TooLarge`], to be cut smaller.
+    pub result_rows_max: u64,
+    /// Whether to choose among a split's sources by [`RackPreference`](super::RackPreference), and
+    /// not by their order.
+    pub prefers_own_rack: bool,
+    pub twin: Option<Twin>,
+}
+
+/// A task over the same cover, on a worker in another rack. Each of the two must write bytes that
+/// depend only on its rows, so that either file can be the second copy of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twin {
+    pub id: SegmentId,
+    pub worker: WorkerId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub stats: FileStats,
+    /// The checksums of the whole rows that the task took in from each side. Before a commit, their
+    /// sums must equal those of the scans.
+    pub input_checksums: Sides<RowChecksum>,
+    /// How many of those rows match a key that the task saw, if it could count them.
+    pub matched_rows: Sides<Option<u64>>,
+    /// The size of the task's blocks, or about what it would have been without a Bloom filter.
+    pub block_bytes: u64,
+}
