@@ -36,6 +36,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)
+- [The bound is on private memory, and how its peak is measured](private-memory.md)
 
 ## Faults
 

@@ -94,7 +94,7 @@ The cost is page faults around each turn of the lock, and a debugger's breakpoin
 
 An independent review read this part. **Unmapping frees no memory.** The pages are clean and stay in the kernel's cache, where a container is still charged for them, and the kernel could always have dropped them when it was short.
 It makes no worker safer from being killed. It only lowers the resident size, so that code which is not in use does not count. The other two fixes did lower the heap, as the table shows. But the first join is within its bound only
-through this one, and with all its code counted it would take about 86 MiB in a build for tests. It was kept, because the promise is stated as resident size.
+through this one, and with all its code counted it would take about 86 MiB in a build for tests. It was kept, because the promise was stated as resident size. It has [since been deleted](private-memory.md).
 
 It was not quite sound. It trusted the program's headers, so it would have lost the code of a packed binary, or of one with relocations in its code. It now drops only segments that `/proc/self/smaps` shows, at the start, to come from a file and
 to have no private page. The test is `only_pages_that_are_as_in_their_file_are_dropped`. No such binary was built.

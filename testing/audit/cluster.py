@@ -8,15 +8,18 @@ import hashlib
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import struct
 import subprocess
+import sys
 import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "testbed/checker"))
+from peak_memory import PeakMemory
 
 PORT = 7400
 DISK = "1g"
@@ -109,7 +112,7 @@ class Cluster:
     def standby(self, name, label, paused):
         """A node is unplugged, and the standby runs at its address on a copy of a disk or on none. In the end the standby dies, and the first process is back."""
         with self.lock:
-            sleeper, started = self.processes.pop(name), self.started[name]
+            sleeper, started, peak = self.processes.pop(name), self.started[name], self.peaks[name]
         if paused:
             sleeper.send_signal(signal.SIGSTOP)
         shell("ip", "link", "set", f"to-{name}", "nomaster")
@@ -125,7 +128,7 @@ class Cluster:
         shell("ip", "link", "set", f"to-{name}", "master", "switch")
         sleeper.send_signal(signal.SIGCONT)
         with self.lock:
-            self.processes[name], self.started[name] = sleeper, started
+            self.processes[name], self.started[name], self.peaks[name] = sleeper, started, peak
 
     def set_clock(self, name, seconds):
         with open(f"{name}/clock", "r+b") as file:
@@ -178,7 +181,7 @@ class Cluster:
                 print(f"--- started at {self.record.now()} on {self.machine(name)}", file=log, flush=True)
                 env = self.store.credentials if self.store and name in self.workers else None
                 self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], env=env, stdout=log, stderr=log, start_new_session=True)
-                self.started[name] = time.monotonic()
+                self.started[name], self.peaks[name] = time.monotonic(), PeakMemory(self.processes[name].pid)
 
     def send(self, names, number):
         with self.lock:
@@ -207,10 +210,10 @@ class Cluster:
         return process.returncode
 
     def ended(self, name, code, **fields):
-        self.record.add("exit", node=name, code=code, peak_kib=self.peaks.pop(name, 0), **fields)
+        self.record.add("exit", node=name, code=code, peak_kib=self.peaks.pop(name).kib(), **fields)
 
     def supervise(self):
-        """Restarts nodes that end unasked, notes their peak memory, and keeps full disks full."""
+        """Restarts nodes that end unasked, and keeps full disks full."""
         while True:
             before = time.monotonic()
             time.sleep(0.2)
@@ -223,8 +226,6 @@ class Cluster:
                     if process.poll() is not None:
                         self.ended(name, process.returncode, sent=None, log=(self.logs / f"{name}.log").read_text(errors="replace")[-600:])
                         self.start(name)
-                    elif peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
-                        self.peaks[name] = int(peak[1])
                 for name in self.full:
                     self.top_up(name)
 

@@ -13,6 +13,9 @@ from pathlib import Path
 from board import Board
 from cold import device_counters, devices
 
+sys.path.append(str(Path(__file__).resolve().parent.parent / "testbed/checker"))
+from peak_memory import PeakMemory
+
 COORDINATORS = 3
 INBOUND_DEVICE = "lazyjoin-in"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -33,6 +36,8 @@ class Machine:
         self.logs = options.logs or options.work / "logs"
         # The process that limits the node's CPU time. It lifts the limit when its standard input closes.
         self.cpu_limit = None
+        # Of each node that this process has started since the last wipe.
+        self.peaks = []
         self.board = Board(options.work / "board", options.port + 1)
         for folder in (self.board.folder, self.logs):
             folder.mkdir(parents=True, exist_ok=True)
@@ -72,9 +77,12 @@ class Machine:
             self.spawn("node", self.command("worker", *place, "--input", self.input, "--memory", self.options.memory), log)
         elif not self.is_client:
             self.spawn("node", self.command("coordinator", *place), log)
+        if pid := self.pid("node"):
+            self.peaks.append(PeakMemory(pid))
 
     def wipe_node(self):
         self.kill("node")
+        self.peaks.clear()
         shutil.rmtree(self.data, ignore_errors=True)
 
     def spawn(self, name, command, log):
@@ -156,8 +164,7 @@ class Machine:
         return counters
 
     def peak_memory_bytes(self):
-        pid = self.pid("node")
-        return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024 if pid else 0
+        return 1024 * max((peak.kib() for peak in self.peaks), default=0)
 
 
 def process_fields(pid):

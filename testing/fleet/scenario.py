@@ -116,7 +116,7 @@ def run_as_node(machine, scenario, run):
     board = machine.board
     steps = draw_plan(machine, scenario, run)["steps"] if machine.is_worker else []
     time_of = lambda step: timing["start"] + step["at"] * timing["calm_seconds"]
-    samples, peak_bytes = [], 0
+    samples = []
     is_cold = machine.options.cold and machine.is_worker
     # The memory is given back before the result is checked, since DuckDB needs it.
     with cold([machine.work, machine.data.parent], machine.options.memory) if is_cold else nullcontext(), ThreadPoolExecutor(1) as pool:
@@ -129,9 +129,8 @@ def run_as_node(machine, scenario, run):
                 machine.set_health(**steps.pop(0)["health"][machine.workers.index(machine.host)])
             wait([end], max(0, due - time.time()))
             samples.append(machine.counters())
-            peak_bytes = max(peak_bytes, machine.peak_memory_bytes())
     machine.set_health()
-    report = {"samples": samples, "peak_memory_bytes": peak_bytes, "cores": os.cpu_count(), "segments": {}}
+    report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "segments": {}}
     version = board.read(machine.client, f"{run}/version")
     if machine.is_worker and version:
         time.sleep(SETTLE_SECONDS)

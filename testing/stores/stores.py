@@ -17,6 +17,9 @@ from deltalake import DeltaTable, write_deltalake
 
 from servers import SERVERS
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "testbed/checker"))
+from peak_memory import PeakMemory
+
 BINARY, TOOLS = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
 MEMORY_MIB = 64
 EXCESS_MIB = 64
@@ -43,10 +46,11 @@ def cluster(env):
     command = [BINARY, "local", "--workers=3", f"--memory={MEMORY_MIB}MiB", "--threads=2"]
     with subprocess.Popen(command, env=os.environ | env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as local:
         try:
-            yield dict(re.match(r"export (\w+)='?([^'\n]*)", local.stdout.readline()).groups() for _ in range(2))
+            variables = dict(re.match(r"export (\w+)='?([^'\n]*)", local.stdout.readline()).groups() for _ in range(2))
             workers = (line.split()[-1] for line in local.stderr if re.match(r"\s*worker", line))
-            statuses = [Path(f"/proc/{next(workers)}/status").read_text() for _ in range(3)]
-            peak_mib = max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) for status in statuses) >> 10
+            peaks = [PeakMemory(int(next(workers))) for _ in range(3)]
+            yield variables
+            peak_mib = max(peak.kib() for peak in peaks) >> 10
             assert peak_mib <= MEMORY_MIB + EXCESS_MIB, f"a worker took {peak_mib} MiB"
             print(f"  the largest worker took {peak_mib} MiB")
         finally:

@@ -11,7 +11,7 @@ image:
 
 workers:
   count: 4
-  # A worker stays within `memory` plus 64 MiB. The rest of its limit is for the page cache.
+  # A worker's private memory stays within `memory` plus 64 MiB. The rest of its limit is for its code and the page cache.
   # It runs one thread for each CPU that it requests.
   memory: 8GiB
   resources:

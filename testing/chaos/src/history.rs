@@ -35,7 +35,7 @@ pub enum Entry {
         at_ms: u64,
         log: String,
     },
-    /// A worker's peak resident memory, and its `--memory`.
+    /// A worker's peak private memory, and its `--memory`.
     Memory {
         node: String,
         at_ms: u64,

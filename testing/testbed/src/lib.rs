@@ -16,6 +16,7 @@ pub mod forge;
 mod known_issue;
 mod naive;
 pub mod network;
+mod peak_memory;
 mod process;
 mod python;
 pub mod s3;

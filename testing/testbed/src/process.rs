@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::{fs, thread};
 
 use rustix::process::{
@@ -13,20 +14,24 @@ use rustix::process::{
 use serde::Serialize;
 
 use crate::error::Doing;
+use crate::peak_memory::{LOOK_INTERVAL, PeakMemory};
 use crate::{Error, Result};
 
 /// A running program. It is killed when this is dropped, or when this process dies in any way.
 pub struct Process {
     child: Child,
+    peak: Arc<Mutex<PeakMemory>>,
     /// The kernel sends a child its death signal when the *thread* that started it ends, not the process.
     /// So each child is started by a thread of its own, which ends when this is dropped. With one thread
-    /// for all, a test's next command would wait behind those of every other test.
+    /// for all, a test's next command would wait behind those of every other test. The thread also
+    /// watches the child's memory.
     _parent_thread: mpsc::Sender<()>,
 }
 
 /// What a process has used since it started, according to `/proc`.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Usage {
+    /// Of private memory, which leaves out the program's code.
     pub peak_memory_bytes: u64,
     pub threads: u64,
     pub cpu_seconds: f64,
@@ -46,14 +51,22 @@ impl Process {
         let action = format!("start {}", command.get_program().display());
         die_with_parent(&mut command);
         let ((reply, child), (_parent_thread, dropped)) = (mpsc::channel(), mpsc::channel());
+        let peak = Arc::<Mutex<PeakMemory>>::default();
+        let watched = peak.clone();
         thread::spawn(move || {
-            let _ = reply.send(command.spawn());
+            let child = command.spawn();
+            let id = child.as_ref().map(Child::id).ok();
+            let _ = reply.send(child);
             // The command holds the child's ends of its pipes.
             drop(command);
-            let _ = dropped.recv();
+            while let Some(id) = id
+                && dropped.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout)
+            {
+                watched.lock().unwrap().look(&read(id, "status"));
+            }
         });
         let child = child.recv().expect("the parent thread always replies").doing(action)?;
-        Ok(Self { child, _parent_thread })
+        Ok(Self { child, peak, _parent_thread })
     }
 
     pub fn id(&self) -> u32 {
@@ -79,7 +92,10 @@ impl Process {
     }
 
     pub fn usage(&mut self) -> Usage {
-        if self.ended().is_some() { Usage::default() } else { Usage::of(self.id()) }
+        match self.ended() {
+            Some(_) => Usage::default(),
+            None => Usage::of(self.id(), &mut self.peak.lock().unwrap()),
+        }
     }
 }
 
@@ -91,13 +107,10 @@ impl Drop for Process {
 }
 
 impl Usage {
-    /// Peak memory is read from `/proc`, since the figure from `wait4` includes the parent's at the fork.
-    fn of(process: u32) -> Self {
-        let read =
-            |file: &str| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
-        let (status, io) = (read("status"), read("io"));
+    fn of(process: u32, peak: &mut PeakMemory) -> Self {
+        let (status, io) = (read(process, "status"), read(process, "io"));
         Self {
-            peak_memory_bytes: figure(&status, "VmHWM:") * 1024,
+            peak_memory_bytes: peak.look(&status),
             threads: figure(&status, "Threads:"),
             cpu_seconds: cpu_seconds(process),
             disk_read_bytes: figure(&io, "read_bytes:"),
@@ -105,7 +118,8 @@ impl Usage {
         }
     }
 
-    /// The combined usage of a process and all of its living descendants.
+    /// The combined usage of a process and all of its living descendants. Nobody has watched those,
+    /// so their peak memory includes their code.
     pub(crate) fn of_tree(root: u32) -> Self {
         let read_parent = |entry: fs::DirEntry| {
             let status = fs::read_to_string(entry.path().join("status")).ok()?;
@@ -115,7 +129,7 @@ impl Usage {
         let parents: Vec<(u32, u64)> = processes.filter_map(read_parent).collect();
         let (mut usage, mut unread) = (Self::default(), vec![root]);
         while let Some(process) = unread.pop() {
-            usage = usage.and(Self::of(process));
+            usage = usage.and(Self::of(process, &mut PeakMemory::default()));
             let children = parents.iter().filter(|(_, parent)| *parent == u64::from(process));
             unread.extend(children.map(|(child, _)| child));
         }
@@ -146,15 +160,20 @@ impl Usage {
 
 /// The user and system time of all of a process's threads, or zero if it has gone.
 pub(crate) fn cpu_seconds(process: u32) -> f64 {
-    let stat = fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
+    let stat = read(process, "stat");
     let after_name = stat.rsplit(')').next().unwrap_or_default();
     let user_and_system = after_name.split_whitespace().skip(11).take(2);
     let ticks: u64 = user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
     ticks as f64 / rustix::param::clock_ticks_per_second() as f64
 }
 
+/// A file of the process in `/proc`, or nothing if it has gone.
+fn read(process: u32, file: &str) -> String {
+    fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default()
+}
+
 /// The number that follows `label` at the start of a line, or zero if there is none.
-fn figure(text: &str, label: &str) -> u64 {
+pub(crate) fn figure(text: &str, label: &str) -> u64 {
     let value = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
     value.and_then(|value| value.parse().ok()).unwrap_or(0)
 }

@@ -1,6 +1,6 @@
 """Joins tables that strain a worker's memory or scratch, and prints a line of a Markdown table for each.
 
-A case fails if the result differs from DuckDB's, or a worker's peak resident memory passes --memory plus 64 MiB.
+A case fails if the result differs from DuckDB's, or a worker's peak private memory passes --memory plus 64 MiB.
 """
 
 import argparse

@@ -199,13 +199,13 @@ async fn an_idle_connection_holds_little_memory_after_large_frames() {
     let _turn = TURN.lock().await;
     let node = Node::start(4096, 0).await;
     echo(&mut node.connect().await, 200_000).await;
-    let (before_kib, mut idle) = (node.memory_kib("VmRSS"), Vec::new());
+    let (before_kib, mut idle) = (node.memory_kib("RssAnon"), Vec::new());
     for _ in 0..CONNECTIONS {
         let mut connection = node.connect().await;
         echo(&mut connection, 200_000).await;
         idle.push(connection);
     }
-    let each_bytes = (node.memory_kib("VmRSS") - before_kib) * 1024 / CONNECTIONS;
+    let each_bytes = (node.memory_kib("RssAnon") - before_kib) * 1024 / CONNECTIONS;
     println!("an idle connection: {each_bytes} bytes");
     assert!(each_bytes < 16 * 1024);
 }

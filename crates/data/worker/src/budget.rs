@@ -24,7 +24,7 @@ use lazyjoin_rows::{Merge, oversized_reserve_for, partition_bytes_max};
 
 pub const MEMORY_BYTES_MIN: u64 = 16 * MIB;
 
-/// Of the 64 MiB that a process may use beyond `--memory`. The rest is for code, stacks,
+/// Of the 64 MiB that a process may use beyond `--memory`. The rest is for stacks,
 /// connections, the dispatcher's tables and the allocator's waste.
 const SLACK_BYTES: u64 = 20 * MIB;
 /// Below this, one more thread gains less than the smaller runs and row groups lose.

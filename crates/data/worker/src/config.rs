@@ -21,7 +21,7 @@ pub struct Config {
     pub input: Option<PathBuf>,
     /// The only folders in which `file://` URLs are read and written.
     pub shared: Vec<PathBuf>,
-    /// The process stays within this plus 64 MiB.
+    /// The process's private memory stays within this plus 64 MiB.
     pub memory_bytes: u64,
     /// By default, three quarters of the space that is free under `data`.
     pub scratch_bytes: Option<u64>,

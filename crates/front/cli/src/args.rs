@@ -315,7 +315,7 @@ pub struct WorkerArgs {
 /// What one worker may use.
 #[derive(clap::Args, Clone, Copy, Default, PartialEq)]
 pub struct Resources {
-    /// A worker's resident memory stays within this plus 64 MiB; at least 16MiB
+    /// A worker's private memory stays within this plus 64 MiB; at least 16MiB
     /// [default: 8GiB, or less on a small or shared machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
     pub memory: Option<u64>,

@@ -4,6 +4,7 @@
 use std::sync::atomic::AtomicU64;
 
 use lazyjoin_wire::Security;
+use lazyjoin_worker::{private_bytes, resident_bytes};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -21,7 +22,11 @@ impl Scrape {
         let build = Info::new([("role", role), ("version", env!("CARGO_PKG_VERSION"))]);
         scrape.0.register("build", "This node's role and version", build);
         if let Some(bytes) = resident_bytes() {
-            scrape.gauge("resident_memory_bytes", "This process's resident memory", bytes);
+            scrape.gauge("resident_memory_bytes", "This process's resident memory", bytes as f64);
+        }
+        if let Some(bytes) = private_bytes() {
+            let help = "The same without shared code, which is what --memory bounds";
+            scrape.gauge("private_memory_bytes", help, bytes as f64);
         }
         if let Some(key) = security.key() {
             let seconds = key.expires_at.0 as f64 / 1e3;
@@ -59,10 +64,4 @@ impl Scrape {
         encode(&mut text, &self.0).expect("a string takes any text");
         content("application/openmetrics-text; version=1.0.0; charset=utf-8", text)
     }
-}
-
-fn resident_bytes() -> Option<f64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(kib.trim_end_matches("kB").trim().parse::<f64>().ok()? * 1024.0)
 }

@@ -5,8 +5,9 @@ import decimal
 import gzip
 import json
 import random
-import subprocess
+import sys
 import uuid
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -17,6 +18,9 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyiceberg.types import LongType, StringType
+
+sys.path.append(str(Path(__file__).parents[2] / "checker"))
+from peak_memory import PeakMemory
 
 from .engine import assert_same
 from .servers import KEY_ID, SECRET
@@ -193,25 +197,12 @@ def equality_deletes_may_be_far_larger_than_memory(trial):
     deletes = iceberg.FileMetadata.deleteFileBuilder(table.spec()).ofEqualityDeletes(ids).withPath(str(path)).withFileSizeInBytes(path.stat().st_size).withRecordCount(count)
     table.newRowDelta().addDeletes(deletes.build()).commit()
     process = trial.engine.start_copy("warehouse/db/large_deletes", "survivors", "--memory=16MiB", "--threads=1")
-    peak_kib = peak_memory_kib(process)
+    peak = PeakMemory(process.pid)
     assert process.wait() == 0, process.stderr.read()
     assert sorted(pq.read_table(trial.home / "survivors")["id"].to_pylist()) == list(range(25, 2 * count, 50)), "the wrong rows were deleted"
-    assert peak_kib < (16 + 64) << 10, f"the peak was {peak_kib} KiB"
+    assert 0 < peak.kib() < (16 + 64) << 10, f"the peak was {peak.kib()} KiB"
     path.unlink()
     trial.engine.refuses("warehouse/db/large_deletes", f"{path.name}` has changed or is gone")
-
-
-def peak_memory_kib(process):
-    """The usage that `wait` reports would include this process's own, from before the exec."""
-    peak = 0
-    while True:
-        with open(f"/proc/{process.pid}/status") as status:
-            peak = max([peak] + [int(line.split()[1]) for line in status if line.startswith("VmHWM")])
-        try:
-            process.wait(0.02)
-            return peak
-        except subprocess.TimeoutExpired:
-            pass
 
 
 WITHOUT_SPARK = [

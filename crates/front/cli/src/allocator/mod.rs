@@ -1,11 +1,10 @@
-//! The global allocator, which keeps resident memory close to the bytes in use.
+//! The global allocator, which keeps private memory close to the bytes in use.
 //!
-//! A worker promises to stay within `--memory` plus 64 MiB, but its budget counts only live bytes.
-//! So freed memory that the allocator keeps needs a bound too. Large buffers come from [`pages`],
-//! which has one, and everything else from the system's allocator. `journal/allocator.md` has the
-//! measurements, including those of jemalloc and mimalloc.
+//! A worker's private memory must stay within `--memory` plus 64 MiB, but its budget counts only live
+//! bytes. So freed memory that the allocator keeps needs a bound too. Large buffers come from
+//! [`pages`], which has one, and everything else from the system's allocator. `journal/allocator.md`
+//! has the measurements, including those of jemalloc and mimalloc.
 
-mod code;
 mod pages;
 
 use std::fs;
@@ -16,6 +15,7 @@ use std::time::Duration;
 
 use lazyjoin_model::MIB;
 use lazyjoin_rows::OversizedTurn;
+use lazyjoin_worker::private_bytes;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -24,16 +24,13 @@ static ALLOCATOR: pages::PageRecycler = pages::PageRecycler::new();
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A process that used less of the processor than this since the last check is idle.
 const IDLE_CPU_TIME: Duration = Duration::from_millis(5);
-/// An idle process returns its free memory if more than this is resident.
-const IDLE_RESIDENT_BYTES: u64 = 20 * MIB;
+/// An idle process returns its free memory if its private memory is above this.
+const IDLE_BYTES_MAX: u64 = 8 * MIB;
 /// A busy process returns its free memory once it exceeds `--memory` by this much, of the 64 MiB
 /// that it is allowed.
-const EXCESS_BYTES_MAX: u64 = 40 * MIB;
+const EXCESS_BYTES_MAX: u64 = 28 * MIB;
 /// So much less is kept for large buffers while something oversized is in memory.
 const TURN_BYTES: isize = 32 << 20;
-/// Such a turn may need most of the 64 MiB. So it begins with no more than this beyond `--memory`
-/// resident, if unmapping code can achieve that.
-const TURN_EXCESS_BYTES_MAX: u64 = 12 * MIB;
 
 static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 
@@ -44,7 +41,6 @@ static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// bound. Returning it at other times would only cost page faults.
 pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
     glibc::tune(threads);
-    code::find();
     MEMORY_BYTES.store(memory_bytes, Relaxed);
     lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
@@ -57,9 +53,8 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
                 let idle = cpu_time().saturating_sub(cpu_time_before) < IDLE_CPU_TIME;
                 cpu_time_before = cpu_time();
                 let near_bound = memory_bytes.saturating_add(EXCESS_BYTES_MAX);
-                if resident_bytes() > Some(if idle { IDLE_RESIDENT_BYTES } else { near_bound }) {
+                if private_bytes() > Some(if idle { IDLE_BYTES_MAX } else { near_bound }) {
                     return_free_pages();
-                    unmap_code_beyond(EXCESS_BYTES_MAX);
                 }
             }
         });
@@ -83,25 +78,10 @@ fn note_turn(turn: OversizedTurn) {
     match turn {
         OversizedTurn::Begins => ALLOCATOR.set_aside(TURN_BYTES),
         OversizedTurn::Ends => ALLOCATOR.set_aside(-TURN_BYTES),
-        OversizedTurn::Metadata if exceeds_memory_by(TURN_EXCESS_BYTES_MAX) => {}
+        OversizedTurn::Metadata if private_bytes() > Some(MEMORY_BYTES.load(Relaxed)) => {}
         OversizedTurn::Metadata => return,
     }
     return_free_pages();
-    if turn != OversizedTurn::Ends {
-        unmap_code_beyond(TURN_EXCESS_BYTES_MAX);
-    }
-}
-
-/// Code counts as resident once it, or code near it, has run. How near depends on how the kernel has
-/// cached the binary, and can add tens of megabytes that the work in hand never uses.
-fn unmap_code_beyond(excess_bytes: u64) {
-    if exceeds_memory_by(excess_bytes) {
-        code::unmap();
-    }
-}
-
-fn exceeds_memory_by(bytes: u64) -> bool {
-    resident_bytes() > Some(MEMORY_BYTES.load(Relaxed).saturating_add(bytes))
 }
 
 fn return_free_pages() {
@@ -111,12 +91,6 @@ fn return_free_pages() {
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-fn resident_bytes() -> Option<u64> {
-    let pages: u64 =
-        fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
