@@ -82,6 +82,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 
 ## Evidence
 
+- [A month of changing tables](the-month.md)
 - [400 machines against 20](four-hundred-machines.md)
 - [The baseline](baseline.md)
 - [The testbed](testbed.md)

@@ -55,16 +55,21 @@ where
 {
     let dir = dir.join(name);
     fs::create_dir_all(&dir).doing(format_args!("create {}", dir.display()))?;
-    let write_file = |index: usize| {
-        let name = file_name(index);
-        let path = dir.join(&name);
-        let file = File::create(&path).doing(format_args!("create {}", path.display()))?;
-        let rows = encode(&file, batches(index))?;
-        let bytes = file.metadata().doing(format_args!("measure {}", path.display()))?.len();
-        Ok(TableFile { name, rows, bytes })
-    };
-    let files = indexes.into_par_iter().with_max_len(1).map(write_file).collect::<Result<_>>()?;
+    let write = |index: usize| write_file(&dir, file_name(index), batches(index));
+    let files = indexes.into_par_iter().with_max_len(1).map(write).collect::<Result<_>>()?;
     Ok(Table { name: name.into(), dir, files })
+}
+
+pub(super) fn write_file(
+    dir: &Path,
+    name: String,
+    batches: impl Iterator<Item = RecordBatch>,
+) -> Result<TableFile> {
+    let path = dir.join(&name);
+    let file = File::create(&path).doing(format_args!("create {}", path.display()))?;
+    let rows = encode(&file, batches)?;
+    let bytes = file.metadata().doing(format_args!("measure {}", path.display()))?.len();
+    Ok(TableFile { name, rows, bytes })
 }
 
 /// Returns the number of rows written.

@@ -161,12 +161,16 @@ impl KeySpace {
         self.parcels.div_ceil(MANY_PARCELS)
     }
 
-    /// Inverts the continuous form of the distribution, then scatters the ranks over the parcels' files.
+    /// Draws a rank, and scatters the ranks over the parcels' files.
     fn zipf(&self, random: &mut Random) -> u64 {
         const PRIME: u128 = 2_305_843_009_213_693_951;
+        (u128::from(self.zipf_rank(random)) * PRIME % u128::from(self.parcels)) as u64
+    }
+
+    /// A rank from 1 to the number of parcels, by inverting the continuous form of the distribution.
+    pub fn zipf_rank(&self, random: &mut Random) -> u64 {
         let point = self.zipf_low + random.fraction() * (self.zipf_high - self.zipf_low);
-        let rank = (point.powf(1.0 / (1.0 - ZIPF_EXPONENT)) + 0.5) as u128;
-        (rank * PRIME % u128::from(self.parcels)) as u64
+        (point.powf(1.0 / (1.0 - ZIPF_EXPONENT)) + 0.5) as u64
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod files;
 mod keys;
+mod month;
 mod nightly;
 mod parcels;
 mod random;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use files::{ROW_GROUP_ROWS, write_table};
 pub use keys::Keys;
+pub use month::{Month, MonthFolder, ParcelFiles};
 pub use nightly::Nightly;
 pub(crate) use scatter::scatter;
 

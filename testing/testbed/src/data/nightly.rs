@@ -17,6 +17,7 @@ use crate::Result;
 pub(super) const KEY: &str = "parcel_id";
 /// The start of the day on which the scans take place, 1 March 2026.
 pub(super) const MIDNIGHT_MICROS: i64 = 1_772_323_200_000_000;
+pub(super) const DAY_MICROS: i64 = 86_400_000_000;
 pub(super) type Columns = Vec<(&'static str, ArrayRef)>;
 
 /// A recipe for the nightly data.
@@ -30,7 +31,7 @@ pub struct Nightly {
     pub seed: u64,
 }
 
-const TABLES: [&str; 2] = ["scans", "parcels"];
+pub(super) const TABLES: [&str; 2] = ["scans", "parcels"];
 
 /// The rows of each file of each table.
 type Layout = [Vec<Range<u64>>; 2];
@@ -132,10 +133,7 @@ impl Nightly {
 
 impl TableRecipe<'_> {
     fn batch(&self, space: &KeySpace, rows: Range<u64>, with_blobs: bool) -> RecordBatch {
-        let nullable = (self.columns)(space, rows, with_blobs)
-            .into_iter()
-            .map(|(name, array)| (name, array, true));
-        RecordBatch::try_from_iter_with_nullable(nullable).expect("columns of equal length")
+        batch_of((self.columns)(space, rows, with_blobs))
     }
 
     /// Estimates how many rows fill this table's bytes, by encoding a sample. `rows` is the previous estimate.
@@ -166,8 +164,13 @@ impl TableRecipe<'_> {
     }
 }
 
+pub(super) fn batch_of(columns: Columns) -> RecordBatch {
+    let nullable = columns.into_iter().map(|(name, array)| (name, array, true));
+    RecordBatch::try_from_iter_with_nullable(nullable).expect("columns of equal length")
+}
+
 /// Cuts `0..rows` into ranges, of which the longest is up to eight times the shortest.
-fn uneven_ranges(rows: u64, count: usize, mut random: Random) -> Vec<Range<u64>> {
+pub(super) fn uneven_ranges(rows: u64, count: usize, mut random: Random) -> Vec<Range<u64>> {
     let mut cuts = vec![0.0];
     for index in 0..count {
         cuts.push(cuts[index] + 8f64.powf(random.fraction()));

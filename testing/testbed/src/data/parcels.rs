@@ -27,8 +27,22 @@ impl Parcels {
         Self { random, names }
     }
 
-    /// Generates these rows of the table.
+    /// Generates these rows of the nightly table.
     pub fn columns(&self, space: &KeySpace, rows: Range<u64>, with_blobs: bool) -> Columns {
+        self.columns_with(space, rows, with_blobs, |row, random| {
+            let key = space.of_parcel(row, random);
+            (key, MIDNIGHT_MICROS - 1000 * random.skewed_below(14 * 86_400_000) as i64)
+        })
+    }
+
+    /// `parcel_and_time` gives the number of a row's parcel, and when the parcel was created.
+    pub fn columns_with(
+        &self,
+        space: &KeySpace,
+        rows: impl Iterator<Item = u64>,
+        with_blobs: bool,
+        parcel_and_time: impl Fn(u64, &mut Random) -> (u64, i64),
+    ) -> Columns {
         let [
             mut keys,
             mut recipients,
@@ -43,9 +57,9 @@ impl Parcels {
         let mut text = Vec::new();
         for row in rows {
             let mut random = self.random.fork(row);
-            let key = space.of_parcel(row, &mut random);
+            let (key, created_micros) = parcel_and_time(row, &mut random);
             keys.append_value(space.format_key(key, &mut text));
-            times.push(MIDNIGHT_MICROS - 1000 * random.skewed_below(14 * 86_400_000) as i64);
+            times.push(created_micros);
             senders.push(10_000_000 + random.skewed_below(2_000_000) as i64);
             recipients.append_value(format!(
                 "{} {}",

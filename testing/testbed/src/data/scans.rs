@@ -9,7 +9,7 @@ use arrow_array::{
 };
 
 use super::keys::KeySpace;
-use super::nightly::{Columns, KEY, MIDNIGHT_MICROS};
+use super::nightly::{Columns, DAY_MICROS, KEY, MIDNIGHT_MICROS};
 use super::random::Random;
 
 const DEPOTS: u64 = 600;
@@ -61,8 +61,22 @@ impl Scans {
         Self { random, depots }
     }
 
-    /// Generates these rows of the table.
+    /// Generates these rows of the nightly table, which holds one day.
     pub fn columns(&self, space: &KeySpace, rows: Range<u64>, with_blobs: bool) -> Columns {
+        self.columns_with(space, rows, with_blobs, |row, random| {
+            let time_of_day = (row as f64 / space.scans as f64 * DAY_MICROS as f64) as i64;
+            (space.of_scan(row, random), MIDNIGHT_MICROS + time_of_day)
+        })
+    }
+
+    /// `parcel_and_time` gives the number of a row's parcel, and when the row was uploaded.
+    pub fn columns_with(
+        &self,
+        space: &KeySpace,
+        rows: Range<u64>,
+        with_blobs: bool,
+        parcel_and_time: impl Fn(u64, &mut Random) -> (Option<u64>, i64),
+    ) -> Columns {
         let [mut keys, mut depots, mut statuses, mut notes] =
             [(); 4].map(|()| StringBuilder::new());
         let (mut times, mut scanners, mut weights) = (Vec::new(), Vec::new(), Vec::new());
@@ -71,13 +85,10 @@ impl Scans {
         let mut text = Vec::new();
         for row in rows {
             let mut random = self.random.fork(row);
-            let key = space.of_scan(row, &mut random);
+            let (key, uploaded_micros) = parcel_and_time(row, &mut random);
             keys.append_option(key.map(|number| space.format_key(number, &mut text)));
             let upload_delay_micros = random.below(600_000_000) as i64;
-            times.push(
-                MIDNIGHT_MICROS + (row as f64 / space.scans as f64 * 86_400e6) as i64
-                    - upload_delay_micros,
-            );
+            times.push(uploaded_micros - upload_delay_micros);
             let depot_number = random.skewed_below(DEPOTS);
             let depot = &self.depots[depot_number as usize];
             depots.append_value(&depot.code);

@@ -27,7 +27,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use clap::Parser;
 use lazyjoin_scenarios::{Plan, Scenario, Workers};
-use lazyjoin_testbed::data::{Keys, Nightly};
+use lazyjoin_testbed::data::{Dataset, Keys, Month, Nightly};
 use lazyjoin_testbed::{Checker, CpuLimit, Query, run_trial};
 use serde_json::json;
 
@@ -48,6 +48,17 @@ enum Command {
         source: test_data::Source,
         #[arg(long, default_value_t = 1)]
         seed: u64,
+    },
+    /// Write the tables of a month under DIR, as they are after one night. With --step, go on to the next night for each line of standard input.
+    GenerateMonth {
+        dir: PathBuf,
+        #[command(flatten)]
+        month: Month,
+        /// 0 is before the first change, 1 to 30 are ordinary, and on 31 the most popular parcel changes too.
+        #[arg(long, default_value_t = 0)]
+        night: u32,
+        #[arg(long)]
+        step: bool,
     },
     /// Write one worker's copies of the nightly files under DIR, and list those of which it has the first copy.
     GenerateCopies {
@@ -111,15 +122,15 @@ enum Command {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Generate { dir, bytes, files, source, seed } => {
-            for table in
-                (test_data::Recipe { source, bytes: bytes.0, files, seed }).generate(&dir)?.tables()
-            {
-                let (dir, files, rows, bytes) =
-                    (table.dir.display(), table.files.len(), table.rows(), table.bytes());
-                println!(
-                    "{dir}: {files} files, {rows} rows, {bytes} bytes, {:.1} a row",
-                    bytes as f64 / rows as f64
-                );
+            describe(&test_data::Recipe { source, bytes: bytes.0, files, seed }.generate(&dir)?);
+        }
+        Command::GenerateMonth { dir, month, night, step } => {
+            let mut folder = month.in_folder(&dir)?;
+            describe(&folder.go_to(night)?);
+            if step {
+                for (night, _line) in (night + 1..).zip(std::io::stdin().lines()) {
+                    describe(&folder.go_to(night)?);
+                }
             }
         }
         Command::GenerateCopies {
@@ -169,4 +180,13 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Scenario(options) => return comparison::run(&options),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn describe(data: &Dataset) {
+    for table in data.tables() {
+        let (dir, files, rows, bytes) =
+            (table.dir.display(), table.files.len(), table.rows(), table.bytes());
+        let per_row = bytes as f64 / rows as f64;
+        println!("{dir}: {files} files, {rows} rows, {bytes} bytes, {per_row:.1} a row");
+    }
 }
