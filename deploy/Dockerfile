@@ -1,7 +1,9 @@
-# From the repository's root: docker build --file deploy/Dockerfile --tag lazyjoin:0.2.0 .
+# From the repository's root: docker build --file deploy/Dockerfile --build-arg LAZYJOIN_COMMIT=$(git rev-parse HEAD) --tag lazyjoin:0.2.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
+# The context has no .git, so `lazyjoin --version` takes its commit from here.
+ARG LAZYJOIN_COMMIT
 RUN cargo build --release --locked --package lazyjoin && strip target/release/lazyjoin
 
 FROM debian:bookworm-slim

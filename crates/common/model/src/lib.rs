@@ -6,6 +6,7 @@
 //! Start with [`Cover`], which says which part of a join a piece of work accounts for, and then
 //! [`Plan`], [`Table`] and [`Roster`]. The glossary is in `ARCHITECTURE.md`.
 
+mod build;
 mod cover;
 mod deletes;
 mod destination;
@@ -43,6 +44,7 @@ mod url;
 mod witnesses;
 mod workers;
 
+pub use build::Build;
 pub use cover::{Cover, Extent};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};
 pub use destination::{

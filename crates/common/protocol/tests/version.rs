@@ -67,7 +67,7 @@ fn messages_change_only_with_the_protocol_version() {
     }
     assert_eq!(
         (PROTOCOL_VERSION, shapes.digest()),
-        (13, 8_527_555_483_328_559_482),
+        (14, 9_787_017_227_990_737_262),
         "raise the version if a message has changed, and then pin both here"
     );
 }

@@ -153,9 +153,14 @@ pub(crate) async fn ask_leader(node: &Node, request: Request, caller: Option<Key
     // The leader knows nothing of the quorum's members.
     if let Ok(Response::Status(status)) = &mut reply {
         let (membership, voters) = (node.quorum.membership(), node.quorum.voters());
+        let mut builds = node.quorum.builds();
         status.coordinators = membership
             .addresses()
-            .map(|it| CoordinatorStatus { address: it.clone(), is_voting: voters.contains(it) })
+            .map(|it| CoordinatorStatus {
+                address: it.clone(),
+                is_voting: voters.contains(it),
+                build: builds.remove(it),
+            })
             .collect();
     } else if let Ok(Response::Job(job)) = &mut reply {
         job.coordinators = node.quorum.membership().addresses().cloned().collect();

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_model::{Address, Membership, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, Build, Membership, Place, WitnessSets, WitnessedPosition};
 pub use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::{Quorum, StateMachine};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
@@ -53,6 +53,7 @@ const STUCK_SECONDS: u32 = 30;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub build: Build,
     pub listen: String,
     /// The address at which others reach this coordinator, if it is not `listen`.
     pub advertise: Option<Address>,
@@ -123,6 +124,7 @@ impl Coordinator {
             may_have_standby: !holds_loopback && !config.is_hosted,
             address: address.clone(),
             peers: config.peers,
+            build: config.build,
             data: config.data,
         };
         let (quorum_runtime, leader_runtime) =

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lazyjoin_model::{Address, ClusterId, Membership, WitnessedPosition};
+use lazyjoin_model::{Address, Build, ClusterId, Membership, WitnessedPosition};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -79,6 +79,7 @@ pub(crate) enum Reply {
 pub(crate) struct Status {
     pub node_id: NodeId,
     pub state: NodeState,
+    pub build: Build,
     /// The members to which it cannot connect, and has too few connections open.
     pub unreachable: Vec<MemberIndex>,
 }

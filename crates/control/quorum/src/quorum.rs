@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{
+    Address, Build, ClusterId, Membership, Place, WitnessSets, WitnessedPosition,
+};
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
 use serde::Serialize;
@@ -77,6 +79,7 @@ pub struct Config {
     /// membership has been stored in `data`.
     pub peers: Vec<Address>,
     pub data: PathBuf,
+    pub build: Build,
     /// Whether another process could serve this cluster at `address` while this one lives. If not, a
     /// lone coordinator needs no worker after a pause.
     pub may_have_standby: bool,
@@ -117,12 +120,12 @@ pub struct Quorum<M: StateMachine> {
 impl<M: StateMachine> Quorum<M> {
     /// Returns once the disk has been read, without waiting for any peer.
     pub async fn start(config: Config, security: Security) -> Result<Self, StartError> {
-        let Config { address, peers, data, may_have_standby } = config;
+        let Config { address, peers, data, build, may_have_standby } = config;
         let unusable = |cause| StartError::Store { path: data.clone(), cause };
         let (first, folder) = (first_membership(&address, peers)?, data.clone());
         let stored = off_runtime(move || membership::read(&folder)).await.map_err(unusable)?;
         let local = LocalMembership::new(stored.unwrap_or(first), address, security, data.clone());
-        let supervisor = Arc::new(Supervisor::new(local, data.clone(), may_have_standby));
+        let supervisor = Arc::new(Supervisor::new(local, data.clone(), build, may_have_standby));
         let is_temporary =
             |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let store = match supervisor.open_disk().await {
@@ -356,6 +359,13 @@ impl<M: StateMachine> Quorum<M> {
     /// The coordinators that answer, have caught up, and vote.
     pub fn voters(&self) -> Vec<Address> {
         self.supervisor.voters()
+    }
+
+    /// What each coordinator that answers is running.
+    pub fn builds(&self) -> BTreeMap<Address, Build> {
+        let members = self.supervisor.members();
+        let statuses = self.supervisor.statuses_in(&members).into_iter();
+        statuses.filter_map(|it| Some((members.address_of(&it)?.clone(), it.build))).collect()
     }
 
     /// The membership that the leader should log next, or `None` once `new` votes in place of

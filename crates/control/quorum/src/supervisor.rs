@@ -22,7 +22,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{
+    Address, Build, ClusterId, Membership, Place, WitnessSets, WitnessedPosition,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -82,6 +84,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     /// The last entry that an earlier node of this process applied.
     applied_earlier: Mutex<Option<WitnessedPosition>>,
     folder: PathBuf,
+    build: Build,
     phase: Mutex<Phase<M>>,
     memory: Mutex<ProcessMemory>,
     /// This process's touch with the others while it is in no epoch.
@@ -138,7 +141,12 @@ impl ProcessMemory {
 }
 
 impl<M: StateMachine> Supervisor<M> {
-    pub fn new(membership: LocalMembership, folder: PathBuf, may_have_standby: bool) -> Self {
+    pub fn new(
+        membership: LocalMembership,
+        folder: PathBuf,
+        build: Build,
+        may_have_standby: bool,
+    ) -> Self {
         let size = membership.current().count();
         Self {
             size,
@@ -154,6 +162,7 @@ impl<M: StateMachine> Supervisor<M> {
             claim: Mutex::default(),
             applied_earlier: Mutex::default(),
             folder,
+            build,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(ProcessMemory::blank()),
             touch: Mutex::new(Touch::new(size, clock::now())),
@@ -255,7 +264,8 @@ impl<M: StateMachine> Supervisor<M> {
         let is_unreachable =
             |&it: &MemberIndex| members.peer(it).is_some_and(Peer::needs_connections);
         let unreachable = (0..members.count()).filter(is_unreachable).collect();
-        (Some(node_id.member()) == members.own).then_some(Status { node_id, state, unreachable })
+        let status = Status { node_id, state, build: self.build.clone(), unreachable };
+        (Some(node_id.member()) == members.own).then_some(status)
     }
 
     /// The last entry that this process has applied, whatever has become of its disk since.

@@ -3,13 +3,14 @@
 use std::io;
 use std::path::PathBuf;
 
-use lazyjoin_model::{Address, MIB};
+use lazyjoin_model::{Address, Build, MIB};
 use lazyjoin_wire::WireError;
 
 use crate::{MEMORY_BYTES_MIN, ScrubConfig};
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub build: Build,
     /// `HOST:PORT`. With port 0, the system picks one.
     pub listen: String,
     /// How others reach this worker, if not at `listen`.

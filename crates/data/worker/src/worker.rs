@@ -82,6 +82,7 @@ impl Worker {
         let hello = Hello {
             address,
             site: Site { machine, rack: config.rack },
+            build: config.build,
             incarnation: Incarnation::at(place_of(&listener), rand::random()),
             // `session` fills this in from the witness for each connection.
             witnessed_position: None,

@@ -79,7 +79,7 @@ Example:
 
 /// Joins large Parquet tables on a cluster, on time even when some of its links are slow.
 #[derive(Parser)]
-#[command(name = "lazyjoin", version, after_help = EXAMPLES, max_term_width = 100)]
+#[command(name = "lazyjoin", version = crate::build::VERSION, after_help = EXAMPLES, max_term_width = 100)]
 pub struct Args {
     #[command(subcommand)]
     pub command: Command,

@@ -34,14 +34,11 @@ pub async fn status(client: &Client) -> CliResult {
         status.leader,
         count(status.workers.len() as u64, "worker"),
     );
-    let coordinator = |CoordinatorStatus { address, is_voting }: &CoordinatorStatus| {
-        format!("{address}{}", if *is_voting { "" } else { " (not voting)" })
-    };
-    let coordinators = Vec::from_iter(status.coordinators.iter().map(coordinator));
-    text += &format!("coordinators: {}\n", coordinators.join(", "));
+    let coordinators = status.coordinators.iter().map(coordinator_row);
+    text += &format!("\n{}", table(["coordinator", "state", "build"], 3, coordinators));
     if !status.workers.is_empty() {
-        let header = ["worker", "state", "machine", "rack", "in", "out"];
-        text += &format!("\n{}", table(header, 4, status.workers.iter().map(worker_row)));
+        let header = ["worker", "state", "machine", "rack", "build", "in", "out"];
+        text += &format!("\n{}", table(header, 5, status.workers.iter().map(worker_row)));
     }
     text.extend(jobs.iter().map(|job| format!("\n{}\n", job.text)));
     if !status.short.is_empty() {
@@ -163,18 +160,29 @@ pub async fn export(client: &Client, args: &ExportArgs) -> CliResult {
     Ok(Report { text, json })
 }
 
-fn coordinator_json(CoordinatorStatus { address, is_voting }: &CoordinatorStatus) -> Value {
-    json!({ "address": address, "voting": is_voting })
+fn coordinator_row(
+    CoordinatorStatus { address, is_voting, build }: &CoordinatorStatus,
+) -> [String; 3] {
+    let state = if *is_voting { "voting" } else { "not voting" };
+    [address.to_string(), state.into(), or_dash(build.as_ref().map(ToString::to_string))]
 }
 
-fn worker_row(worker: &WorkerStatus) -> [String; 6] {
-    let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".into());
+fn or_dash(text: Option<String>) -> String {
+    text.unwrap_or_else(|| "-".into())
+}
+
+fn coordinator_json(CoordinatorStatus { address, is_voting, build }: &CoordinatorStatus) -> Value {
+    json!({ "address": address, "voting": is_voting, "build": build })
+}
+
+fn worker_row(worker: &WorkerStatus) -> [String; 7] {
     [
         worker.address.to_string(),
         format!("{:?}", worker.state).to_lowercase()
             + if worker.is_retiring { ", retiring" } else { "" },
         worker.site.machine.clone(),
         or_dash(worker.site.rack.clone()),
+        or_dash(worker.build.as_ref().map(ToString::to_string)),
         or_dash(worker.inbound_bytes_per_second.map(rate)),
         or_dash(worker.outbound_bytes_per_second.map(rate)),
     ]
@@ -187,6 +195,7 @@ fn worker_json(worker: &WorkerStatus) -> Value {
         "retiring": worker.is_retiring,
         "machine": worker.site.machine,
         "rack": worker.site.rack,
+        "build": worker.build,
         "inbound_bytes_per_second": worker.inbound_bytes_per_second,
         "outbound_bytes_per_second": worker.outbound_bytes_per_second,
     })

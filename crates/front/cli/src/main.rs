@@ -11,6 +11,7 @@
 mod allocator;
 mod args;
 mod arrow_stream;
+mod build;
 mod catalog;
 mod children;
 mod cluster;

@@ -57,6 +57,7 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
     }
     let mut coordinators = peers.clone();
     let config = lazyjoin_coordinator::Config {
+        build: crate::build::this(),
         listen: listen.0,
         advertise,
         peers,
@@ -91,6 +92,7 @@ pub fn worker(node: NodeArgs, args: WorkerArgs, cluster: &Cluster) -> CliResult 
     check_shared(&args.shared, real_input.as_deref().or(args.input.as_deref()))?;
     let resources = WorkerResources::of(args.resources, 1);
     let config = lazyjoin_worker::Config {
+        build: crate::build::this(),
         listen: node.listen.0,
         advertise: node.advertise,
         coordinators,

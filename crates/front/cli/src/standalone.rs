@@ -298,6 +298,7 @@ async fn with_nodes<T>(
     lazyjoin_storage::declare_that_jobs_have_no_copy();
     let security = Security::ephemeral();
     let config = lazyjoin_coordinator::Config {
+        build: crate::build::this(),
         listen: ANY_PORT.into(),
         advertise: None,
         peers: Vec::new(),
@@ -309,6 +310,7 @@ async fn with_nodes<T>(
         Coordinator::start(config, security.clone()).await.map_err(CliError::failed)?;
     let coordinators = vec![coordinator.address()];
     let config = lazyjoin_worker::Config {
+        build: crate::build::this(),
         listen: ANY_PORT.into(),
         advertise: None,
         coordinators: coordinators.clone(),

@@ -90,6 +90,7 @@ pub(crate) mod tests {
     /// A healthy worker. There are two on each machine, and four in each rack.
     pub fn worker(id: u32) -> WorkerStatus {
         WorkerStatus {
+            build: None,
             id: WorkerId(id),
             address: Address(format!("host:{id}")),
             site: Site { machine: format!("m{}", id / 2), rack: Some(format!("r{}", id / 4)) },

@@ -129,6 +129,7 @@ impl Crew {
 
 pub fn hello(setting: &Setting, number: usize) -> Hello {
     Hello {
+        build: Default::default(),
         input_path: None,
         sole_coordinator: None,
         address: Address(format!("worker-{number:04}.joins.example:7400")),

@@ -215,6 +215,7 @@ impl Process {
         let Some(term) = quorum.find(term_min, env) else { return };
         self.close_session(env);
         let hello = Hello {
+            build: Default::default(),
             input_path: None,
             sole_coordinator: None,
             address: address(spec.number),

@@ -1,6 +1,6 @@
 //! The state of the cluster and of its nodes.
 
-use lazyjoin_model::{Address, ClusterId, KeyInfo, Site, WorkerId, WorkerState};
+use lazyjoin_model::{Address, Build, ClusterId, KeyInfo, Site, WorkerId, WorkerState};
 use serde::{Deserialize, Serialize};
 
 use super::{JobStatus, TableStatus};
@@ -28,6 +28,8 @@ pub struct CoordinatorStatus {
     pub address: Address,
     /// Whether it answers the leader, and is a Raft voter rather than a learner.
     pub is_voting: bool,
+    /// Absent unless it answers the leader.
+    pub build: Option<Build>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub struct WorkerStatus {
     pub address: Address,
     pub site: Site,
     pub state: WorkerState,
+    /// Absent until it has called this leader.
+    pub build: Option<Build>,
     pub is_retiring: bool,
     /// Whether its outbound link is rated slow. Readers then use it only for files that have no
     /// other holder.

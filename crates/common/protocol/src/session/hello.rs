@@ -1,12 +1,15 @@
 //! How a session begins: who the worker is, and whether it is welcome.
 
-use lazyjoin_model::{Address, ClusterId, Incarnation, Roster, Site, WitnessedPosition, WorkerId};
+use lazyjoin_model::{
+    Address, Build, ClusterId, Incarnation, Roster, Site, WitnessedPosition, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     pub address: Address,
     pub site: Site,
+    pub build: Build,
     pub incarnation: Incarnation,
     /// The newest position in the quorum's log that the worker has witnessed.
     pub witnessed_position: Option<WitnessedPosition>,

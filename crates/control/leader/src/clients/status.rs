@@ -43,6 +43,7 @@ pub fn worker_statuses(cluster: &Cluster) -> Vec<WorkerStatus> {
         address: member.address.clone(),
         site: member.site.clone(),
         state: fleet.state(id),
+        build: cluster.builds.get(&id).cloned(),
         is_retiring: !roster.stays(id),
         sends_slowly: fleet.is_slow(id, Direction::Outbound),
         inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),

@@ -11,7 +11,7 @@ mod witnesses;
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Catalog, Command, Denial, Visible};
-use lazyjoin_model::{Address, Failure, JobId, Timestamp, Url, WorkerId};
+use lazyjoin_model::{Address, Build, Failure, JobId, Timestamp, Url, WorkerId};
 use lazyjoin_protocol::client::{Refusal, Reply};
 use lazyjoin_scheduler::{Fleet, Step, View};
 use rand::SeedableRng;
@@ -38,6 +38,8 @@ pub(crate) struct Cluster {
     pub publish_turns: BTreeMap<Url, JobId>,
     pub recent_progress: RecentProgress,
     pub arrivals: Arrivals,
+    /// What each worker ran when it last called.
+    pub builds: BTreeMap<WorkerId, Build>,
     pub settings: Settings,
 }
 
@@ -50,6 +52,7 @@ impl Cluster {
             outbox: Outbox::default(),
             random: StdRng::seed_from_u64(settings.seed),
             publish_turns: BTreeMap::new(),
+            builds: BTreeMap::new(),
             recent_progress: RecentProgress::default(),
             settings,
         }

@@ -72,6 +72,7 @@ impl Sessions {
     pub fn welcome(&mut self, worker: WorkerId, hello: Hello, cluster: &mut Cluster) {
         self.welcomed.insert(worker, (hello.capacity, !hello.has_witnessed));
         self.epochs.insert(worker, hello.witnessed_position.map_or(0, |it| it.epoch()));
+        cluster.builds.insert(worker, hello.build);
         self.addresses.assign(worker, hello.input_path, cluster);
     }
 

@@ -91,6 +91,7 @@ impl Script {
 
     pub fn connect_as(&mut self, worker: u32, incarnation: Incarnation, retained: RetainedWork) {
         let hello = Hello {
+            build: Default::default(),
             input_path: None,
             sole_coordinator: None,
             address: Address(format!("m{worker}:1")),

@@ -145,6 +145,7 @@ impl Cluster {
     pub fn config(&self, member: usize) -> Config {
         let data = self.folder.path().join(member.to_string());
         Config {
+            build: Default::default(),
             address: self.addresses[member].clone(),
             peers: self.addresses.clone(),
             data,

@@ -28,6 +28,7 @@ async fn child_coordinator() {
     let peers: Vec<_> = peers.split(',').map(|peer| Address(peer.into())).collect();
     let listener = Listener::bind(&peers[MEMBER], Security::insecure()).await.unwrap();
     let config = Config {
+        build: Default::default(),
         address: peers[MEMBER].clone(),
         peers,
         data: data.into(),

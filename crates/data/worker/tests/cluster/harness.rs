@@ -56,6 +56,7 @@ impl Harness {
 
     pub fn config(&self, worker: u32) -> Config {
         Config {
+            build: Default::default(),
             listen: "127.0.0.1:0".into(),
             advertise: None,
             coordinators: self.coordinators.iter().map(Listener::local_address).collect(),

@@ -7,8 +7,9 @@ use std::thread;
 
 use lazyjoin_testbed::Node;
 use lazyjoin_wire::PROTOCOL_VERSION;
+use serde_json::{Value, json};
 
-use crate::harness::{Shell, cluster, entries};
+use crate::harness::{Shell, cluster, entries, wait_until};
 
 const OTHER_VERSION: u8 = 1;
 
@@ -70,4 +71,20 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
         shell.fails(&line, 2, &["format 999", "the release that wrote it"]);
         assert_eq!(entries(&data), before);
     }
+}
+
+#[test]
+fn the_version_and_the_status_name_each_build() {
+    let (cluster, shell) = cluster(2);
+    let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("LAZYJOIN_COMMIT"));
+    let build = format!("{version} ({commit})");
+    assert_eq!(shell.ok("--version").stdout, format!("lazyjoin {build}\n"));
+    let expected = json!({ "version": version, "commit": commit });
+    let is_named =
+        |nodes: &Value| nodes.as_array().unwrap().iter().all(|it| it["build"] == expected);
+    wait_until(|| {
+        let status = shell.json("status");
+        is_named(&status["coordinators"]) && is_named(&status["workers"])
+    });
+    wait_until(|| shell.ok("status").stdout.matches(&build).count() == cluster.nodes().count());
 }

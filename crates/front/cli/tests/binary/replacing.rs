@@ -169,5 +169,6 @@ fn a_replacement_that_cannot_work_changes_nothing() {
     cluster.kill(c);
     wait_until(|| cluster.status().unwrap().is_some());
     shell.fails(&format!("{line} --stall-timeout 5s"), 1, &["too few"]);
-    assert!(shell.ok("status").stdout.contains(&format!("coordinators: {old}, ")));
+    let first = &shell.json("status")["coordinators"][0];
+    assert_eq!((&first["address"], &first["voting"]), (&old.to_string().into(), &true.into()));
 }

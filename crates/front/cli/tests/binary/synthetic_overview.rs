@@ -89,6 +89,7 @@ pub fn overview(age: Duration) -> Overview {
         ..past_join(0, &mut random)
     };
     let workers = (0..).zip(&look.workers).map(|(worker, sighting)| WorkerStatus {
+        build: None,
         id: WorkerId(worker),
         address: address(worker),
         site: Site { machine: address(worker).0, rack: Some(format!("rack-{}", worker / 20)) },
