@@ -57,13 +57,13 @@ def test_every_option_reaches_the_join(client: Client) -> None:
     assert rows == {"scan_later": list(range(2001, 2010)), "scan": list(range(1, 10))}
 
 
-def test_patience_is_the_former_name_of_stall_timeout(client: Client, tmp_path: Path) -> None:
-    client.join("scans", "parcels", on="id", how="left", into="out", patience="1m")
-    assert client.read("out", patience="1m").to_arrow().num_rows == SCANS
+def test_the_stall_timeout_is_passed_on(client: Client, tmp_path: Path) -> None:
+    client.join("scans", "parcels", on="id", how="left", into="out", stall_timeout="1m")
+    assert client.read("out", stall_timeout="1m").to_arrow().num_rows == SCANS
     with pytest.raises(BadInputError, match="--stall-timeout"):
-        client.read("out", patience="soon")
+        client.read("out", stall_timeout="soon")
     with pytest.raises(BadInputError, match="--stall-timeout"):
-        client.export("out", tmp_path / "out", patience="soon")
+        client.export("out", tmp_path / "out", stall_timeout="soon")
 
 
 def test_bad_input_has_its_kind(client: Client) -> None:

@@ -59,7 +59,7 @@ class Workload:
 class Client:
     def __init__(self, name, workload):
         self.name, self.load, self.cluster, self.record = name, workload, workload.cluster, workload.record
-        self.rng, self.patience = random.Random(f"{workload.settings['seed']} {name}"), ["--patience", f"{workload.settings['patience']}s"]
+        self.rng, self.patience = random.Random(f"{workload.settings['seed']} {name}"), ["--stall-timeout", f"{workload.settings['patience']}s"]
 
     def ask(self, words, look=None, **meaning):
         """Returns the exit code and the JSON. `look` adds what a reader received to the record.

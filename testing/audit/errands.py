@@ -357,7 +357,7 @@ def every_copy_away(it, damage):
     for path in copies:
         damage(path)
     for words in ["export", scans, str(it.folder / "nothing")], ["cat", scans], ["join", scans, parcels, "--on", "id", "--into", it.table("nothing")]:
-        it.client.ask([*words, "--patience", "6s"], errand=it.name, expected=("P17", [1, 2]))
+        it.client.ask([*words, "--stall-timeout", "6s"], errand=it.name, expected=("P17", [1, 2]))
     path = it.rng.choice(list(copies))
     path.parent.mkdir(exist_ok=True)
     path.unlink(missing_ok=True)
@@ -452,7 +452,7 @@ def no_true_copy(it):
     write(1)  # The workers' copies are links to it.
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
     for words in ["join", it.table("scans"), parcels, "--on", "id", "--into", it.table("changed")], ["cat", it.table("scans")]:
-        it.client.ask([*words, "--patience", "6s"], errand=it.name, expected=("P12", [1, 2, 3]))
+        it.client.ask([*words, "--stall-timeout", "6s"], errand=it.name, expected=("P12", [1, 2, 3]))
     it.client.ask(["describe", it.table("changed")], errand=it.name, expected=("P12", [2]))
 
 

@@ -508,7 +508,7 @@ class Nemesis:
         """After a short or a long outage, all coordinators start on empty disks beside running workers, while an `init` is waiting."""
         def wait_and_init():
             time.sleep(self.rng.choice([1, 45]))
-            pool.submit(self.operator.ask, ["init", "--patience", "4s"])
+            pool.submit(self.operator.ask, ["init", "--stall-timeout", "4s"])
             time.sleep(0.5)
 
         with ThreadPoolExecutor() as pool:
@@ -710,7 +710,7 @@ class Nemesis:
         """Retires a worker, or calls that off. One that is retired loses its disk at once, and enrols again as a new one."""
         def ask(*flags, **meaning):
             look = lambda _: {"left_with": {file: [other for other in holders if other != worker] for file, holders in self.cluster.holders(held).items()}}
-            return self.operator.ask(["retire", self.cluster.address(worker), *flags, "--patience", "30s"], look, worker=worker, **meaning)[0]
+            return self.operator.ask(["retire", self.cluster.address(worker), *flags, "--stall-timeout", "30s"], look, worker=worker, **meaning)[0]
 
         def is_listed():
             return self.cluster.address(worker) in [node["address"] for node in self.operator.ask(["status"])[1].get("workers", [{"address": self.cluster.address(worker)}])]
@@ -802,7 +802,7 @@ class Nemesis:
         after = [new if name == old else name for name in before]
 
         def ask(**meaning):
-            return self.operator.ask(["replace-coordinator", self.cluster.address(old), self.cluster.address(new), "--patience", "30s"], old=old, new=new, **meaning)[0]
+            return self.operator.ask(["replace-coordinator", self.cluster.address(old), self.cluster.address(new), "--stall-timeout", "30s"], old=old, new=new, **meaning)[0]
 
         for name in before:
             self.cluster.back_up(name, "backup")
@@ -1125,7 +1125,7 @@ class Nemesis:
                 resting.enter_context(turn)
             for table, spare in self.rng.sample([(table, spare) for table in LAKE_TABLES for spare in range(1, 6)], 10):
                 with self.out_of_descriptors(self.workers, spare):
-                    self.operator.ask(["attach", "opened", self.load.lake.url(table), "--replace", "--patience", "3s"], errand="last descriptors", expected=("P42", [0, 1, 3]))
+                    self.operator.ask(["attach", "opened", self.load.lake.url(table), "--replace", "--stall-timeout", "3s"], errand="last descriptors", expected=("P42", [0, 1, 3]))
                 time.sleep(1)
         self.settle()
         self.operator.ask(["drop", "opened"], errand="last descriptors")

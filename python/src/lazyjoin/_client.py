@@ -27,8 +27,6 @@ class JobOptions(TypedDict, total=False):
     """A second call with the same id attaches to the first job, and never repeats it."""
     stall_timeout: Duration
     """How long to go without progress, or without a quorum, before giving up."""
-    patience: Duration
-    """The former name of `stall_timeout`."""
     progress: bool | Callable[[Progress], object]
     """Called about twice a second. `True`, the default, shows progress on stderr."""
 
@@ -170,31 +168,21 @@ class Client:
         columns: Sequence[str] | None = None,
         limit: int | None = None,
         stall_timeout: Duration | None = None,
-        patience: Duration | None = None,
     ) -> Table:
         """The table as it is committed now. Other columns, and rows past `limit`, are not fetched.
 
-        Reading fails once no copy of some file has been reachable for `stall_timeout`, whose
-        former name is `patience`.
+        Reading fails once no copy of some file has been reachable for `stall_timeout`.
         """
         names = [columns] if isinstance(columns, str) else columns
         if names is not None and not names:
             raise BadInputError("`columns` is empty; name some, or leave it out", "usage")
-        flags = _flags({"stall_timeout": stall_timeout, "patience": patience})
+        flags = _flags({"stall_timeout": stall_timeout})
         flags += [f"--column={name}" for name in names or []]
         return Table(["cat", *self._cluster, *flags], table, limit)
 
-    def export(
-        self,
-        table: str,
-        folder: Path,
-        *,
-        stall_timeout: Duration | None = None,
-        patience: Duration | None = None,
-    ) -> None:
+    def export(self, table: str, folder: Path, *, stall_timeout: Duration | None = None) -> None:
         """Writes a table as `folder/*.parquet`: all of it, or an error and no folder."""
-        flags = {"stall_timeout": stall_timeout, "patience": patience}
-        self._ask("export", [table, os.fspath(folder)], flags)
+        self._ask("export", [table, os.fspath(folder)], {"stall_timeout": stall_timeout})
 
     def tables(self) -> list[TableStatus]:
         return [TableStatus.from_json(table) for table in self._ask("tables", [], {})["tables"]]

@@ -110,7 +110,6 @@ pub enum Fault {
     /// Each victim's link runs at a rate that is drawn for it.
     Slow { direction: Direction, rate: Draw },
     /// Other tenants' traffic `takes` this share of each victim's link, both ways.
-    #[serde(alias = "crowd")]
     Tenants { protocol: Protocol, takes: f64 },
     /// The victims share one uplink, whose rate is this fraction of the sum of their links' rates.
     ShareUplink { rate: f64 },

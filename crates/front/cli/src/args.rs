@@ -158,7 +158,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  lazyjoin init --coordinators a:7400,b:7400,c:7400")]
     Init {
         /// How long to wait for the coordinators to be up
-        #[arg(long, alias = "patience", value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+        #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
         stall_timeout: Duration,
     },
     /// Register Parquet files that already lie under the workers' --input
@@ -341,7 +341,7 @@ pub struct JobArgs {
     pub generated_job_id: bool,
     /// How long to go without progress, or without a quorum, before giving up [default: 2m, or 14s
     /// if no coordinator ever answers]
-    #[arg(long, alias = "patience", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub stall_timeout: Option<Duration>,
 }
 
@@ -479,29 +479,5 @@ fn parse_suffixes(text: &str) -> Result<Sides<String>, &'static str> {
     match text.split(',').map(str::trim).collect::<Vec<_>>()[..] {
         [left, right] if left != right => Ok(Sides { left: left.into(), right: right.into() }),
         _ => Err("give two different suffixes, such as _scan,_parcel or ,_right"),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn patience_is_a_hidden_alias_of_every_stall_timeout() {
-        let mut commands = Vec::new();
-        for command in Args::command().get_subcommands_mut() {
-            assert!(!command.render_long_help().to_string().contains("patience"));
-            let Some(flag) =
-                command.get_arguments().find(|it| it.get_long() == Some("stall-timeout"))
-            else {
-                continue;
-            };
-            assert_eq!(flag.get_all_aliases(), Some(vec!["patience"]), "{command}");
-            commands.push(command.to_string());
-        }
-        assert_eq!(
-            commands.join(" "),
-            "init attach load join export head cat retire replace-coordinator recover"
-        );
     }
 }

@@ -43,7 +43,7 @@ pub struct RetireArgs {
     #[arg(long, conflicts_with = "force")]
     cancel: bool,
     /// How long to wait without progress. The retirement goes on by itself afterwards
-    #[arg(long, alias = "patience", value_name = "TIME", default_value = "10m", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = parse_duration)]
     stall_timeout: Duration,
 }
 
@@ -57,7 +57,7 @@ pub struct ReplaceArgs {
     #[arg(value_parser = parse_address)]
     new: Address,
     /// How long to wait for the new coordinator to vote
-    #[arg(long, alias = "patience", value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
     stall_timeout: Duration,
 }
 

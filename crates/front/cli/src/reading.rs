@@ -69,7 +69,7 @@ pub struct ReadArgs {
 pub struct ReadStallTimeout {
     /// How long to keep trying when no copy of some file can be read [default: 30s, or 14s if no
     /// coordinator ever answers]
-    #[arg(long = "stall-timeout", alias = "patience", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long = "stall-timeout", value_name = "TIME", value_parser = parse_duration)]
     pub given: Option<Duration>,
 }
 

@@ -36,7 +36,7 @@ pub struct RecoverArgs {
     #[arg(long)]
     skip_checksums: bool,
     /// How long to wait for coordinators, and for workers that do not answer
-    #[arg(long, alias = "patience", value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
     stall_timeout: Duration,
 }
 

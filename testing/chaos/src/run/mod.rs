@@ -69,20 +69,20 @@ pub struct Options {
     large_joins: Option<usize>,
     /// The same for clusters whose joins have predicates and selections, whose numbers start at 1000000.
     /// With large joins, as many again are large [default: 100, or 0 with --joins]
-    #[arg(long, alias = "narrow-joins")]
+    #[arg(long)]
     predicate_joins: Option<usize>,
     /// The same for clusters whose nodes drain and retire, from 5000 [default: 100, or 0 with --joins]
     #[arg(long)]
     departure_joins: Option<usize>,
     /// The same for clusters whose coordinators are replaced, from 10000 [default: 100, or 0 with --joins]
-    #[arg(long, alias = "reseat-joins")]
+    #[arg(long)]
     membership_joins: Option<usize>,
     /// The same for clusters that lose whole racks, from 7500 [default: 100, or 0 with --joins]
     #[arg(long)]
     rack_joins: Option<usize>,
     /// The same for clusters of 40 workers, which make temporary replicas, from 20000 [default: 36,
     /// or 0 with --joins]
-    #[arg(long, alias = "crowd-joins")]
+    #[arg(long)]
     many_workers_joins: Option<usize>,
     /// How many clusters run at a time
     #[arg(long, default_value_t = 8)]

@@ -164,7 +164,7 @@ fn commit_info(write: &TableWrite, definition: &Definition, totals: Commit, time
             "numOutputRows": totals.rows.to_string(),
             "numOutputBytes": totals.bytes.to_string(),
         },
-        // Release 0.1 takes a commit whose engine is the bare name for the whole of its table.
+        // The bare name marks a commit of release 0.1. See `Author::parse`.
         "engineInfo": format!("{ENGINE}/{}", env!("CARGO_PKG_VERSION")),
         "txnId": write.job.to_string(),
         "userMetadata": write.job_name,

@@ -51,10 +51,7 @@ struct Base {
 
 /// A job's `Output` has its [`Base`], and then the jobs of release 0.1 that its commit is to record.
 fn decode(output: &Output) -> Result<(Base, Vec<OldJob>)> {
-    match postcard::take_from_bytes(&output.base).map_err(log::unreadable)? {
-        (base, []) => Ok((base, Vec::new())),
-        (base, rest) => Ok((base, postcard::from_bytes(rest).map_err(log::unreadable)?)),
-    }
+    postcard::from_bytes(&output.base).map_err(log::unreadable)
 }
 
 pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<Found<Output>> {
@@ -148,7 +145,7 @@ pub(crate) async fn intend(
 }
 
 /// Fails if `log`, which has the version before the intended one, is of a table that was made again since
-/// the intent. The intent's token is the table's id, and is empty if an earlier build made it.
+/// the intent. The intent's token is the table's id, and is empty if there was no table.
 fn check_intended_table(intent: &Intent, log: Option<&Log>) -> Result<()> {
     match intent.token.is_empty() || log.is_some_and(|it| it.id().as_bytes() == intent.token) {
         true => Ok(()),

@@ -808,7 +808,7 @@ fn backups_from_before_a_replacement_are_recovered_as_the_error_says() {
     let blank = start_one(2, "blank");
     let mut outcome = None;
     wait_until(|| {
-        let outcome = outcome.insert(shell.spawn("recover --patience 2s").wait());
+        let outcome = outcome.insert(shell.spawn("recover --stall-timeout 2s").wait());
         outcome.code == Some(0) || outcome.stderr.contains("move each one's --data aside")
     });
     lazyjoin_testbed::known_issue("Old lists of coordinators", "it waits", || {

@@ -115,7 +115,6 @@ enum Command {
     /// Limit a process to this many cores' worth of CPU time, until standard input closes.
     LimitCpu { process: u32, cores: f64 },
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
-    #[command(alias = "night")]
     Scenario(Box<options::Options>),
 }
 
