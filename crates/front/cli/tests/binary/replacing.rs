@@ -1,7 +1,6 @@
 //! `lazyjoin replace-coordinator`.
 
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
-use serde_json::json;
 
 use crate::busy::Busy;
 use crate::harness::{JOIN, Running, Shell, cluster, cluster_with_tables, spec, wait_until};
@@ -48,7 +47,10 @@ fn all_three_are_replaced_under_a_join_and_no_command_line_changes() {
     old.iter().for_each(|&node| cluster.kill(node));
     let status = busy.shell.json("status");
     let listed = status["coordinators"].as_array().unwrap();
-    assert!(new.iter().all(|it| listed.contains(&json!({ "address": it, "voting": true }))));
+    assert!(
+        new.iter()
+            .all(|it| listed.iter().any(|one| one["address"] == *it && one["voting"] == true))
+    );
 
     for worker in cluster.workers() {
         wait_until(|| {
