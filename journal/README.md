@@ -148,6 +148,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [T6: checks that were loosened](bug-t6-loosened-checks.md)
 - [A1: a wrong Bloom filter could drop matches unnoticed](bug-a1-wrong-bloom-filter.md)
 - [A2: `attach` missed the files of a worker that had never joined](bug-a2-a-worker-that-never-started.md)
+- [An attach wants to see every file twice](attach-needs-two-copies.md)
 - [A3: a job id ran again once 10,000 jobs had passed](bug-a3-job-id-runs-again.md)
 - [A4: the output of a `cat` that was killed looked like a whole stream](bug-a4-a-killed-cat.md)
 - [A5: a clock that jumped back could shut a worker out, and block every founding](bug-a5-a-clock-that-jumps-back.md)

@@ -100,7 +100,7 @@ impl Work {
 /// it cannot get a listing from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttachOptions {
-    /// Every file lies on at least this many workers.
+    /// Every file lies on at least this many workers. If none is stated, each must be seen on two.
     pub min_copies: Option<u32>,
     /// The cluster has at least this many workers, of which some may never have started.
     pub min_workers: u16,
@@ -139,21 +139,17 @@ pub enum Outcome {
 }
 
 impl JoinRequest {
-    /// The attach of `folder` for this join alone, as the table of those sides that `is_read_by`.
-    pub fn attach(
+    /// How to attach a folder for this join alone, as the table of those sides that `is_read_by`.
+    pub fn attach_options(
         &self,
-        folder: String,
         is_read_by: impl Fn(Side) -> bool,
         other_side: Option<String>,
-    ) -> Work {
+    ) -> AttachOptions {
         let sides = Side::BOTH.into_iter().filter(|&side| is_read_by(side));
         // A predicate may end with a comment.
         let predicates =
             sides.map(|side| Some(format!("({}\n)", self.spec.predicates[side].as_ref()?)));
         let filter = predicates.collect::<Option<Vec<_>>>().map(|each| each.join(" OR "));
-        Work::Attach {
-            folder,
-            options: AttachOptions { filter, other_side, ..AttachOptions::default() },
-        }
+        AttachOptions { filter, other_side, ..AttachOptions::default() }
     }
 }

@@ -362,7 +362,8 @@ pub struct AttachArgs {
     /// file; or a URL such as s3://BUCKET/FOLDER/. Either may be a glob
     pub subdir: String,
     /// State that every file lies on at least N workers. The attach checks that, and then does
-    /// without up to N-1 workers that are down or cannot see their --input
+    /// without up to N-1 workers that are down or cannot see their --input. Without this flag,
+    /// every worker must answer, and every file must be found on two
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub min_copies: Option<u32>,
     /// State that the cluster has at least N workers, so that the attach notices one that has never started

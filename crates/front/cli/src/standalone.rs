@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use lazyjoin_client::{Client, Error, Part, Staging};
 use lazyjoin_coordinator::Coordinator;
 use lazyjoin_model::{
-    Checksum, Failure, JobRequest, JoinRequest, Location, PartitionValues, Side, Sides, StoreKind,
-    Summary, Table, Url, Work, WriteOptions, is_hidden,
+    AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, PartitionValues, Side,
+    Sides, StoreKind, Summary, Table, Url, Work, WriteOptions, is_hidden,
 };
 use lazyjoin_rows::{FormatCheck, Glob, GlobMatch, Roots};
 use lazyjoin_storage::{ListedFile, find_local_delta, find_local_iceberg};
@@ -263,9 +263,10 @@ impl Standalone {
         for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || !is_self_join) {
             let folder = self.inputs[side].attached();
             let other_side = (side == Side::Right).then(|| tables.left.clone());
-            let attach =
-                self.join.attach(folder, |other| tables[other] == tables[side], other_side);
-            let attach = self.inner_job(&tables[side], attach);
+            let options = self.join.attach_options(|it| tables[it] == tables[side], other_side);
+            // The only worker is in this process, so none can be missing.
+            let options = AttachOptions { min_copies: Some(1), ..options };
+            let attach = self.inner_job(&tables[side], Work::Attach { folder, options });
             let attached = jobs::submit_and_follow(client, &attach).await;
             attached.map_err(|error| in_user_terms(error, &self.inputs))?;
         }

@@ -112,7 +112,10 @@ impl Client {
             is_name_generated: true,
             replace: true,
             write: Default::default(),
-            work: work.attach(folder.to_string(), is_read_by, other_side),
+            work: Work::Attach {
+                folder: folder.to_string(),
+                options: work.attach_options(is_read_by, other_side),
+            },
             ..join.clone()
         };
         let listing = async { self.follow(self.submit_as_is(&request).await?, |_| {}).await };

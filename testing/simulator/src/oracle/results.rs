@@ -32,7 +32,7 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
 /// An attach must not leave out any file of a worker on the roster. The one exception is when a
 /// machine's input was wiped, or left with a retired worker, or was lost before its worker had ever
 /// enrolled, or lies on a worker that has yet to enrol, which made `--min-copies` untrue of the workers
-/// that the cluster can know of. The last is known issue A2. Then a warning must name the worker.
+/// that the cluster can know of. The guarantees assume the last away. Then a warning must name the worker.
 fn check_attached(
     world: &World,
     table: &Table,

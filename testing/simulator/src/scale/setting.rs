@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    FailureDomain, FileStats, GIB, JobRequest, JoinRequest, JoinSpec, JoinType, MIB, Policy, Side,
-    Sides, Site, Work,
+    AttachOptions, FailureDomain, FileStats, GIB, JobRequest, JoinRequest, JoinSpec, JoinType, MIB,
+    Policy, Side, Sides, Site, Work,
 };
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_scenarios::Setup;
@@ -247,7 +247,11 @@ impl Setting {
             write: Default::default(),
             work,
         };
-        let attach = |table: &str| request(table, table.into(), Work::attach(place(table)));
+        let min_copies = (self.copies == 1).then_some(1);
+        let attach = |table: &str| {
+            let options = AttachOptions { min_copies, ..AttachOptions::default() };
+            request(table, table.into(), Work::Attach { folder: place(table), options })
+        };
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], self.how);
         let join = JoinRequest { tables: TABLES.map(|&it| it.into()), spec, policy: self.policy };
         [

@@ -42,7 +42,8 @@ impl Cluster {
             .zip(&holders)
             .try_for_each(|((table, file), holders)| self.place(table, file, holders))?;
         for table in data.tables() {
-            self.run(&["attach", &table.name, &table.name])?.succeeded()?;
+            let vouching: &[_] = if copies == 1 { &["--min-copies", "1"] } else { &[] };
+            self.run(&[&["attach", &table.name, &table.name], vouching].concat())?.succeeded()?;
         }
         Ok(holders)
     }

@@ -15,11 +15,16 @@ use crate::script::{Script, ask, request, schema, schema_of, submit};
 
 /// Attaches the table `t`, of which the first worker gives this answer.
 fn attach(script: &mut Script, job: &str, answer: Answer) {
-    let request = JobRequest { into: "t".into(), replace: true, ..request(job, Work::attach("t")) };
+    let request = JobRequest { into: "t".into(), replace: true, ..request(job, single_copies()) };
     script.feed([ask(Request::Submit(request.into()))]);
     let describes = |question: &Question| matches!(question, Question::Describe { .. });
     script.answer(1, describes, Answer::Described(Described::default()));
     script.answer(0, describes, answer);
+}
+
+fn single_copies() -> Work {
+    let options = AttachOptions { min_copies: Some(1), ..AttachOptions::default() };
+    Work::Attach { folder: "t".into(), options }
 }
 
 fn one_file(schema: Schema) -> Answer {
@@ -254,9 +259,9 @@ fn a_dry_run_of_an_attach_has_no_file_read() {
     let mut script = Script::with_two_workers();
     attach(&mut script, "t", one_file(schema()));
     script.witness_and_confirm();
-    script.feed([ask(Request::Forecast(request("t", Work::attach("t")).into())), Input::Tick]);
+    script.feed([ask(Request::Forecast(request("t", single_copies()).into())), Input::Tick]);
     assert_eq!(script.asked_of(|it| matches!(it, Question::List { .. })), None);
-    script.feed([submit("t", Work::attach("t")), Input::Tick]);
+    script.feed([submit("t", single_copies()), Input::Tick]);
     assert!(script.asked_of(|it| matches!(it, Question::List { .. })).is_some());
 }
 

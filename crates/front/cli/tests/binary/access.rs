@@ -95,7 +95,7 @@ fn stats_of(path: &Path) -> FileStats {
 fn of_the_input_folder_only_the_files_of_a_committed_table_are_served() {
     let (cluster, shell) = cluster(2);
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     // These two appear after the attach: one beside the table's files, and one on another worker.
     let file = |worker, path: &str| {
         (Location::Input(path.into()), stats_of(&cluster.input_dir(worker).join(path)))
@@ -130,7 +130,7 @@ fn of_the_input_folder_only_the_files_of_a_committed_table_are_served() {
 fn a_worker_that_was_away_when_a_table_was_dropped_stops_serving_it() {
     let (cluster, shell) = cluster(3);
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     let reader = Caller::new(&cluster, &cluster.keys_dir(), Role::Reader);
     let file = reader.table("scans").files.remove(0);
     assert_eq!(reader.read(0, &file.location, file.stats), Ok(()));

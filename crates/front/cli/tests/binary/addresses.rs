@@ -27,7 +27,7 @@ fn a_second_worker_with_the_same_address_is_refused_and_an_attach_notices() {
     shell.fails("attach scans scans", 1, &[&taken, "was refused", "/input"]);
 
     let _corrected = shell.start_worker(worker);
-    assert_attaches_all_rows(&shell, "scans scans");
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 1");
 }
 
 #[test]
@@ -42,10 +42,10 @@ fn a_paused_worker_is_replaced_and_stops_when_it_wakes() {
         input.display()
     ));
 
-    assert_attaches_all_rows(&shell, "before scans");
+    assert_attaches_all_rows(&shell, "before scans --min-copies 1");
 
     cluster.resume(old);
     assert_eq!(cluster.wait_for_exit(old), Some(2));
     assert!(cluster.log(old).contains("its own --advertise"));
-    assert_attaches_all_rows(&shell, "after scans");
+    assert_attaches_all_rows(&shell, "after scans --min-copies 1");
 }

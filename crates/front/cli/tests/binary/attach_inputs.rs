@@ -12,6 +12,7 @@ use crate::recovering::{Backup, lose_coordinators, start};
 
 /// The rows in two of the six files of `scans`.
 const THIRD_ROWS: u64 = 4000;
+const SINGLE: &str = "on only one worker";
 const HISTORY: &str = "input-history.lazyjoin";
 
 /// Puts each third of the files of `scans` under `folder`, on the workers listed for that third.
@@ -70,9 +71,9 @@ fn an_input_that_was_never_attached_is_missed_after_a_recovery_too() {
 
     let emptied = address(&cluster, 2);
     shell.fails("attach scans scans", 1, &[&emptied, "is now empty"]);
-    shell.ok(&format!("attach scans scans --accept-input {emptied}"));
+    shell.ok(&format!("attach scans scans --accept-input {emptied} --min-copies 1"));
     cluster.restart(Node::Worker(2)).unwrap();
-    assert_eq!(shell.json("attach again scans")["rows"], 2 * THIRD_ROWS);
+    assert_eq!(shell.json("attach again scans --min-copies 1")["rows"], 2 * THIRD_ROWS);
 }
 
 #[test]
@@ -115,7 +116,7 @@ fn a_wiped_worker_learns_the_history_of_its_input_in_time_for_a_recovery() {
     let wiped = Node::Worker(2);
     shell.ok("load parcels parcels");
     // Only this shows that the catalog has heard of the files, and it leaves no manifest to tell of them.
-    assert_attaches_all_rows(&shell, "seen scans");
+    assert_attaches_all_rows(&shell, "seen scans --min-copies 1");
     shell.ok("drop seen");
     cluster.wipe(wiped).unwrap();
     unmount(&cluster, 2);
@@ -126,7 +127,7 @@ fn a_wiped_worker_learns_the_history_of_its_input_in_time_for_a_recovery() {
     shell.fails("attach scans scans", 1, &[&address(&cluster, 2), "is now empty"]);
 }
 
-/// No disk is left that has seen the files.
+/// No disk is left that has seen the files, so only the other files' lack of a second copy shows it.
 #[test]
 fn an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_catalog() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
@@ -136,31 +137,29 @@ fn an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_ca
     lose_coordinators(&cluster);
     start(&cluster, [Node::Worker(2)]);
     shell.ok("recover");
-    let attach = shell.command("attach scans scans").output().unwrap();
-    lazyjoin_testbed::known_issue("A2", "files were left out", || {
-        assert!(!attach.status.success(), "files were left out");
-    });
+    shell.fails("attach scans scans", 1, &[&address(&cluster, 2), SINGLE, "--min-copies 1"]);
+    assert_eq!(shell.tables(), ["parcels"]);
 }
 
 #[test]
 fn a_worker_that_returns_with_another_input_folder_stops_an_attach() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
-    assert_attaches_all_rows(&shell, "first scans");
+    assert_attaches_all_rows(&shell, "first scans --min-copies 1");
     cluster.wipe(Node::Worker(0)).unwrap();
     let moved = address(&cluster, 0);
     let _worker = shell.start_worker(&format!("--listen {moved} --data data-0 --input parcels"));
 
     shell.fails("attach scans scans", 1, &[&moved, "now runs with", "--accept-input"]);
-    let accepted = shell.json(&format!("attach scans scans --accept-input {moved}"));
+    let accepted = shell.json(&format!("attach scans scans --accept-input {moved} --min-copies 1"));
     assert_eq!(accepted["rows"], 2 * THIRD_ROWS);
 }
 
 #[test]
 fn uneven_copies_beside_a_worker_that_never_had_an_input_are_warned_of() {
-    let (cluster, shell) = cluster_with_files(2, [&[0, 1], &[0], &[1]]);
-    let _worker = shell.start_worker("--listen 127.0.0.1:0 --data data-2");
-    wait_until(|| shell.json("status")["workers"].as_array().unwrap().len() == 3);
-    assert!(shell.ok("attach a scans").stderr.contains("has only 1 of 2 copies"));
+    let (cluster, shell) = cluster_with_files(3, [&[0, 1, 2], &[0, 2], &[1, 2]]);
+    let _worker = shell.start_worker("--listen 127.0.0.1:0 --data data-3");
+    wait_until(|| shell.json("status")["workers"].as_array().unwrap().len() == 4);
+    assert!(shell.ok("attach a scans").stderr.contains("has only 2 of 3 copies"));
     assert!(!shell.ok("attach b scans --min-copies 1").stderr.contains("has only"));
     drop(cluster);
 }
@@ -184,7 +183,7 @@ fn an_attach_skips_a_dead_worker_only_if_a_flag_allows_it() {
     assert_eq!(partial.json().unwrap()["rows"], 2 * THIRD_ROWS);
     assert!(partial.stderr.contains(&dead) && partial.stderr.contains("left out"));
 
-    let waiting = shell.spawn_job("attach single single --json", "waiting");
+    let waiting = shell.spawn_job("attach single single --min-copies 1 --json", "waiting");
     cluster.start_node(Node::Worker(0)).unwrap();
     assert_eq!(waiting.exits(0).json().unwrap()["rows"], 3 * THIRD_ROWS);
 }
@@ -192,7 +191,7 @@ fn an_attach_skips_a_dead_worker_only_if_a_flag_allows_it() {
 #[test]
 fn one_file_with_two_copies_does_not_prove_that_all_files_have_two() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1, 2], &[2]]);
-    let summary = shell.ok("attach scans scans").stdout;
+    let summary = shell.ok("attach scans scans --min-copies 1").stdout;
     cluster.kill(Node::Worker(0));
     let dead = address(&cluster, 0);
     wait_until(|| shell.json("status").to_string().contains("down"));
@@ -221,8 +220,9 @@ fn an_attach_notices_an_input_that_is_gone_even_after_the_workers_disk_is_wiped(
     fs::rename(disk, cluster.input_dir(0)).unwrap();
     assert_attaches_all_rows(&shell, "scans scans --min-copies 2");
     shell.fails("attach unsure scans", 1, &[&second]);
-    assert_attaches_all_rows(&shell, &format!("accepted scans --accept-input {second}"));
-    assert_attaches_all_rows(&shell, "remembered scans");
+    let accepting = format!("accepted scans --accept-input {second} --min-copies 1");
+    assert_attaches_all_rows(&shell, &accepting);
+    assert_attaches_all_rows(&shell, "remembered scans --min-copies 1");
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn an_attach_notices_an_unmounted_input_even_if_files_lie_beneath_the_mount_poin
     // This folder is a mount point on every machine. Making one of our own would take privileges.
     symlink("/proc", &input).unwrap();
     let cluster = cluster.launch().unwrap();
-    shell.ok("attach mounted scans");
+    shell.ok("attach mounted scans --min-copies 1");
 
     fs::remove_file(&input).unwrap();
     fs::rename(beneath, input).unwrap();
@@ -245,7 +245,7 @@ fn an_attach_notices_an_unmounted_input_even_if_files_lie_beneath_the_mount_poin
 #[test]
 fn a_join_waits_for_an_input_that_is_not_mounted() {
     let (cluster, shell) = cluster_with_files(2, [&[0], &[1], &[1]]);
-    assert_attaches_all_rows(&shell, "scans scans");
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 1");
     shell.ok("load parcels parcels");
     let disk = unmount(&cluster, 0);
     let words = [&address(&cluster, 0), "may not be mounted"];
@@ -267,10 +267,10 @@ fn uneven_copies_beside_an_empty_input_are_refused_from_the_first_start() {
 
 #[test]
 fn workers_that_are_meant_to_hold_no_file_need_no_flag() {
-    let (cluster, shell) = cluster_with_files(3, [&[0], &[0], &[0]]);
+    let (cluster, shell) = cluster_with_files(3, [&[0, 2]; 3]);
     let _without_input = shell.start_worker("--listen 127.0.0.1:0 --data bare");
     place_scans(&cluster, &shell, "other", [&[1], &[1], &[1]]);
-    assert_attaches_all_rows(&shell, "scans scans");
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 1");
 
     // The running worker sees that its files were removed, and its folder was not.
     fs::remove_dir_all(cluster.input_dir(1).join("other")).unwrap();
@@ -294,9 +294,10 @@ fn min_copies_and_min_workers_are_checked() {
     let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
     place_scans(&cluster, &shell, "scans", [&[0, 1], &[1, 2], &[2]]);
     shell.fails("attach scans scans --min-copies 2", 1, &["only 1 of 2 copies"]);
+    shell.fails("attach scans scans --min-workers 2", 1, &[SINGLE]);
     shell.fails("attach scans scans --min-workers 3 --stall-timeout 1s", 1, &["1 short of"]);
     cluster.start_node(Node::Worker(2)).unwrap();
-    assert_attaches_all_rows(&shell, "scans scans --min-workers 3");
+    assert_attaches_all_rows(&shell, "scans scans --min-workers 3 --min-copies 1");
 }
 
 #[test]
@@ -327,11 +328,12 @@ fn an_attach_waits_for_a_new_worker_at_the_address_of_a_retired_one() {
     cluster.kill(late);
     others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
     wait_until(|| shell.command("tables").output().unwrap().status.success());
-    let attach = shell.command("attach scans scans --stall-timeout 3s").output().unwrap();
+    let attach =
+        shell.command("attach scans scans --min-copies 1 --stall-timeout 3s").output().unwrap();
     assert!(!attach.status.success() && shell.tables().is_empty(), "{attach:?}");
     cluster.start_node(late).unwrap();
     cluster.wait_until_up().unwrap();
-    assert_attaches_all_rows(&shell, "scans scans");
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 1");
 }
 
 fn waits_for_a_newcomer(stop: fn(&Cluster, Node), go_on: fn(&Cluster, Node)) {
@@ -346,22 +348,20 @@ fn waits_for_a_newcomer(stop: fn(&Cluster, Node), go_on: fn(&Cluster, Node)) {
     wait_until(|| cluster.coordinators().all(has_heard));
     stop(&cluster, Node::Worker(2));
     shell.ok("init");
-    let attach = shell.command("attach scans scans --stall-timeout 3s").output().unwrap();
+    let attach =
+        shell.command("attach scans scans --min-copies 1 --stall-timeout 3s").output().unwrap();
     assert!(!attach.status.success() && shell.tables().is_empty(), "{attach:?}");
     go_on(&cluster, Node::Worker(2));
     cluster.wait_until_up().unwrap();
-    assert_attaches_all_rows(&shell, "scans scans");
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 1");
 }
 
-/// Nothing tells this cluster from one that has two workers, in which the attach must succeed.
+/// Nothing tells this cluster from one that has two workers, so that one needs a flag too.
 #[test]
 fn an_attach_with_no_flags_misses_no_worker_that_has_never_started() {
     let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
     place_scans(&cluster, &shell, "scans", [&[0], &[1], &[2]]);
-    lazyjoin_testbed::known_issue("A2", "files were left out", || {
-        let attach = shell.command("attach scans scans --stall-timeout 3s").output().unwrap();
-        assert!(!attach.status.success(), "files were left out");
-    });
+    shell.fails("attach scans scans", 1, &[SINGLE, "never started"]);
 }
 
 /// Nothing tells this folder from that of a worker which rightly has no files.
@@ -369,8 +369,18 @@ fn an_attach_with_no_flags_misses_no_worker_that_has_never_started() {
 fn an_attach_misses_no_disk_that_its_worker_has_never_seen_mounted() {
     let (cluster, shell) = cluster_from(spec(3));
     place_scans(&cluster, &shell, "scans", [&[0], &[1], &[]]);
-    let attach = shell.command("attach scans scans").output().unwrap();
-    lazyjoin_testbed::known_issue("A2", "files were left out", || {
-        assert!(!attach.status.success(), "files were left out");
-    });
+    shell.fails("attach scans scans", 1, &[&address(&cluster, 2), SINGLE, "--min-copies 1"]);
+    assert_eq!(shell.tables(), [""; 0]);
+}
+
+#[test]
+fn files_that_lie_once_are_attached_only_on_the_users_word_and_those_that_lie_twice_with_no_flag() {
+    let (cluster, shell) = cluster_with_files(3, [&[0, 1], &[1, 2], &[2, 0]]);
+    place_scans(&cluster, &shell, "single", [&[0, 1], &[1, 2], &[2]]);
+    assert_eq!(shell.json("attach scans scans")["warnings"], json!([]));
+
+    let error = shell.fails("attach single single", 1, &["single/2.parquet", "and 1 more", SINGLE]);
+    assert_eq!(error["error_kind"], "incomplete_input");
+    assert!(shell.ok("attach partial single --allow-absent-workers").stderr.contains(SINGLE));
+    assert_eq!(shell.json("attach single single --min-copies 1")["warnings"], json!([]));
 }

@@ -131,7 +131,9 @@ fn a_workers_store_is_no_part_of_a_table_in_the_folder_around_it() {
     let _second = shell.start_worker(flags);
     shell.ok("load stored scans");
     shell.fails("load inner disk/lazyjoin/store", 2, &["lazyjoin/store"]);
-    for (table, line) in [("attached", "attach attached ."), ("loaded", "load loaded disk")] {
+    for (table, line) in
+        [("attached", "attach attached . --min-copies 1"), ("loaded", "load loaded disk")]
+    {
         shell.ok(line);
         shell.ok(&format!("export {table} {table}"));
         assert!(contents(&shell.path(table)) == contents(&shell.path("scans")), "{line}");
@@ -149,7 +151,7 @@ fn a_store_that_is_a_link_into_the_input_is_no_part_of_a_table_there() {
     wait_until(|| shell.json("status")["workers"].to_string().matches("\"up\"").count() == 2);
     shell.ok("load stored scans");
     assert!(!contents(&shell.path("disk/kept")).is_empty());
-    shell.ok("attach attached .");
+    shell.ok("attach attached . --min-copies 1");
     shell.ok("export attached attached");
     assert!(contents(&shell.path("attached")) == contents(&shell.path("scans")));
 }

@@ -152,7 +152,8 @@ fn an_attach_does_not_blame_its_files_for_a_lack_of_descriptors() {
     copy_folder(&shell.path("scans"), &cluster.input_dir(0).join("scans"));
     for free in 0..=2 {
         leave_free(&cluster, VICTIM, Some(free));
-        let (began, attach) = (Instant::now(), shell.spawn(&format!("attach t{free} scans")));
+        let (began, attach) =
+            (Instant::now(), shell.spawn(&format!("attach t{free} scans --min-copies 1")));
         std::thread::sleep(Duration::from_secs(1));
         leave_free(&cluster, VICTIM, None);
         // The worker waits for ten seconds, which a stall of this test can use up.

@@ -71,7 +71,7 @@ fn a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks() {
     }
     let positions = || [0, 1].map(|it| position_of(&cluster, Node::Worker(it)));
     let before = positions();
-    let attaching = shell.spawn("attach scans scans --stall-timeout 10m");
+    let attaching = shell.spawn("attach scans scans --min-copies 1 --stall-timeout 10m");
     // That is said only once the full disks have witnessed the commit.
     wait_until(|| crate::recovering::waits_for_manifest(&shell, "scans"));
     set_health(&cluster, [keeper], Health::Sound);
@@ -136,7 +136,8 @@ fn a_commit_that_too_few_disks_can_witness_is_not_confirmed_until_they_can() {
     let (cluster, shell) = start(spec(3));
     samples::write_tables(&cluster.input_dir(0));
     set_health(&cluster, [1, 2].map(Node::Worker), Health::Failing);
-    let (attach, failing) = ("attach scans scans --job-id j", cluster.address(Node::Worker(1)));
+    let (attach, failing) =
+        ("attach scans scans --min-copies 1 --job-id j", cluster.address(Node::Worker(1)));
     let words = ["until 2 workers", &format!("worker {failing}: disk error")];
     shell.fails(&format!("{attach} --stall-timeout 10s"), 3, &words);
 
@@ -157,7 +158,7 @@ fn a_client_outwaits_the_detection_of_workers_that_died_before_they_witnessed_it
     let others = [Node::Worker(1)];
     // The failing disks hold the commit in the moment between its log entry and its witnesses.
     set_health(&cluster, others, Health::Failing);
-    let attach = shell.spawn("attach scans scans --stall-timeout 10s");
+    let attach = shell.spawn("attach scans scans --min-copies 1 --stall-timeout 10s");
     wait_until(|| cluster.coordinators().any(|node| cluster.log(node).contains("a job has ended")));
     others.into_iter().for_each(|worker| cluster.kill(worker));
     attach.exits(0);

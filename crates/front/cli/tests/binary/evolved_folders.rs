@@ -51,7 +51,9 @@ fn missing_columns_are_null_and_narrow_types_are_widened_however_the_folder_is_n
     copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
     shell.ok("load nothing nothing.parquet");
     let all = format!("SELECT {COLUMNS} FROM {TABLE}");
-    for (number, line) in ["attach t t", "attach t s3://lake/t", "load t t"].iter().enumerate() {
+    for (number, line) in
+        ["attach t t --min-copies 1", "attach t s3://lake/t", "load t t"].iter().enumerate()
+    {
         let warnings = shell.json(&format!("{line} --replace"))["warnings"].to_string();
         assert!(warnings.contains("matched by name"), "{warnings}");
         shell.ok("join t nothing --on id --how anti --into out --replace");
@@ -164,7 +166,7 @@ fn timestamps_in_different_units_take_the_finest_or_fail_if_it_cannot_hold_them(
     write(&shell, "t/2", "TIMESTAMP_NS '2027-01-01'");
     shell.fails("load t t --replace", 2, &["t/1.parquet", "beyond the range"]);
     copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
-    shell.ok("attach t t --replace");
+    shell.ok("attach t t --min-copies 1 --replace");
     shell.fails("export t unfit", 2, &["beyond the range"]);
     assert!(!shell.path("unfit").exists());
     std::fs::remove_file(shell.path("t/2.parquet")).unwrap();
@@ -230,7 +232,7 @@ fn integers_beside_doubles_and_durations_in_two_units_keep_their_values_or_fail(
     for (table, why) in [("inexact", "a double cannot hold"), ("long", "overflow")] {
         shell.fails(&format!("load {table} {table}"), 2, &["beyond the range"]);
         copy_folder(&shell.path(table), &cluster.input_dir(0).join(table));
-        shell.ok(&format!("attach {table} {table}"));
+        shell.ok(&format!("attach {table} {table} --min-copies 1"));
         shell.fails(&format!("head {table}"), 2, &[why]);
         shell.fails(&format!("export {table} copy"), 2, &["beyond the range"]);
     }
@@ -286,7 +288,7 @@ fn an_index_that_some_files_have_only_as_a_range_is_not_read_as_nulls() {
     write(&shell, "t/2.parquet", "SELECT 7 AS v, 9 AS id", "null");
     s3.put(&shell.path("t"), "t").unwrap();
     copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
-    for line in ["attach t t", "attach t s3://lake/t", "load t t"] {
+    for line in ["attach t t --min-copies 1", "attach t s3://lake/t", "load t t"] {
         shell.fails(line, 2, &["`id`", "RangeIndex"]);
     }
     shell.env.clear();

@@ -253,7 +253,7 @@ fn a_repeated_attach_notices_a_rewrite_of_the_same_size() {
         file.metadata().unwrap().len()
     };
     let bytes = write(10..20);
-    let attach = "attach t t --job-id A";
+    let attach = "attach t t --min-copies 1 --job-id A";
     shell.ok(attach);
     shell.ok(attach);
     assert_eq!(write(20..30), bytes);

@@ -107,10 +107,10 @@ impl Shell {
         self.ok("load parcels parcels");
     }
 
-    /// Attaches the sample tables, which the test has put into the workers' input folders.
+    /// Attaches the sample tables, which the test has put into the workers' input folders, once or more.
     pub fn attach_samples(&self) {
-        self.ok("attach scans scans");
-        self.ok("attach parcels parcels");
+        self.ok("attach scans scans --min-copies 1");
+        self.ok("attach parcels parcels --min-copies 1");
     }
 
     /// Starts one more worker with these flags, and waits until it has joined the cluster.

@@ -81,7 +81,7 @@ fn a_loaded_or_attached_table_keeps_its_partition_values_and_a_join_never_opens_
     }
     shell.ok("load days days.parquet");
     shell.ok(&format!("load loaded scans/day=2027-01-01 scans/day=2027-01-02/ ./scans/day={NULL}"));
-    shell.ok("attach attached ./scans/");
+    shell.ok("attach attached ./scans/ --min-copies 1");
     for table in ["loaded", "attached"] {
         shell.ok(&format!("export {table} {table}"));
         let exported = SCANS.replace("scans", table);
@@ -117,7 +117,7 @@ fn parquet_files_count_whatever_their_suffix_and_a_backup_is_refused() {
     let left_out = ["_day=2/1.parquet.tmp", "_day=2/.000001_0", "_temporary/000002_0"];
     taken.into_iter().chain(left_out).for_each(add);
     s3.put(&shell.path("t"), "t").unwrap();
-    let lines = ["load loaded t", "attach attached t", "attach listed s3://lake/t"];
+    let lines = ["load loaded t", "attach attached t --min-copies 1", "attach listed s3://lake/t"];
     for line in lines {
         assert_eq!(shell.json(line)["rows"], 10 * taken.len(), "{line}");
     }

@@ -259,7 +259,7 @@ fn a_footer_that_lies_about_its_sizes_does_not_mislead_the_planner() {
     for folder in ["t/a", "t/b"] {
         put(&cluster, folder, &file.clone().into_bytes());
     }
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     shell.ok("load parcels parcels");
     assert_eq!(shell.json("join t parcels --on id --into out --stall-timeout 20s")["rows"], 4);
     cluster.ensure_none_ended().unwrap();
@@ -298,7 +298,7 @@ fn a_cancelled_attach_stops_reading() {
     let file = cluster.input_dir(0).join("t/0.parquet");
     samples::write(&file, [("id", numbers(0..9))]);
     File::options().write(true).open(&file).unwrap().set_len(8 << 40).unwrap();
-    let mut attach = shell.spawn("attach t t --job-id a");
+    let mut attach = shell.spawn("attach t t --min-copies 1 --job-id a");
     attach.until(|_| is_being_read(&cluster, &file));
     shell.ok("cancel a");
     attach.exits(1);
@@ -323,7 +323,7 @@ fn a_failed_join_stops_a_scan_in_the_middle_of_a_batch() {
     *file.footer.field(3) = Thrift::I64(2);
     put(&cluster, "t", &file.into_bytes());
 
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     shell.ok("load parcels parcels");
     let file = cluster.input_dir(0).join("t/0.parquet");
     let mut join = shell.spawn("join t parcels --on id --into out --stall-timeout 5s");

@@ -22,9 +22,9 @@ fn a_load_is_bound_to_its_files() {
 fn an_attach_is_bound_to_its_files() {
     let (cluster, shell) = cluster(2);
     place_scans(&cluster, &shell, "scans", [&[0], &[1], &[]]);
-    let attach = "attach t scans --replace --job-id A";
+    let attach = "attach t scans --min-copies 1 --replace --job-id A";
     assert_eq!(shell.json(attach), shell.json(attach));
-    shell.fails("attach t other --replace --job-id A", 2, &["other arguments"]);
+    shell.fails("attach t other --min-copies 1 --replace --job-id A", 2, &["other arguments"]);
 
     place_scans(&cluster, &shell, "scans", [&[], &[], &[1]]);
     shell.fails(attach, 2, &["`A`", "has appeared"]);

@@ -26,7 +26,7 @@ fn rows_by_command(cluster: &Cluster, shell: &Shell, folder: &str) -> [Option<u6
         assert!(matches!(output.status.code(), Some(0 | 2)), "{line}: {output:?}");
         serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["rows"].as_u64()
     };
-    let (attach, load) = (format!("attach t {folder}"), format!("load t {path}"));
+    let (attach, load) = (format!("attach t {folder} --min-copies 1"), format!("load t {path}"));
     [attach, load, format!("join {path} {alone} out"), format!("join file://{path} {alone} out")]
         .map(rows)
 }
@@ -130,7 +130,7 @@ fn a_link_that_is_swapped_in_after_any_check_leads_nowhere_outside_the_input() {
         symlink(shell.path("private/0.parquet"), &link).unwrap();
         let order = format!("{check} {} {}", file.display(), link.display());
         fs::write(shell.path("swap"), order).unwrap();
-        let attach = shell.command("attach t t --replace --json").output().unwrap();
+        let attach = shell.command("attach t t --min-copies 1 --replace --json").output().unwrap();
         let answer: serde_json::Value = serde_json::from_slice(&attach.stdout).unwrap();
         if shell.path("swap").exists() {
             assert!(check > 1 && answer["rows"] == 3, "{check}: {answer}");

@@ -25,7 +25,7 @@ fn a_folder_with_megabytes_of_names_is_attached_within_memory() {
     let file = |number| cluster.input_dir(0).join(format!("t/{deep}/{number}.parquet"));
     samples::write(&file(0), [("id", numbers(0..1))]);
     (1..FILES).for_each(|number| fs::hard_link(file(0), file(number)).unwrap());
-    let attached = shell.json("attach t t");
+    let attached = shell.json("attach t t --min-copies 1");
     assert_eq!((&attached["files"], &attached["rows"]), (&FILES.into(), &FILES.into()));
     assert_within_memory(&cluster);
 }
@@ -400,7 +400,7 @@ fn megabytes_of_names_behind_links_are_attached_within_memory() {
     for day in ["t/day=1", "t/day=2"] {
         symlink("../elsewhere", input.join(day)).unwrap();
     }
-    assert_eq!(shell.json("attach t t")["files"], 2 * FILES);
+    assert_eq!(shell.json("attach t t --min-copies 1")["files"], 2 * FILES);
     assert_within_memory(&cluster);
 }
 

@@ -50,7 +50,12 @@ fn put(
 fn assert_joined(columns: Vec<ArrayRef>, properties: WriterPropertiesBuilder) {
     let (cluster, shell) = small_cluster(2, 1024 * MIB);
     let expected = put(&cluster, columns, properties);
-    for line in ["attach l l", "attach r r", "join l r --on k --into out", "export out out"] {
+    for line in [
+        "attach l l --min-copies 1",
+        "attach r r --min-copies 1",
+        "join l r --on k --into out",
+        "export out out",
+    ] {
         shell.ok(line);
     }
     assert_within_memory(&cluster);
@@ -147,7 +152,7 @@ fn long_values_in_different_rows_of_many_columns_are_joined() {
 fn rows_of_8_mib_in_hundreds_of_columns_on_both_sides_are_joined_within_memory() {
     let (cluster, shell) = small_cluster(2, 1024 * MIB);
     put(&cluster, vec![blobs([16 << 10; 4]); 500], plain());
-    shell.ok("attach l l");
+    shell.ok("attach l l --min-copies 1");
     assert_eq!(shell.json("join l l --on k --suffixes _a,_b --into out")["rows"], 4);
     assert_within_memory(&cluster);
 }
@@ -207,7 +212,7 @@ fn a_table_of_ten_thousand_columns_is_refused() {
 fn two_tables_that_are_too_wide_together_are_refused() {
     let (cluster, shell) = small_cluster(2, 1024 * MIB);
     put(&cluster, vec![numbers(0..9); 3000], plain());
-    shell.ok("attach l l");
+    shell.ok("attach l l --min-copies 1");
     shell.fails(
         "join l l --on k --suffixes _a,_b --into out",
         2,
@@ -233,8 +238,8 @@ fn a_dictionary_that_is_larger_than_scratch_is_refused() {
     let properties = plain().set_compression(Compression::ZSTD(Default::default()));
     let properties = properties.set_column_dictionary_enabled("c0".into(), true);
     put(&cluster, vec![Arc::new(values)], properties.set_dictionary_page_size_limit(1 << 30));
-    shell.ok("attach l l");
-    shell.ok("attach r r");
+    shell.ok("attach l l --min-copies 1");
+    shell.ok("attach r r --min-copies 1");
     shell.fails("join l r --on k --into out", 2, &["l/0.parquet", "--scratch"]);
     assert_within_memory(&cluster);
 }
@@ -267,8 +272,8 @@ fn join_on_many_keys(texts: Vec<String>, letters: usize) -> (Cluster, Shell, Str
     let texts: ArrayRef = Arc::new(StringArray::from(texts));
     samples::write(&cluster.input_dir(0).join("r/0.parquet"), [("v", texts.slice(0, 1))]);
     samples::write(&cluster.input_dir(0).join("l/0.parquet"), [("v", texts)]);
-    shell.ok("attach l l");
-    shell.ok("attach r r");
+    shell.ok("attach l l --min-copies 1");
+    shell.ok("attach r r --min-copies 1");
     let keys = Vec::from_iter((0..64).map(|it| format!("v||'{it}{}'", "x".repeat(letters))));
     (cluster, shell, format!("join l r --on {} --how semi --into out", keys.join(",")))
 }
@@ -337,8 +342,8 @@ fn the_columns_that_a_file_lacks_count_towards_its_batches() {
     let (cluster, shell) = small_cluster(2, 1024 * MIB);
     put(&cluster, vec![numbers(0..1); 3000], plain());
     samples::write(&cluster.input_dir(0).join("l/1.parquet"), [("k", numbers(990..3100))]);
-    shell.ok("attach l l");
-    shell.ok("attach r r");
+    shell.ok("attach l l --min-copies 1");
+    shell.ok("attach r r --min-copies 1");
     assert_eq!(shell.json("join l r --on k --into out")["rows"], 11);
     assert_within_memory(&cluster);
 }
@@ -347,8 +352,8 @@ fn the_columns_that_a_file_lacks_count_towards_its_batches() {
 fn a_filter_that_copies_the_longest_row_stays_within_memory() {
     let (cluster, shell) = small_cluster(2, 1024 * MIB);
     put(&cluster, vec![Arc::new(StringArray::from(vec!["a".repeat(8_700_000)]))], plain());
-    shell.ok("attach l l");
-    shell.ok("attach r r");
+    shell.ok("attach l l --min-copies 1");
+    shell.ok("attach r r --min-copies 1");
     let join = "join l r --on k --into out --left-where `lower(c0 || c0) <> 'a'`";
     assert_eq!(shell.json(join)["rows"], 1);
     lazyjoin_testbed::known_issue("Long texts", "took", || assert_within_memory(&cluster));

@@ -74,7 +74,7 @@ fn a_folder_whose_name_has_a_time_with_an_offset_is_streamed() {
     let (cluster, shell) = cluster(2);
     let file = cluster.input_dir(0).join("t/at=2027-01-02T04:00:00+01:00/0.parquet");
     samples::write(&file, [("id", samples::numbers(0..3))]);
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     assert!(matches!(cat(&shell, "cat t"), (Some(0), Ok(3))));
     assert!(shell.ok("head t").stdout.contains("03:00:00"));
 }
@@ -85,7 +85,7 @@ fn head_reads_only_what_it_needs_and_a_failed_cat_breaks_its_stream() {
     let folder = cluster.input_dir(0).join("t");
     samples::write(&folder.join("0.parquet"), [("text", samples::texts(0..400_000))]);
     samples::write(&folder.join("1.parquet"), [("text", samples::texts(0..10))]);
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     assert!(matches!(cat(&shell, "cat t"), (Some(0), Ok(400_010))));
 
     // A worker that has started again must compute the chunks' checksums again.
@@ -113,7 +113,7 @@ fn reading_some_columns_transfers_only_those_and_still_notices_damage() {
         shell.sql(&format!("COPY ({select}) TO 't/{name}.parquet' (ROW_GROUP_SIZE 4096)"));
     }
     copy_folder(&shell.path("t"), &cluster.input_dir(0).join("t"));
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     let number = |sql: &str| shell.sql(sql)[0][0].parse::<u64>().unwrap();
     let id_bytes = number(
         "SELECT sum(total_compressed_size) FROM parquet_metadata('t/*') WHERE path_in_schema = 'id'",
@@ -151,7 +151,7 @@ fn the_stream_of_a_cat_that_is_killed_is_not_read_as_whole() {
     let (cluster, shell) = cluster(2);
     let files = [0, 1].map(|it| cluster.input_dir(0).join(format!("t/{it}.parquet")));
     files.iter().for_each(|file| samples::write(file, [("id", samples::numbers(0..10))]));
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     fs::remove_file(&files[1]).unwrap();
     let mut command = shell.command("cat t --stall-timeout 10m");
     let mut cat = command.stdout(fs::File::create(shell.path("out")).unwrap()).spawn().unwrap();

@@ -492,7 +492,8 @@ fn a_table_that_is_attached_while_every_disk_is_full_is_recovered() {
         let (cluster, shell) = refusing_manifests(1);
         let old = version(&shell, "t");
         samples::write_tables(&cluster.input_dir(0));
-        let attaching = shell.spawn(&format!("attach {name} scans --replace --stall-timeout 10m"));
+        let attaching = shell
+            .spawn(&format!("attach {name} scans --min-copies 1 --replace --stall-timeout 10m"));
         wait_until(|| {
             let shown = (shell.tables(), version(&shell, "t"));
             assert!(shown.0 == ["t"] && shown.1 == old, "it was confirmed with no manifest");
@@ -532,9 +533,9 @@ fn an_attached_table_is_read_after_a_restart_while_a_second_attach_of_its_files_
     let (cluster, shell) = refusing_manifests(1);
     fs::remove_file(shell.path("refuse")).unwrap();
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     fs::write(shell.path("refuse"), "").unwrap();
-    let _attaching = shell.spawn("attach again scans --stall-timeout 10m");
+    let _attaching = shell.spawn("attach again scans --min-copies 1 --stall-timeout 10m");
     wait_until(|| waits_for_manifest(&shell, "again"));
     cluster.coordinators().for_each(|node| cluster.kill(node));
     start(&cluster, cluster.coordinators());

@@ -71,7 +71,7 @@ fn retiring_a_dead_worker_frees_an_attach_that_waits_for_it() {
     let (cluster, shell) = cluster(3);
     samples::write_tables(&cluster.input_dir(1));
     cluster.kill(DEPARTING);
-    let attach = shell.spawn_job("attach scans scans --stall-timeout 1h", "j");
+    let attach = shell.spawn_job("attach scans scans --min-copies 1 --stall-timeout 1h", "j");
     shell.ok(&retire(&cluster, DEPARTING));
     attach.exits(0);
 }
@@ -100,7 +100,7 @@ fn a_retirement_that_would_lose_data_requires_force() {
     shell.fails(&line, 2, &["`scans`", "two copies", "--force"]);
     shell.ok("drop scans");
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach parcels parcels");
+    shell.ok("attach parcels parcels --min-copies 1");
     shell.fails(&line, 2, &["parcels/0.parquet", "attached", "--force"]);
     assert_eq!(shell.json("status")["workers"][0]["retiring"], false);
 

@@ -148,7 +148,7 @@ fn the_best_log_serves_though_its_coordinator_reaches_only_one_other_in_namespac
 fn a_drop_waits_for_witnesses_that_died_together_until_an_operator_gives_one_up() {
     let (cluster, shell) = cluster(3);
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     // While the leader is stopped, it cannot let one of them go before the other dies.
     cluster.coordinators().for_each(|node| cluster.pause(node));
     let dead = [1, 2].map(Node::Worker);
@@ -177,7 +177,7 @@ fn a_drop_waits_for_witnesses_that_died_together_until_an_operator_gives_one_up(
 fn a_restart_waits_for_absent_witnesses_until_an_operator_recovers_without_them() {
     let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 1, ..spec(4) });
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     cluster.kill(Node::Coordinator(0));
     let dead = [2, 3].map(Node::Worker);
     dead.into_iter().for_each(|node| cluster.kill(node));

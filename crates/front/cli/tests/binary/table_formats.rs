@@ -74,7 +74,7 @@ fn a_table_is_refused_from_above_at_its_root_and_from_inside() {
         let file = file.strip_prefix(shell.path("")).unwrap().display().to_string();
         for path in [format!("tables/{format}"), table.clone(), format!("{table}/{data}"), file] {
             shell.env = on_cluster.clone();
-            for line in [format!("load t {path}"), format!("attach t {path}")] {
+            for line in [format!("load t {path}"), format!("attach t {path} --min-copies 1")] {
                 let refusal = shell.fails(&line, 2, &[&format!("`{table}`"), name]);
                 assert!(!refusal["error"].as_str().unwrap().contains("remove"), "{refusal}");
             }
@@ -107,10 +107,10 @@ fn a_table_called_metadata_or_schema_refuses_only_its_own_files() {
     write_note(&shell.path("team/schema/.hoodie/hoodie.properties"));
     s3.put(&shell.path("team"), "team").unwrap();
     copy_folder(&shell.path("team"), &cluster.input_dir(0).join("team"));
-    for line in ["load t ", "attach t ", "attach t s3://lake/"] {
+    for line in ["load t ", "attach t --min-copies 1 ", "attach t s3://lake/"] {
         assert_eq!(shell.json(&format!("{line}team/orders --replace"))["rows"], 3, "{line}");
     }
-    for line in ["attach u ", "attach u s3://lake/"] {
+    for line in ["attach u --min-copies 1 ", "attach u s3://lake/"] {
         assert_eq!(shell.json(&format!("{line}team/o* --replace"))["rows"], 3, "{line}");
         for path in ["metadata/day=a", "m*", "m*/day=a", "m*/*/0.parquet"] {
             shell.fails(&format!("{line}team/{path} --replace"), 2, &["a Delta table"]);
@@ -259,7 +259,7 @@ fn folders_that_only_look_like_table_metadata_are_read_and_narrow_credentials_ar
     s3.put(&shell.path("team"), "team").unwrap();
     copy_folder(&shell.path("team"), &cluster.input_dir(0).join("team"));
     for (path, rows) in [("team", 12), ("team/data", 3)] {
-        for line in ["load t ", "attach t ", "attach t s3://lake/"] {
+        for line in ["load t ", "attach t --min-copies 1 ", "attach t s3://lake/"] {
             let summary = shell.json(&format!("{line}{path} --replace"));
             assert_eq!(summary["rows"], rows, "{line}{path}");
             assert!(!summary.to_string().contains("credentials"), "{summary}");

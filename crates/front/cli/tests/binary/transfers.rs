@@ -97,7 +97,7 @@ fn an_export_waits_its_whole_stall_timeout_from_the_last_byte() {
     let (cluster, shell) = cluster_from(ClusterSpec { worker_args, ..spec(2) });
     let noise = (0..4_000_000_i64).map(|it| it.wrapping_mul(0x1e37_79b9_7f4a_7c15));
     samples::write(&cluster.input_dir(0).join("t/0.parquet"), [("id", samples::numbers(noise))]);
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     fs::create_dir(shell.path("exports")).unwrap();
     let mut export = shell.spawn("export t exports/t --stall-timeout 3s");
     let arrived = || {
@@ -128,7 +128,7 @@ fn an_interrupted_export_leaves_nothing() {
 fn an_export_starts_again_when_its_table_is_replaced() {
     let (cluster, shell) = cluster(2);
     samples::write_tables(&cluster.input_dir(0));
-    shell.ok("attach t scans");
+    shell.ok("attach t scans --min-copies 1");
     samples::corrupt_last_page(&cluster.input_dir(0).join("scans/2.parquet"));
     let export = shell.spawn_until_progress("export t out --stall-timeout 10m");
     shell.ok("load t parcels --replace");
@@ -144,7 +144,7 @@ fn an_export_whose_files_are_removed_or_damaged_meanwhile_leaves_nothing() {
     for file in [&sound, &held_up] {
         samples::write(file, [("id", samples::numbers(0..1000))]);
     }
-    shell.ok("attach t t");
+    shell.ok("attach t t --min-copies 1");
     let bytes = fs::read(&sound).unwrap();
     let changes: [fn(&Path); 3] = [
         |part| fs::remove_file(part).unwrap(),

@@ -4,6 +4,9 @@
 //! are complete if there is no gap, or if the user has stated with `--min-copies` that every file
 //! has more copies than there are gaps. The copies of the files that were seen prove nothing about
 //! a file that was not.
+//!
+//! A gap that nobody knows of, such as a disk that has never been seen mounted, shows only in the
+//! files that it leaves short of a copy. So unless the user states a number, every file must be seen twice.
 
 use std::collections::BTreeMap;
 
@@ -55,6 +58,16 @@ pub struct Objection {
     pub advice: String,
 }
 
+impl Objection {
+    pub fn as_error(&self, folder: &str) -> String {
+        format!("files under `{folder}` may be missing: {}. {}", self.reason, self.advice)
+    }
+
+    pub fn as_warning(&self) -> String {
+        format!("files may have been left out: {}", self.reason)
+    }
+}
+
 impl Evidence {
     /// Succeeds if no file can have been missed, and returns the gaps that `--min-copies` makes
     /// harmless.
@@ -83,6 +96,28 @@ impl Evidence {
             }),
             None => Ok(gaps),
         }
+    }
+
+    /// Objects to files that were seen only once, unless the user has stated a number of copies.
+    pub fn single_copies(&self, options: &AttachOptions) -> Option<Objection> {
+        let FileCount { files, example } =
+            self.copies.get(&1).filter(|_| options.min_copies.is_none())?;
+        let subject = match files {
+            1 => format!("`{example}` lies"),
+            _ => format!("`{example}` and {} more lie", files - 1),
+        };
+        let suspect = self.empty.first().or(self.without_files.first());
+        let suspect = suspect.map(|it| format!(" ({it} has no file of this table)"));
+        Some(Objection {
+            reason: format!(
+                "{subject} on only one worker, so the files of a disk that is not mounted, or of a \
+                 worker that has never started, would be left out unnoticed{}",
+                suspect.unwrap_or_default()
+            ),
+            advice: "Keep each file on two workers; or check that every worker runs with its \
+                     --input mounted, and pass --min-copies 1"
+                .into(),
+        })
     }
 
     /// A warning if copies are uneven while some worker has no file. Either can be intended, and
@@ -175,7 +210,9 @@ mod tests {
             ..Evidence::default()
         };
         let options = AttachOptions { min_copies, ..AttachOptions::default() };
-        evidence.judge(&options).ok().map(|_| seen.min() > Some(0))
+        let is_accepted =
+            evidence.judge(&options).is_ok() && evidence.single_copies(&options).is_none();
+        is_accepted.then(|| seen.min() > Some(0))
     }
 
     #[test]
@@ -184,9 +221,23 @@ mod tests {
             let files = [layout % 15, layout / 15 % 15, layout / 225].map(|it| it as u8 + 1);
             let copies = files.map(u8::count_ones).into_iter().min().unwrap();
             for down in 0..16_u8 {
-                assert_eq!(attach(&files, down, 0, None), (down == 0).then_some(true));
+                let is_whole = down == 0 && copies >= 2;
+                assert_eq!(attach(&files, down, 0, None), is_whole.then_some(true));
                 let is_covered = down.count_ones() < copies;
                 assert_eq!(attach(&files, down, 0, Some(copies)), is_covered.then_some(true));
+            }
+        }
+    }
+
+    /// Nobody knows of the absent worker: it has never started, or its input has no history.
+    #[test]
+    fn an_unknown_absence_stops_an_attach_if_it_leaves_any_file_with_one_copy() {
+        for layout in 0..15 * 15 * 15_u32 {
+            let files = [layout % 15, layout / 15 % 15, layout / 225].map(|it| it as u8 + 1);
+            for absent in [1, 2, 4, 8] {
+                let left = files.map(|file| file & !absent);
+                let is_accepted = attach(&left, 0, 0, None).is_some();
+                assert_eq!(is_accepted, left.iter().all(|file| file.count_ones() != 1));
             }
         }
     }
@@ -206,7 +257,7 @@ mod tests {
         assert_eq!(attach(&pairs, 0, 0b0001, Some(2)), Some(true));
         assert_eq!(attach(&[0b0011, 0b0101], 0, 0b1000, None), Some(true));
         assert_eq!(attach(&[0b0011, 0b0100], 0, 0b1000, Some(1)), Some(true));
-        assert_eq!(attach(&[0b0011, 0b0100], 0, 0, None), Some(true));
+        assert_eq!(attach(&[0b0011, 0b0100], 0, 0, Some(1)), Some(true));
         assert_eq!(attach(&[0b0011, 0b0100], 0, 0, Some(2)), None);
     }
 }

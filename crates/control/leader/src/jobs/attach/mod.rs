@@ -16,7 +16,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 
-use self::evidence::{Evidence, FileCount, Gap, Objection};
+use self::evidence::{Evidence, FileCount, Gap};
 pub(crate) use self::schemas::{Schemas, evolution_warning};
 use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
@@ -87,14 +87,11 @@ impl Attach {
                 let warnings = warnings.chain(evidence.suspicion(&self.options)).collect();
                 return self.publish(warnings, &evidence, cluster);
             }
-            Err(Objection { reason, .. }) if has_answers && self.options.allows_absent => {
-                let warning = format!("files may have been left out: {reason}");
-                return self.publish(vec![warning], &evidence, cluster);
+            Err(objection) if has_answers && self.options.allows_absent => {
+                return self.publish(vec![objection.as_warning()], &evidence, cluster);
             }
             Ok(_) => "no worker is up".into(),
-            Err(Objection { reason, advice }) => {
-                format!("files under `{}` may be missing: {reason}. {advice}", self.folder)
-            }
+            Err(objection) => objection.as_error(&self.folder),
         };
         if !may_improve {
             cluster.fail(self.job, Failure::IncompleteInput(obstacle));
@@ -133,6 +130,14 @@ impl Attach {
             Ok(table) => table,
             Err(failure) => return cluster.fail(self.job, failure),
         };
+        // This comes after the faults of the files themselves, which no flag would mend.
+        if let Some(objection) = evidence.single_copies(&self.options) {
+            if !self.options.allows_absent {
+                let error = objection.as_error(&self.folder);
+                return cluster.fail(self.job, Failure::IncompleteInput(error));
+            }
+            warnings.push(objection.as_warning());
+        }
         warnings.extend(evolution_warning(&table));
         let retired = self.missed.iter().filter(|it| cluster.catalog().roster().find(it).is_none());
         warnings.extend(retired.take(evidence::NAMED_MAX).map(|worker| {
