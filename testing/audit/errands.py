@@ -498,6 +498,7 @@ def a_local_join_in_python(it):
     inputs, out = [it.save("scans.parquet", it.scans), it.save("parcels.parquet", it.parcels)], it.folder / "out"
     start = lambda: run_python(it, "print(flush=True)\nlazyjoin.join(*sys.argv[1:3], on='id', how='left', into=sys.argv[3], progress=False)", *inputs, out)
     truth = it.sql("FROM scans LEFT JOIN parcels USING (id)")
+    seconds = 0.0
     for is_killed in False, True, True, True:
         (process := start()).stdout.readline()
         began = time.monotonic()

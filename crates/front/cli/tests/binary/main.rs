@@ -68,7 +68,6 @@ mod samples;
 mod scrubbing;
 mod shared_folders;
 mod stall_timeout;
-mod stand_ins;
 mod standalone;
 mod synthetic_overview;
 mod table_formats;

@@ -1,5 +1,8 @@
 //! Real coordinators with modelled workers, which can handle more files and joins than real workers
 //! could in a test.
+//!
+//! This is a program of its own, because the modelled workers are its threads. A process that keeps
+//! forking, as the other tests of the binary do, stalls its own threads until they count as silent.
 
 use lazyjoin_simulator::scale::{Rehearsal, Setting, rehearse};
 
