@@ -28,6 +28,7 @@ mod like;
 mod names;
 mod parse;
 mod prune;
+mod statistics;
 mod syntax;
 mod text;
 mod time;
@@ -44,6 +45,7 @@ use bind::Bound;
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use prune::Bounds;
+pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use types::{JSON, UTC, UUID, decimal, instant, opaque};
 

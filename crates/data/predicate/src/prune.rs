@@ -16,6 +16,7 @@ use crate::syntax::{Comparison, Op};
 use crate::types;
 
 /// What is known of one column in some rows. The bounds need not be values that actually occur.
+/// A writer's statistics become bounds only through [`crate::Statistics`].
 #[derive(Clone, Debug)]
 pub struct Bounds {
     /// A lower and an upper bound, if known, each as an array of one non-null value. NaN counts as
@@ -153,7 +154,7 @@ fn sole_value(expr: &Expr, columns: &[Bounds]) -> Option<ArrayRef> {
 }
 
 /// Compares two bounds, or returns `None` if either is unknown.
-fn order(a: &Option<ArrayRef>, b: &Option<ArrayRef>) -> Option<Ordering> {
+pub fn order(a: &Option<ArrayRef>, b: &Option<ArrayRef>) -> Option<Ordering> {
     let (a, b) = (comparable(a.clone()?), comparable(b.clone()?));
     Some(make_comparator(&a, &b, Default::default()).ok()?(0, 0))
 }

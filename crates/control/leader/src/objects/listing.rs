@@ -204,10 +204,11 @@ impl Listing {
             (lazyjoin_rows::stats_estimator(&snapshot.schema), Vec::new());
         for listed in objects {
             match snapshot.file(listed.object.url.as_str()).and_then(|file| file.rows) {
-                Some(rows) => {
+                // A file of no rows is never scanned, so only its own footer may say that it has none.
+                Some(rows @ 1..) => {
                     self.files.push(table_file(listed.object, estimate(listed.bytes, rows)))
                 }
-                None => uncounted.push(listed),
+                _ => uncounted.push(listed),
             }
         }
         uncounted

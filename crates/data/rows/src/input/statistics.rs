@@ -1,5 +1,6 @@
 //! Reads the minimum, maximum and null count of each row group from a footer, so that a predicate
-//! can skip row groups. Statistics that writers are known to get wrong are ignored.
+//! can skip row groups. Statistics that the footer's writer is known to get wrong are left out, and
+//! [`lazyjoin_predicate::Statistics`] decides what the rest proves.
 
 use arrow_array::ArrayRef;
 use lazyjoin_predicate::Bounds;
@@ -8,7 +9,6 @@ use parquet::file::metadata::ParquetMetaData;
 
 use super::leaf::LeafPlan;
 use super::{FileError, Input, Result};
-use crate::bits::load;
 use crate::column::Column;
 use crate::resolved::Shipped;
 use crate::schema::{Number, Operand, Physical};
@@ -35,11 +35,6 @@ impl Statistics {
             Err(FileError::Corrupt(_) | FileError::TooLarge(_)) => None,
             footer => Some(footer?),
         };
-        // fastparquet takes a categorical's first and last category for its least and greatest value, and
-        // can count nulls that it has not stored.
-        let is_fastparquet = |writer: &str| writer.starts_with("fastparquet");
-        let footer =
-            footer.filter(|it| !it.file_metadata().created_by().is_some_and(is_fastparquet));
         Ok(Statistics { footer, plans })
     }
 
@@ -53,40 +48,53 @@ impl Statistics {
         let footer = self.footer.as_ref()?;
         let group = footer.row_groups().get(group)?;
         let stated = group.columns().get(plan.chunk)?.statistics();
-        let stated = stated.filter(|_| !plan.stored.is_nested())?;
+        let writer = footer.file_metadata().created_by().unwrap_or_default();
+        let stated = stated.filter(|_| !plan.stored.is_nested() && !misstates(writer, plan))?;
 
-        // The deprecated `min` and `max` fields compare everything as signed, even bytes, so they
-        // hold only for signed types.
+        // Without a column order, and in the deprecated `min` and `max` fields, everything may have been
+        // compared as signed, even bytes.
+        let order = footer.file_metadata().column_order(plan.chunk);
         let is_ordered = match (plan.stored.number, plan.stored.physical) {
+            _ if order == ColumnOrder::UNKNOWN => false,
             (Some(Number::Int96), _) => false,
             (Some(Number::Signed32 | Number::Signed64), _) => true,
             (_, Physical::Boolean | Physical::Float | Physical::Double) => true,
-            _ => !stated.is_min_max_deprecated(),
-        } && operand.data_type != lazyjoin_predicate::opaque()
-            && footer.file_metadata().column_order(plan.chunk) != ColumnOrder::UNKNOWN;
-        // Writers leave NaN out of the minimum and maximum, but in SQL it is greater than any
-        // number.
-        let may_be_nan = operand.data_type.is_floating() && stated.nan_count_opt() != Some(0);
+            _ => order != ColumnOrder::UNDEFINED && !stated.is_min_max_deprecated(),
+        } && operand.data_type != lazyjoin_predicate::opaque();
         let limit = |bytes: Option<&[u8]>| limit(bytes.filter(|_| is_ordered)?, plan, operand);
-        Some(Bounds {
-            least: limit(stated.min_bytes_opt()),
-            greatest: limit(stated.max_bytes_opt().filter(|_| !may_be_nan)),
-            may_be_null: stated.null_count_opt() != Some(0),
-            may_be_present: stated.null_count_opt() != Some(group.num_rows() as u64),
-        })
+        let statistics = lazyjoin_predicate::Statistics {
+            min: limit(stated.min_bytes_opt()),
+            max: limit(stated.max_bytes_opt()),
+            is_exact: stated.min_is_exact() && stated.max_is_exact(),
+            rows: group.num_rows().try_into().ok(),
+            nulls: stated.null_count_opt(),
+            nans: stated.nan_count_opt(),
+        };
+        Some(statistics.bounds())
     }
+}
+
+/// Whether the writer that a footer names can get this column's statistics wrong in a way that does not show.
+fn misstates(writer: &str, plan: &LeafPlan) -> bool {
+    // Before release 11, Arrow's C++ library takes the bounds of a dictionary array from its first chunk.
+    // Earlier ones also count none of its nulls, and compare decimals by their signed bytes.
+    let arrow_release = writer.strip_prefix("parquet-cpp-arrow version ");
+    let arrow_release = arrow_release.and_then(|it| it.split('.').next()?.parse::<u32>().ok());
+    let is_old_arrow =
+        writer.starts_with("parquet-cpp version") || arrow_release.is_some_and(|it| it < 11);
+    // fastparquet takes a categorical's first and last category for its least and greatest value, and
+    // can count nulls that it has not stored.
+    writer.starts_with("fastparquet")
+        || is_old_arrow && matches!(plan.stored.physical, Physical::Bytes | Physical::Fixed(_))
 }
 
 /// Converts a minimum or maximum from its `PLAIN` bytes to an array of one value, in the same way
 /// as the column's values. Returns `None` if it cannot serve as a bound.
 fn limit(plain: &[u8], plan: &LeafPlan, operand: &Operand) -> Option<ArrayRef> {
-    let (stored, word) = (plan.stored.physical.value(plain), load(plain, 0));
-    match plan.stored.physical {
-        Physical::Float if f32::from_bits(word as u32).is_nan() => return None,
-        Physical::Double if f64::from_bits(word).is_nan() => return None,
-        Physical::Fixed(length) if length != plain.len() => return None,
-        _ => {}
+    if matches!(plan.stored.physical, Physical::Fixed(length) if length != plain.len()) {
+        return None;
     }
+    let stored = plan.stored.physical.value(plain);
     // Rebasing does not quite keep the order of values, so no early one can be a limit.
     if plan.conversion.as_ref().is_some_and(|it| it.rebases(&stored, stored.words[0])) {
         return None;

@@ -1,25 +1,19 @@
 //! Decides from a join's predicate, and from the partition values and statistics in a Delta log,
 //! which files need not be opened.
 //!
-//! Writers round and truncate statistics in different ways, so each bound is widened to cover them
-//! all. Those of floats and decimals are not used: some writers leave NaN out, and some round a
-//! decimal to a float. Such files are still skipped by their footers.
+//! The bounds of floats and decimals are not read: some writers round them on their way through JSON.
+//! Such files are still skipped by their footers.
 
 use arrow_array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
 use delta_kernel::schema::{self as delta, StructField, StructType};
 use delta_kernel::table_features::ColumnMappingMode;
-use lazyjoin_predicate::{Bounds, Predicate};
+use lazyjoin_predicate::{Bounds, Predicate, Statistics};
 use lazyjoin_rows::{FileFilter, FilterColumn};
 use serde_json::Value;
 
 use super::log::Add;
-
-/// Times are cut off at milliseconds, and Spark drops the seconds of a historical zone's offset.
-const TIME_ERROR_MICROS_MAX: i64 = 61_000_000;
-/// What writers append to a truncated maximum. The first is less than some characters that follow.
-const TIE_BREAKERS: [char; 3] = ['\u{FFFD}', '\u{7F}', char::MAX];
 
 pub(super) struct Pruning {
     predicate: Predicate,
@@ -82,32 +76,27 @@ impl Column {
         }
     }
 
-    /// The statistics may include deleted rows, which only makes them wider.
+    /// `tightBounds` does not matter. Deleted rows only make bounds wider, and a count of nulls is used only
+    /// if it is zero or all of the stored rows.
     fn in_stats(&self, stats: &Value) -> Bounds {
         let stated = |kind: &str| self.path.iter().fold(&stats[kind], |within, name| &within[name]);
-        // Writers disagree on whether a member of a null struct counts as a null.
-        let nulls = stated("nullCount").as_u64().filter(|_| self.path.len() == 1);
-        Bounds {
-            least: self.bound(stated("minValues"), false),
-            greatest: self.bound(stated("maxValues"), true),
-            may_be_null: nulls != Some(0),
-            may_be_present: nulls.is_none() || nulls != stats["numRecords"].as_u64(),
-        }
+        let statistics = Statistics {
+            min: self.bound(stated("minValues")),
+            max: self.bound(stated("maxValues")),
+            is_exact: false,
+            rows: stats["numRecords"].as_u64(),
+            // Writers disagree on whether a member of a null struct counts as a null.
+            nulls: stated("nullCount").as_u64().filter(|_| self.path.len() == 1),
+            nans: None,
+        };
+        statistics.bounds()
     }
 
-    fn bound(&self, stated: &Value, is_upper: bool) -> Option<ArrayRef> {
+    fn bound(&self, stated: &Value) -> Option<ArrayRef> {
         match self.data_type {
             DataType::Int64 => self.convert(&Int64Array::from(vec![stated.as_i64()?])),
-            DataType::Utf8 if is_upper => {
-                let prefix = stated.as_str()?.trim_end_matches(TIE_BREAKERS);
-                self.parse(&format!("{prefix}{0}{0}", char::MAX))
-            }
-            DataType::Utf8 | DataType::Date32 => self.parse(stated.as_str()?),
-            DataType::Timestamp(TimeUnit::Microsecond, _) => {
-                let micros = cast(&self.parse(stated.as_str()?)?, &DataType::Int64).ok()?;
-                let micros = micros.as_any().downcast_ref::<Int64Array>()?.value(0);
-                let error = if is_upper { TIME_ERROR_MICROS_MAX } else { -TIME_ERROR_MICROS_MAX };
-                self.convert(&Int64Array::from(vec![micros.checked_add(error)?]))
+            DataType::Utf8 | DataType::Date32 | DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                self.parse(stated.as_str()?)
             }
             _ => None,
         }

@@ -127,15 +127,7 @@ impl<'a> DeleteIndex<'a> {
         } else {
             let path = Column { id: PATH_FIELD_ID, kind: PrimitiveType::String, is_nested: false };
             let paths = stated_range(&path, entry, self.metadata);
-            let sole_path = match (&paths.least, &paths.greatest) {
-                (Some(PrimitiveLiteral::String(a)), Some(PrimitiveLiteral::String(b)))
-                    if a == b =>
-                {
-                    Some(a.clone())
-                }
-                _ => None,
-            };
-            scope = file.referenced_data_file().or(sole_path).map_or(partition, Scope::File);
+            scope = file.referenced_data_file().or(sole_path(file)).map_or(partition, Scope::File);
             let is_for_one_file = matches!(scope, Scope::File(_));
             (list, newest) = (self.list(Vec::new())?, sequence_number);
             ranges = Vec::from_iter((!is_for_one_file).then_some(paths));
@@ -268,6 +260,16 @@ impl<'a> DeleteIndex<'a> {
 /// and has been matched already.
 fn stated_range(column: &Column, entry: &ManifestEntry, metadata: &Metadata) -> Range {
     column.range_in(entry, &PartitionSpec::unpartition_spec(), metadata)
+}
+
+/// The one data file that position deletes name, if their bounds are equal and were not cut to a prefix.
+fn sole_path(file: &DataFile) -> Option<String> {
+    let [lower, upper] =
+        [file.lower_bounds(), file.upper_bounds()].map(|it| it.get(&PATH_FIELD_ID));
+    match lower.filter(|_| lower == upper)?.literal() {
+        PrimitiveLiteral::String(path) if path.ends_with(".parquet") => Some(path.clone()),
+        _ => None,
+    }
 }
 
 /// The field with only the members that lead to the primitive field `id`, if that is in it.

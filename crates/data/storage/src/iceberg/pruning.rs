@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::{
-    Datum, ManifestEntry, ManifestFile, PartitionSpec, PrimitiveLiteral, Schema, Transform, Type,
+    Datum, ManifestEntry, ManifestFile, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
+    Transform, Type,
 };
 use iceberg::transform::create_transform_function;
 use lazyjoin_predicate::{Bounds, Predicate};
@@ -38,6 +39,11 @@ impl Pruning {
                 };
                 let operand = columns.iter().position(is_source)?;
                 let (column, bound) = columns[operand].as_ref()?;
+                // Libraries disagree on how to round nanoseconds before 1970 for their hash.
+                if matches!(column.kind, PrimitiveType::TimestampNs | PrimitiveType::TimestamptzNs)
+                {
+                    return None;
+                }
                 let transform = create_transform_function(&field.transform).ok()?;
                 let bucket = |value: Datum| match transform.transform_literal(&value).ok()??.into()
                 {

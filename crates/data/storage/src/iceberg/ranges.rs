@@ -6,13 +6,16 @@
 
 use std::cmp::Ordering;
 
+use arrow_array::ArrayRef;
 use chrono::{Months, NaiveDate, NaiveTime};
 use iceberg::spec::{
     DataFile, Datum, FieldSummary, Literal, ManifestEntry, PartitionField, PartitionSpec,
     PrimitiveLiteral, PrimitiveType, Transform,
 };
+use lazyjoin_predicate::{Bounds, Statistics};
 
 use super::metadata::Metadata;
+use super::values;
 
 const DAY_SECONDS: i64 = 86_400;
 
@@ -42,15 +45,17 @@ impl Column {
         metadata: &Metadata,
     ) -> Range {
         let (id, file) = (&self.id, entry.data_file());
-        // Writers disagree on whether a member of a null struct counts as a null.
-        let nulls = file.null_value_counts().get(id).filter(|_| !self.is_nested);
-        let may_be_nan = self.is_float() && file.nan_value_counts().get(id) != Some(&0);
-        let stated = Range {
-            least: self.bound(file.lower_bounds().get(id)),
-            greatest: self.bound(file.upper_bounds().get(id).filter(|_| !may_be_nan)),
-            may_be_null: nulls != Some(&0),
-            may_be_present: nulls != Some(&file.record_count()),
+        let bound = |stated: Option<&Datum>| values::array(stated?.literal(), &self.kind);
+        let statistics = Statistics {
+            min: bound(file.lower_bounds().get(id)),
+            max: bound(file.upper_bounds().get(id)),
+            is_exact: false,
+            rows: Some(file.record_count()),
+            // Writers disagree on whether a member of a null struct counts as a null.
+            nulls: file.null_value_counts().get(id).copied().filter(|_| !self.is_nested),
+            nans: file.nan_value_counts().get(id).copied(),
         };
+        let stated = Range::proven_by(statistics, &self.kind);
         let partition = file.partition().iter().map(Range::exactly);
         // Where there are counts, they tell as much.
         let is_vouched_for =
@@ -147,10 +152,6 @@ impl Column {
         }
     }
 
-    fn bound(&self, stated: Option<&Datum>) -> Option<PrimitiveLiteral> {
-        stated.map(Datum::literal).filter(|it| self.is_bound(it)).cloned()
-    }
-
     /// Writers disagree on the order of UUIDs.
     fn is_bound(&self, literal: &PrimitiveLiteral) -> bool {
         self.kind.compatible(literal) && !literal.is_nan() && self.kind != PrimitiveType::Uuid
@@ -174,16 +175,25 @@ impl Range {
 
     /// Of one partition value over a whole manifest.
     pub fn of_summary(summary: &FieldSummary, kind: &Option<PrimitiveType>) -> Range {
-        let is_float = matches!(kind, Some(PrimitiveType::Float | PrimitiveType::Double));
-        let may_be_nan = is_float && summary.contains_nan != Some(false);
-        let bound =
-            |bytes: Option<&[u8]>| Some(Datum::try_from_bytes(bytes?, kind.clone()?).ok()?.into());
-        Range {
-            least: bound(summary.lower_bound.as_ref().map(|it| &it[..])),
-            greatest: bound(summary.upper_bound.as_ref().map(|it| &it[..]).filter(|_| !may_be_nan)),
-            may_be_null: summary.contains_null,
-            may_be_present: summary.lower_bound.is_some() || !summary.contains_null || may_be_nan,
-        }
+        let Some(kind) = kind else { return Range::UNKNOWN };
+        let bound = |bytes: Option<&[u8]>| {
+            values::array(Datum::try_from_bytes(bytes?, kind.clone()).ok()?.literal(), kind)
+        };
+        let statistics = Statistics {
+            min: bound(summary.lower_bound.as_ref().map(|it| &it[..])),
+            max: bound(summary.upper_bound.as_ref().map(|it| &it[..])),
+            is_exact: true,
+            rows: None,
+            nulls: (!summary.contains_null).then_some(0),
+            nans: (summary.contains_nan == Some(false)).then_some(0),
+        };
+        Range::proven_by(statistics, kind)
+    }
+
+    fn proven_by(statistics: Statistics, kind: &PrimitiveType) -> Range {
+        let Bounds { least, greatest, may_be_null, may_be_present } = statistics.bounds();
+        let literal = |bound: Option<ArrayRef>| Some(values::datum(&bound?, 0, kind)?.into());
+        Range { least: literal(least), greatest: literal(greatest), may_be_null, may_be_present }
     }
 
     /// pyiceberg rounds a partition value that is a double to a float whenever it rewrites a manifest.
@@ -201,21 +211,27 @@ impl Range {
 
     /// Whether some value, or null, may be in both.
     pub fn may_overlap(&self, other: &Range) -> bool {
+        (self.may_be_null && other.may_be_null)
+            || (self.may_be_present && other.may_be_present && !self.is_apart_from(other))
+    }
+
+    fn is_apart_from(&self, other: &Range) -> bool {
         let is_below = |a: &Range, b: &Range| {
             a.greatest.as_ref().zip(b.least.as_ref()).is_some_and(|(a, b)| a < b)
         };
-        let are_apart = is_below(self, other) || is_below(other, self);
-        (self.may_be_null && other.may_be_null)
-            || (self.may_be_present && other.may_be_present && !are_apart)
+        is_below(self, other) || is_below(other, self)
     }
 
-    /// What is known if both are true of the same values.
+    /// What is known if both are stated of the same values. If no value fits both, one of them is false.
     fn and(self, other: Range) -> Range {
         let tighter = |a: Option<PrimitiveLiteral>, b: Option<PrimitiveLiteral>, order| match (a, b)
         {
             (Some(a), Some(b)) => Some(if a.partial_cmp(&b) == Some(order) { a } else { b }),
             (a, b) => a.or(b),
         };
+        if self.is_apart_from(&other) || !self.may_overlap(&other) {
+            return Range::UNKNOWN;
+        }
         Range {
             least: tighter(self.least, other.least, Ordering::Greater),
             greatest: tighter(self.greatest, other.greatest, Ordering::Less),

@@ -4,14 +4,15 @@
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Date32Type, Decimal128Type, Int64Type, TimestampMicrosecondType};
+use arrow_array::types::{Decimal128Type, Float32Type, Float64Type, Int64Type};
 use arrow_array::{
     Array, ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, Float32Array,
     Float64Array, Int64Array, StringArray, Time64MicrosecondArray, TimestampMicrosecondArray,
     TimestampNanosecondArray,
 };
+use arrow_cast::cast;
 use arrow_cast::display::array_value_to_string;
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::DataType;
 use chrono::{DateTime, Datelike};
 use iceberg::spec::{Datum, PrimitiveLiteral as Literal, PrimitiveType};
 use lazyjoin_model::Scalar;
@@ -49,27 +50,30 @@ pub(super) fn array(literal: &Literal, kind: &PrimitiveType) -> Option<ArrayRef>
     })
 }
 
-/// The reverse of [`array`], for the types that are commonly bucketed. An `int` and a `long` have the
-/// same hash, so both become a `long`.
+/// The reverse of [`array`]. An `int` that is out of range becomes a `long`, which has the same hash.
 pub(super) fn datum(array: &dyn Array, row: usize, kind: &PrimitiveType) -> Option<Datum> {
-    Some(match array.data_type() {
-        _ if array.is_null(row) => return None,
-        DataType::Int64 => Datum::long(array.as_primitive::<Int64Type>().value(row)),
-        DataType::Date32 => Datum::date(array.as_primitive::<Date32Type>().value(row)),
-        DataType::Timestamp(TimeUnit::Microsecond, _) => {
-            Datum::timestamp_micros(array.as_primitive::<TimestampMicrosecondType>().value(row))
-        }
-        &UUID => {
-            Datum::try_from_bytes(array.as_fixed_size_binary().value(row), kind.clone()).ok()?
-        }
-        DataType::Utf8 => Datum::string(array.as_string::<i32>().value(row)),
-        DataType::Binary => Datum::binary(array.as_binary::<i32>().value(row).iter().copied()),
+    let of_bytes = |bytes: &[u8]| Datum::try_from_bytes(bytes, kind.clone()).ok();
+    match array.data_type() {
+        _ if array.is_null(row) => None,
+        DataType::Boolean => Some(Datum::bool(array.as_boolean().value(row))),
+        DataType::Float32 => Some(Datum::float(array.as_primitive::<Float32Type>().value(row))),
+        DataType::Float64 => Some(Datum::double(array.as_primitive::<Float64Type>().value(row))),
+        DataType::Utf8 => Some(Datum::string(array.as_string::<i32>().value(row))),
+        DataType::Binary => of_bytes(array.as_binary::<i32>().value(row)),
+        &UUID => of_bytes(array.as_fixed_size_binary().value(row)),
         DataType::Decimal128(..) => {
-            let unscaled = array.as_primitive::<Decimal128Type>().value(row);
-            Datum::try_from_bytes(&unscaled.to_be_bytes(), kind.clone()).ok()?
+            of_bytes(&array.as_primitive::<Decimal128Type>().value(row).to_be_bytes())
         }
-        _ => return None,
-    })
+        _ => {
+            let number = cast(&array.slice(row, 1), &DataType::Int64).ok()?;
+            let number = number.as_primitive::<Int64Type>().value(0);
+            match (kind, i32::try_from(number)) {
+                (PrimitiveType::Int | PrimitiveType::Date, Ok(it)) => of_bytes(&it.to_le_bytes()),
+                (PrimitiveType::Int, Err(_)) => Some(Datum::long(number)),
+                _ => of_bytes(&number.to_le_bytes()),
+            }
+        }
+    }
 }
 
 /// As a Hive-style folder would spell it, which is how the engine takes partition values.

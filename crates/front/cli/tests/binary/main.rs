@@ -69,6 +69,7 @@ mod scrubbing;
 mod shared_folders;
 mod stall_timeout;
 mod standalone;
+mod statistics;
 mod synthetic_overview;
 mod table_formats;
 mod table_logs;

@@ -312,7 +312,7 @@ def publish(table, name):
     shutil.copy(table.metadata_location.removeprefix("file://"), f"{name}.metadata.json")
 "#;
 
-fn write_iceberg(lake: &Lake, code: &str) {
+pub fn write_iceberg(lake: &Lake, code: &str) {
     lake.s3.run_python(&lake.shell.path(""), &format!("{ICEBERG_TABLES}{code}")).unwrap();
 }
 
