@@ -79,6 +79,10 @@ private final class IcebergTable(relation: DataSourceV2ScanRelation, session: Sp
   /** Iceberg takes a column from the partition, and not from the file, if it is an identity field. */
   private def partitionValues(task: FileScanTask): Map[String, String] =
     task.spec.fields.asScala.zipWithIndex.flatMap { case (field, position) =>
+      StaysInSpark.when(
+        field.transform.isIdentity && projection.findField(field.sourceId) != null &&
+          projection.asStruct.field(field.sourceId) == null,
+        s"${table.name} is partitioned by a member of a struct, which its files may lack")
       Option(projection.asStruct.field(field.sourceId)).filter(_ =>
         field.transform.isIdentity).map {
         column =>

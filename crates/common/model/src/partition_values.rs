@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// No folder of a table has such a name, since it would be hidden.
+const FIELD_PREFIX: &str = ".field-";
+
 /// A file's value for each partition column, kept as `name=value/` folders. Values are spelled as
 /// in the path, and the table's schema says what type they have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,6 +37,23 @@ impl PartitionValues {
             is_valid.then(|| format!("{name}={escaped}/")).ok_or(name)
         };
         values.into_iter().map(folder).collect::<Result<_, _>>().map(PartitionValues)
+    }
+
+    /// Adds the value of the field with this id, in Parquet's plain encoding, where `None` is null. Unlike a
+    /// folder's, it counts only if the file lacks the field, which may be of any type and inside structs.
+    pub fn with_field(self, id: i32, plain: Option<&[u8]>) -> PartitionValues {
+        let hex = |plain: &[u8]| String::from_iter(plain.iter().map(|it| format!("{it:02x}")));
+        let value = plain.map_or(PartitionValues::NULL.into(), hex);
+        PartitionValues(format!("{}{FIELD_PREFIX}{id}={value}/", self.0))
+    }
+
+    /// What [`PartitionValues::with_field`] has added.
+    pub fn fields(&self) -> impl Iterator<Item = (i32, Option<Vec<u8>>)> {
+        self.iter().filter_map(|(name, hex)| {
+            let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
+            let plain = (0..hex.len()).step_by(2).map(byte).collect();
+            Some((name.strip_prefix(FIELD_PREFIX)?.parse().ok()?, plain))
+        })
     }
 
     /// The outermost folder first.

@@ -36,6 +36,8 @@ pub struct LeafPlan {
 pub struct Absent {
     /// How many nodes the paths of the stored and the shipped leaf have in common.
     pub shared_depth: usize,
+    /// How many further nodes of its path have a default that is not null.
+    pub levels: u8,
     /// Its one value wherever the struct is present, unless that is null.
     pub default: Option<Values>,
 }
@@ -144,7 +146,8 @@ impl LeafReader {
         let shared =
             stored.ancestor(absent.as_ref().map_or(stored.path.len(), |it| it.shared_depth));
         let mut definitions = shared.definitions_in(shipped);
-        let deepest = definitions.pop().expect("there is a level") + u8::from(default.is_some());
+        let deepest = definitions.pop().expect("there is a level")
+            + absent.as_ref().map_or(0, |it| it.levels);
         definitions.resize(self.defined as usize + 1, deepest);
         let repetition_max = u32::from(shared.repetition_max());
         let repetitions = u64::from(shipped.repetition_max()) + 1;

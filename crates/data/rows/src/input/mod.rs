@@ -292,8 +292,9 @@ impl Input {
                     (Conversion::between(&stored, &table, shipped, rebase, widening, cast), None)
                 }
                 ValueSource::Absent { shared_depth, default } => {
-                    let default = default.map(|plain| shipped.physical.value(&plain));
-                    (None, Some(Absent { shared_depth, default }))
+                    let levels = default.as_ref().map_or(0, |it| it.levels);
+                    let default = default.and_then(|it| Some(shipped.physical.value(&it.plain?)));
+                    (None, Some(Absent { shared_depth, levels, default }))
                 }
             };
             let (name, shipped) = (name.to_owned(), shipped.clone());

@@ -17,7 +17,7 @@ use crate::input::{
     Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
 };
 use crate::resolved::{ComputedKey, Condition, Shipped};
-use crate::schema::{Leaf, Operand, Widening};
+use crate::schema::{Leaf, LeafDefault, Operand, Widening};
 use crate::{Split, partition_values};
 
 /// A run chooses its encodings from its first batch, so that must not be tiny. When few rows pass,
@@ -259,6 +259,8 @@ fn leaf_sources(
     partition_values: &PartitionValues,
     read: &mut Vec<Shipped>,
 ) -> Result<Vec<LeafSource>> {
+    let column =
+        &Shipped { source: column.source.in_partition(partition_values), ..column.clone() };
     let name = column.source.name();
     let as_shipped = |value| {
         let (stored, shipped) = (&column.source.leaves()[0], &column.leaves[0]);
@@ -272,18 +274,24 @@ fn leaf_sources(
         return Ok(vec![LeafSource::Constant(value.ok_or_else(unfit)?)]);
     }
     if !input.has(&column.source) {
-        if let Some(plain) = column.source.default_value() {
-            let values = column.source.leaves()[0].physical.value(plain);
-            let unfit = || FileError::Unfit(format!("the default of `{name}` is out of range"));
-            let value = as_shipped(Column { values, nulls: vec![false] });
-            return Ok(vec![LeafSource::Constant(value.ok_or_else(unfit)?)]);
-        }
-        let null = |leaf: &Leaf| {
-            let mut null = Column::new(leaf.kind());
-            null.push_null();
-            LeafSource::Constant(null)
+        let constant = |(default, leaf): (Option<LeafDefault>, &Leaf)| {
+            let mut value = Column::new(leaf.kind());
+            match default {
+                None => value.push_null(),
+                Some(default) if leaf.is_nested() => {
+                    value.values.push_bytes(&default.entry(leaf));
+                    value.nulls.push(false);
+                }
+                Some(LeafDefault { plain, .. }) => {
+                    let values = column.source.leaves()[0].physical.value(&plain?);
+                    value = as_shipped(Column { values, nulls: vec![false] })?;
+                }
+            }
+            Some(LeafSource::Constant(value))
         };
-        return Ok(column.leaves.iter().map(null).collect());
+        let defaults = column.source.leaf_defaults().into_iter().skip(column.first_leaf);
+        let unfit = || FileError::Unfit(format!("the default of `{name}` is out of range"));
+        return defaults.zip(&column.leaves).map(constant).collect::<Option<_>>().ok_or_else(unfit);
     }
     let mut first = 0;
     let is_known = read.iter().any(|other| {

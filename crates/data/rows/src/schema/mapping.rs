@@ -9,13 +9,16 @@
 //! types are widened.
 
 use arrow_schema::{DataType, Field as Hint, TimeUnit};
-use lazyjoin_model::Schema;
+use lazyjoin_model::{PartitionValues, Schema};
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 
 use super::metadata::{Documents, spark};
-use super::{Field, SchemaError, Widening, derive_hints, encode, hint, leaf, node, unit_nanos};
+use super::{
+    Field, Leaf, SchemaError, Widening, derive_hints, encode, hint, leaf, node, unit_nanos,
+};
+use crate::bits::put_varint;
 
 /// How a table format identifies a column, or a part of one, in its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,7 +32,8 @@ pub struct StoredAs {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mapped_names: Option<Vec<String>>,
     /// The value of a primitive column in the files that lack it, if that is not null. It is in
-    /// Parquet's plain encoding, without the length of a string.
+    /// Parquet's plain encoding, without the length of a string. It is empty for a list or map that is
+    /// then empty, and for a struct that then has the defaults of its members.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub default: Option<Vec<u8>>,
     /// One for each child of the Parquet node. The inner levels of lists and maps are matched by
@@ -58,8 +62,62 @@ pub enum ValueSource {
     /// same parent, and the first `shared_depth` nodes of its path tell where the parent is present.
     Absent {
         shared_depth: usize,
-        default: Option<Vec<u8>>,
+        default: Option<LeafDefault>,
     },
+}
+
+/// What one leaf has of a column or member that a file lacks, if that is not null.
+#[derive(Clone)]
+pub struct LeafDefault {
+    /// How many nodes are not null, from the missing one down to the leaf. All are optional.
+    pub levels: u8,
+    /// See [`StoredAs::default`]. It is there if the leaf itself is not null.
+    pub plain: Option<Vec<u8>>,
+}
+
+impl LeafDefault {
+    /// The one entry that a nested leaf has in each row of a file that lacks its whole column.
+    pub fn entry(&self, leaf: &Leaf) -> Vec<u8> {
+        let mut entry = Vec::new();
+        put_varint(u64::from(self.levels) * (u64::from(leaf.repetition_max()) + 1), &mut entry);
+        if let Some(value) = self.plain.as_ref().map(|it| leaf.physical.value(it)) {
+            leaf.physical.put(&value, value.words[0], &mut entry);
+        }
+        entry
+    }
+}
+
+impl StoredAs {
+    /// Makes `plain` the default of the field `id`, and has the structs above it exist if it is not null.
+    /// Returns whether that field is in this one.
+    fn set_default(&mut self, id: i32, plain: &Option<Vec<u8>>) -> bool {
+        if self.field_id == Some(id) {
+            self.default = plain.clone();
+            return true;
+        }
+        let is_within = self.children.iter_mut().any(|it| it.set_default(id, plain));
+        if is_within && plain.is_some() {
+            self.default = Some(Vec::new());
+        }
+        is_within
+    }
+}
+
+/// One for each leaf under `table`.
+fn leaf_defaults(table: &TypePtr, stored_as: Option<&StoredAs>) -> Vec<Option<LeafDefault>> {
+    let Some(StoredAs { default: Some(plain), children, .. }) = stored_as else {
+        return vec![None; leaf::leaves(table).len()];
+    };
+    if table.is_primitive() {
+        return vec![Some(LeafDefault { levels: 1, plain: Some(plain.clone()) })];
+    }
+    let below = table.get_fields().iter().enumerate();
+    let below = below.flat_map(|(index, child)| leaf_defaults(child, children.get(index)));
+    let deeper = |it: Option<LeafDefault>| {
+        let (levels, plain) = it.map_or((0, None), |it| (it.levels, it.plain));
+        Some(LeafDefault { levels: levels + 1, plain })
+    };
+    below.map(deeper).collect()
 }
 
 /// The schema of a table whose format declares its columns. `spark_schema` is the same in Spark's
@@ -79,9 +137,20 @@ pub fn declare(columns: Vec<DeclaredColumn>, spark_schema: &str) -> Result<Schem
 }
 
 impl Field {
-    /// See [`StoredAs::default`].
-    pub fn default_value(&self) -> Option<&[u8]> {
-        self.metadata.stored_as.as_ref()?.default.as_deref()
+    /// What each leaf has in a file that lacks the column.
+    pub fn leaf_defaults(&self) -> Vec<Option<LeafDefault>> {
+        leaf_defaults(&self.node, self.metadata.stored_as.as_ref())
+    }
+
+    /// The column as one file has it, whose partition gives the fields that it lacks their values.
+    pub fn in_partition(&self, values: &PartitionValues) -> Field {
+        let mut field = self.clone();
+        if let Some(stored_as) = &mut field.metadata.stored_as {
+            for (id, plain) in values.fields() {
+                stored_as.set_default(id, &plain);
+            }
+        }
+        field
     }
 
     /// Finds this column of a table among the columns of a file. Returns its position there and a
@@ -92,7 +161,7 @@ impl Field {
             return Ok(None);
         };
         let lacks_type = file[position].is_untyped() && !self.is_untyped();
-        if lacks_type && self.is_nullable() && self.default_value().is_none() {
+        if lacks_type && self.is_nullable() && stored_as.is_none_or(|it| it.default.is_none()) {
             return Ok(None);
         }
         let mut leaves = Vec::new();
@@ -216,12 +285,10 @@ fn map_node(
         };
         match position {
             Some(at) => map_node(child, stored_as, &children[at], starts[at], depth + 1, leaves)?,
-            None => {
-                let default = stored_as.and_then(|it| it.default.clone());
+            None => leaves.extend(leaf_defaults(child, stored_as).into_iter().map(|default| {
                 let source = ValueSource::Absent { shared_depth: depth, default };
-                let absent = LeafMapping { leaf: first_leaf, source };
-                leaves.extend(std::iter::repeat_n(absent, leaf::leaves(child).len()));
-            }
+                LeafMapping { leaf: first_leaf, source }
+            })),
         }
     }
     Ok(())

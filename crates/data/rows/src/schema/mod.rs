@@ -50,7 +50,7 @@ pub use evolution::{evolved_column, unify};
 pub(crate) use key::{Cast, DAY_NANOS, Unjoinable, common_key, unit_nanos};
 pub(crate) use leaf::{Leaf, Number, Physical};
 pub use mapping::{DeclaredColumn, StoredAs, declare};
-pub(crate) use mapping::{LeafMapping, ValueSource};
+pub(crate) use mapping::{LeafDefault, LeafMapping, ValueSource};
 use metadata::{Documents, Metadata};
 pub(crate) use metadata::{SPARK_VERSION_KEY, arrow_footer_entries, find_value};
 pub(crate) use node::with_raw_leaves;

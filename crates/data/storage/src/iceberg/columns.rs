@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use iceberg::spec::{MappedField, NameMapping, NestedField, NestedFieldRef, PrimitiveType, Type};
+use iceberg::spec::{
+    Literal, MappedField, NameMapping, NestedField, NestedFieldRef, PrimitiveType, Type,
+};
 use lazyjoin_model::Schema;
 use lazyjoin_rows::{DeclaredColumn, StoredAs};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
@@ -77,15 +79,33 @@ impl Columns {
                 let entries = group("key_value", Repetition::REPEATED, None, pair)?;
                 group(name, repetition, Some(LogicalType::Map), vec![entries])?
             }
-            Type::Variant(_) => return Err(unsupported(format!("the type variant for `{name}`"))),
+            Type::Variant(_) if self.keeps_required => {
+                return Err(unsupported(format!("the type variant for `{name}`")));
+            }
+            Type::Variant(_) => {
+                let bytes = |name| {
+                    let node = primitive_node(name, &PrimitiveType::Binary, Repetition::REQUIRED);
+                    node.map(|it| declared(it, Vec::new()))
+                };
+                let parts = vec![bytes("metadata")?, bytes("value")?];
+                group(name, repetition, Some(LogicalType::variant(Some(1))), parts)?
+            }
         };
         let names = |all: &HashMap<_, Vec<_>>| all.get(&field.id).cloned().unwrap_or_default();
         column.stored_as.field_id = Some(field.id);
         column.stored_as.mapped_names = self.mapped_names.as_ref().map(names);
         if let Some(default) = &field.initial_default {
-            let plain = default.as_primitive_literal().zip(field.field_type.as_primitive_type());
-            let plain = plain.and_then(|(literal, kind)| values::plain(&literal, kind));
-            let nested = || unsupported(format!("a default for the whole of `{name}`"));
+            let plain = match default {
+                Literal::Primitive(literal) => field
+                    .field_type
+                    .as_primitive_type()
+                    .and_then(|kind| values::plain(literal, kind)),
+                Literal::Struct(members) => members.iter().all(|it| it.is_none()).then(Vec::new),
+                Literal::List(items) => items.is_empty().then(Vec::new),
+                Literal::Map(entries) => entries.is_empty().then(Vec::new),
+            };
+            let nested =
+                || unsupported(format!("a default with values in it for the whole of `{name}`"));
             column.stored_as.default = Some(plain.ok_or_else(nested)?);
         }
         Ok(column)

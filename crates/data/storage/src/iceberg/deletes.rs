@@ -279,7 +279,7 @@ fn only(field: &NestedFieldRef, id: i32) -> Option<NestedField> {
         Type::Struct(members) => {
             let member = members.fields().iter().find_map(|it| only(it, id))?;
             let members = Type::Struct(StructType::new(vec![Arc::new(member)]));
-            Some(NestedField::optional(field.id, &field.name, members))
+            Some(NestedField { field_type: members.into(), ..NestedField::clone(field) })
         }
         _ => None,
     }

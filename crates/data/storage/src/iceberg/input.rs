@@ -111,7 +111,7 @@ async fn list(
             let stated = SnapshotFile {
                 path: object.url.to_string(),
                 rows: Some(file.record_count()),
-                partition_values: identity_values(file, spec, &iceberg_schema),
+                partition_values: identity_values(file, spec, &iceberg_schema, &metadata)?,
                 deletes: deletes.deletes_of(entry, spec)?,
             };
             let object = ListedObject { object, bytes: file.file_size_in_bytes() };
@@ -135,24 +135,45 @@ pub(super) fn check_format(file: &DataFile) -> Result<()> {
     }
 }
 
-/// The columns that the file is partitioned by as they are. Files that came from a Hive table lack
-/// them. One that Hive could not have had, such as a UUID, is left for the scan to read.
-fn identity_values(file: &DataFile, spec: &PartitionSpec, schema: &Schema) -> PartitionValues {
-    let pairs = spec.fields().iter().zip(file.partition().iter()).filter_map(|(field, value)| {
-        let column = schema.as_struct().field_by_id(field.source_id)?;
-        let kind = column.field_type.as_primitive_type()?;
-        let is_named_plainly = !column.name.is_empty() && !column.name.contains(['/', '=']);
-        let text = |value: &Literal| values::text(&value.as_primitive_literal()?, kind);
-        match value {
-            _ if field.transform != Transform::Identity || !is_named_plainly => None,
-            _ if may_have_other_values(file, column.id, kind, value) => None,
-            Some(value) => Some((&column.name, Some(text(value)?))),
-            None => Some((&column.name, None)),
+/// The fields that the file is partitioned by as they are, which files that came from a Hive table lack.
+/// Those that a folder could name are passed as folders, so that the file's own values need not be read.
+fn identity_values(
+    file: &DataFile,
+    spec: &PartitionSpec,
+    schema: &Schema,
+    metadata: &Metadata,
+) -> Result<PartitionValues> {
+    let (mut folders, mut others) = (Vec::new(), Vec::new());
+    for (field, value) in spec.fields().iter().zip(file.partition().iter()) {
+        // An equality delete may name a field that has been dropped.
+        let id = field.source_id;
+        let source = schema.field_by_id(id).or(metadata.field(id));
+        let source = source.filter(|_| field.transform == Transform::Identity);
+        let Some((name, kind)) =
+            source.and_then(|it| Some((it.name.as_str(), it.field_type.as_primitive_type()?)))
+        else {
+            continue;
+        };
+        let is_folder = schema.as_struct().field_by_id(id).is_some()
+            && !name.is_empty()
+            && !name.contains(['/', '='])
+            && !may_have_other_values(file, id, kind, value);
+        let literal = value.and_then(Literal::as_primitive_literal);
+        match literal.as_ref().map(|it| values::text(it, kind)) {
+            None if is_folder => folders.push((name, None)),
+            Some(Some(text)) if is_folder => folders.push((name, Some(text))),
+            _ if is_stored(file, id) => {}
+            _ => {
+                let malformed =
+                    || unreadable(format!("a partition value of `{name}` is malformed"));
+                let plain = literal.map(|it| values::plain(&it, kind).ok_or_else(malformed));
+                others.push((id, plain.transpose()?));
+            }
         }
-    });
-    let pairs = Vec::from_iter(pairs);
-    let pairs = pairs.iter().map(|(name, value)| (name.as_str(), value.as_deref()));
-    PartitionValues::of_values(pairs).expect("the names were checked")
+    }
+    let folders = folders.iter().map(|(name, value)| (*name, value.as_deref()));
+    let folders = PartitionValues::of_values(folders).expect("the names were checked");
+    Ok(others.iter().fold(folders, |all, (id, plain)| all.with_field(*id, plain.as_deref())))
 }
 
 /// Whether the file stores the column of an identity partition, and its counts do not show that every row

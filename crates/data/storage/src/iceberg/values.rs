@@ -104,6 +104,8 @@ pub(super) fn plain(literal: &Literal, kind: &PrimitiveType) -> Option<Vec<u8>> 
         (&Literal::Boolean(it), _) => vec![it.into()],
         (&Literal::Int(it), _) => i64::from(it).to_le_bytes().into(),
         (Literal::Long(it), _) => it.to_le_bytes().into(),
+        // A snapshot from before the column was widened is read by the narrower type.
+        (Literal::Double(it), PrimitiveType::Float) => (it.0 as f32).to_le_bytes().into(),
         (Literal::Float(it), _) => it.to_le_bytes().into(),
         (Literal::Double(it), _) => it.to_le_bytes().into(),
         (Literal::String(it), _) => it.as_bytes().into(),

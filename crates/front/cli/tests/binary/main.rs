@@ -37,6 +37,7 @@ mod hosted;
 mod hostile_files;
 mod hostile_requests;
 mod hostile_tables;
+mod iceberg_fields;
 mod interruptions;
 mod job_ids;
 mod keys;
