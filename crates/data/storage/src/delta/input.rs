@@ -25,7 +25,7 @@ use tokio::sync::mpsc;
 
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
-use super::{columns, is_checkpoint, unsupported, version_of, version_url};
+use super::{columns, is_checkpoint, obligations, unsupported, version_of, version_url};
 use crate::bucket::{Entry, path};
 use crate::deletion_vector::FRAME_BYTES;
 use crate::fault::{fault, is_below_a_file};
@@ -117,6 +117,7 @@ fn read(
     live: mpsc::Sender<File>,
 ) -> Result<Schema> {
     let (configuration, delta_schema) = (log.snapshot.table_configuration(), log.snapshot.schema());
+    obligations::check(configuration)?;
     let mode = configuration.column_mapping_mode();
     let schema = columns::declare(&delta_schema, mode)?;
     let partition_columns = configuration.logical_partition_columns().iter().map(|name| {

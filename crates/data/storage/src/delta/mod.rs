@@ -14,6 +14,7 @@ mod guards;
 mod history;
 mod input;
 mod log;
+mod obligations;
 mod pruning;
 mod statistics;
 mod verified;

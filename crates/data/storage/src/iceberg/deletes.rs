@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as PATH_FIELD_ID;
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileFormat, ManifestEntry, NestedField, NestedFieldRef,
+    DataContentType, DataFile, DataFileFormat, Literal, ManifestEntry, NestedField, NestedFieldRef,
     PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Struct, StructType, Type,
 };
 use lazyjoin_model::{DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, Object, Span};
@@ -54,8 +54,26 @@ pub(super) struct DeleteIndex<'a> {
 #[derive(PartialEq, Eq, Hash)]
 enum Scope {
     File(String),
-    Partition { spec: i32, values: Struct },
+    /// The crate's literals make -0.0 equal to 0.0, but those are two partitions.
+    Partition {
+        spec: i32,
+        values: Struct,
+        negative_zeros: Vec<bool>,
+    },
     Table,
+}
+
+impl Scope {
+    fn partition(file: &DataFile, spec: &PartitionSpec) -> Scope {
+        let is_negative_zero = |value: Option<&Literal>| match value {
+            Some(Literal::Primitive(PrimitiveLiteral::Float(it))) => it.0.to_bits() == 1 << 31,
+            Some(Literal::Primitive(PrimitiveLiteral::Double(it))) => it.0.to_bits() == 1 << 63,
+            _ => false,
+        };
+        let values = file.partition().clone();
+        let negative_zeros = values.iter().map(is_negative_zero).collect();
+        Scope::Partition { spec: spec.spec_id(), values, negative_zeros }
+    }
 }
 
 struct Candidate {
@@ -112,7 +130,7 @@ impl<'a> DeleteIndex<'a> {
             return self.add_vector(file, sequence_number);
         }
         check_format(file)?;
-        let partition = Scope::Partition { spec: spec.spec_id(), values: file.partition().clone() };
+        let partition = Scope::partition(file, spec);
         let (list, scope, newest, ranges);
         if is_equality {
             let ids = file.equality_ids().filter(|ids| !ids.is_empty());
@@ -156,7 +174,7 @@ impl<'a> DeleteIndex<'a> {
             (entry.data_file(), entry.sequence_number.unwrap_or_default());
         let vector =
             self.vectors.remove(file.file_path()).filter(|(newest, _)| sequence_number <= *newest);
-        let path = Range::exactly(Some(&iceberg::spec::Literal::string(file.file_path())));
+        let path = Range::exactly(Some(&Literal::string(file.file_path())));
         let ranges =
             self.key_columns.iter().zip(&self.lists).map(|(columns, list)| match list.key {
                 Some(_) => {
@@ -165,7 +183,7 @@ impl<'a> DeleteIndex<'a> {
                 None => vec![path.clone()],
             });
         let (ranges, mut applying) = (Vec::from_iter(ranges), Vec::new());
-        let partition = Scope::Partition { spec: spec.spec_id(), values: file.partition().clone() };
+        let partition = Scope::partition(file, spec);
         for scope in [Scope::Table, partition, Scope::File(file.file_path().into())] {
             for candidate in self.files.get_mut(&scope).into_iter().flatten() {
                 let DeleteFiles { key, files } = &mut self.lists[candidate.list as usize];

@@ -7,8 +7,8 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    DataFile, DataFileFormat, Literal, MAIN_BRANCH, ManifestContentType, PartitionSpec,
-    PrimitiveType, Schema, Transform,
+    DataContentType, DataFile, DataFileFormat, Literal, MAIN_BRANCH, ManifestContentType,
+    ManifestFile, PartitionSpec, PrimitiveType, Schema, SnapshotRef, Transform,
 };
 use lazyjoin_model::{Object, Origin, PartitionValues, Url};
 use lazyjoin_protocol::Fault;
@@ -19,6 +19,7 @@ use lazyjoin_rows::FileFilter;
 use super::columns::Columns;
 use super::deletes::DeleteIndex;
 use super::manifest::{self, ColumnTypes};
+use super::metadata::{Metadata, Purpose};
 use super::pruning::Pruning;
 use super::ranges::is_stored;
 use super::table::Table;
@@ -50,7 +51,7 @@ async fn list(
     found: &mut Found,
 ) -> Result<Listed> {
     let missing = || Fault::Unreadable("there is no such Iceberg table; check its name".into());
-    let metadata = table.load(buckets).await?.ok_or_else(missing)?;
+    let metadata = table.load_for(Purpose::Scan, buckets).await?.ok_or_else(missing)?;
     let (mut snapshot, iceberg_schema) = metadata.choose(wanted)?;
     let branch = wanted.unwrap_or(MAIN_BRANCH);
     let is_branch =
@@ -70,7 +71,7 @@ async fn list(
     let pruning = filter.map(|it| Pruning::new(it, &iceberg_schema, &metadata));
 
     let mut manifests = Vec::new();
-    for manifest in manifest::read_list(buckets, snapshot.map(|it| &**it)).await? {
+    for manifest in manifests_of(buckets, snapshot, &metadata).await? {
         tokio::task::consume_budget().await;
         let is_kept = (manifest.has_added_files() || manifest.has_existing_files())
             && pruning.as_ref().is_none_or(|it| it.keeps_manifest(&manifest, &metadata));
@@ -106,6 +107,10 @@ async fn list(
             if pruning.as_ref().is_some_and(|it| !it.keeps_file(entry, spec, &metadata)) {
                 continue;
             }
+            if file.content_type() != DataContentType::Data {
+                let path = file.file_path();
+                return Err(unreadable(format!("a manifest of data lists the deletes `{path}`")));
+            }
             check_format(file)?;
             let object = Object::immutable(url(file.file_path())?);
             let stated = SnapshotFile {
@@ -121,6 +126,22 @@ async fn list(
     let (files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files: deletes.into_lists() };
     Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
+}
+
+async fn manifests_of(
+    buckets: &Buckets,
+    snapshot: Option<&SnapshotRef>,
+    metadata: &Metadata,
+) -> Result<Vec<ManifestFile>> {
+    let Some(named) = snapshot.and_then(|it| metadata.named_manifests.get(&it.snapshot_id()))
+    else {
+        return manifest::read_list(buckets, snapshot.map(|it| &**it)).await;
+    };
+    let mut manifests = Vec::new();
+    for location in named {
+        manifests.push(manifest::describe(buckets, location).await?);
+    }
+    Ok(manifests)
 }
 
 pub(super) fn check_format(file: &DataFile) -> Result<()> {

@@ -14,8 +14,8 @@ use apache_avro::types::Value;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH;
 use iceberg::spec::{
-    DataFileBuilder, Datum, FormatVersion, Literal, ManifestEntry, ManifestFile, ManifestList,
-    ManifestStatus, PrimitiveType, Snapshot, Struct, Type,
+    DataFileBuilder, Datum, FormatVersion, Literal, ManifestContentType, ManifestEntry,
+    ManifestFile, ManifestList, ManifestStatus, PrimitiveType, Snapshot, Struct, Type,
 };
 use lazyjoin_protocol::Fault;
 use object_store::path::Path;
@@ -66,6 +66,37 @@ pub(super) async fn read_list(
             }
         });
         Ok(list.map_err(unreadable)?.consume_entries().into_iter().collect())
+    })
+    .await
+}
+
+/// The entry that a list would have for a manifest that a snapshot of version 1 names itself.
+pub(super) async fn describe(buckets: &Buckets, location: &str) -> Result<ManifestFile> {
+    let (bytes, manifest_path) = (read(buckets, location).await?, location.to_owned());
+    parse(move || {
+        let file = CheckedFile::new(&bytes[..], Held::OneRecord, lazyjoin_rows::list_bytes_max());
+        let header =
+            Reader::new(file).map_err(|why| unreadable(format!("`{manifest_path}`: {why}")))?;
+        let spec = header.user_metadata().get("partition-spec-id");
+        let spec = spec.map_or(Ok(0), |it| String::from_utf8_lossy(it).parse());
+        Ok(ManifestFile {
+            manifest_path,
+            manifest_length: bytes.len() as i64,
+            partition_spec_id: spec.map_err(unreadable)?,
+            content: ManifestContentType::Data,
+            sequence_number: 0,
+            min_sequence_number: 0,
+            added_snapshot_id: 0,
+            added_files_count: None,
+            existing_files_count: None,
+            deleted_files_count: None,
+            added_rows_count: None,
+            existing_rows_count: None,
+            deleted_rows_count: None,
+            partitions: None,
+            key_metadata: None,
+            first_row_id: None,
+        })
     })
     .await
 }

@@ -12,8 +12,8 @@ use iceberg::spec::{
 use lazyjoin_model::TableIdentity;
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
-use serde_json::Value;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +45,16 @@ pub(super) struct Metadata {
     pub refs: HashMap<String, SnapshotReference>,
     /// Each field as the first of the [schemas](Metadata::schemas) has it.
     fields: HashMap<i32, NestedFieldRef>,
+    /// The manifests of each snapshot that names them itself, as version 1 allows, and so has no list.
+    pub named_manifests: HashMap<i64, Vec<String>>,
+}
+
+/// For a scan, metadata that the crate would refuse is restated in a form that it takes. A commit would
+/// write that form back.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Scan,
+    Commit,
 }
 
 fn too_large() -> Fault {
@@ -87,6 +97,16 @@ impl<'a> Members<'a> {
         serde_json::from_str(self.text(name)).map_err(unreadable)
     }
 
+    /// The object's text, with these members added or replaced.
+    fn with(&self, members: Vec<(&str, Value)>) -> Vec<u8> {
+        let raw = |(name, value)| (name, to_raw_value(&value).expect("it is JSON"));
+        let members = Vec::from_iter(members.into_iter().map(raw));
+        let own = self.0.iter().map(|(name, value)| (name.as_str(), *value));
+        let all: HashMap<_, _> =
+            own.chain(members.iter().map(|(name, it)| (*name, &**it))).collect();
+        serde_json::to_vec(&all).expect("it is JSON")
+    }
+
     /// Visits the items of the list `many`, and the member `one` by which version 1 has just one.
     fn visit(&self, many: &str, one: &str, mut it: impl FnMut(Value) -> Result<()>) -> Result<()> {
         let items = self.get::<Option<Vec<&RawValue>>>(many)?.into_iter().flatten();
@@ -96,8 +116,8 @@ impl<'a> Members<'a> {
 }
 
 impl Metadata {
-    pub fn of_file(bytes: &[u8], location: String) -> Result<Metadata> {
-        Metadata::of_json(&Metadata::decompressed(bytes)?, location)
+    pub fn of_file(bytes: &[u8], location: String, purpose: Purpose) -> Result<Metadata> {
+        Metadata::of_json(&Metadata::decompressed(bytes)?, location, purpose)
     }
 
     pub fn decompressed(bytes: &[u8]) -> Result<Cow<'_, [u8]>> {
@@ -114,7 +134,7 @@ impl Metadata {
 
     /// The crate says only that it could not parse the metadata, so what it is known to refuse is
     /// looked for first, and named.
-    pub fn of_json(text: &[u8], location: String) -> Result<Metadata> {
+    pub fn of_json(text: &[u8], location: String, purpose: Purpose) -> Result<Metadata> {
         let json = Members::of(text)?;
         lazyjoin_rows::make_room_for_metadata();
         match json.get::<u64>("format-version") {
@@ -125,9 +145,10 @@ impl Metadata {
         if !json.get::<Value>("properties")?["encryption.key-id"].is_null() {
             return Err(unsupported("encryption"));
         }
-        let mut size = SchemaSize::default();
+        let (mut size, mut has_defaults) = (SchemaSize::default(), false);
         json.visit("schemas", "schema", |schema| {
             size.add(&schema).map_err(unreadable)?;
+            has_defaults |= has_initial_default(&schema);
             check_types(&schema, "")
         })?;
         let mut last_partition_id = NO_PARTITION_ID;
@@ -145,17 +166,25 @@ impl Metadata {
             }
         })?;
         let refs = json.get::<Option<_>>("refs")?.unwrap_or_default();
+        let (mut restated, mut named_manifests) = (Vec::new(), HashMap::new());
+        let version = json.text("format-version");
         // Version 1 need not state it. The crate would take the id of a spec, and a commit would write that.
-        let is_missing = !json.0.contains_key("last-partition-id");
-        let completed = (is_missing && json.text("format-version") == "1").then(|| {
-            let start = format!("{{\"last-partition-id\":{last_partition_id},");
-            [start.as_bytes(), &text.trim_ascii_start()[1..]].concat()
-        });
+        if version == "1" && !json.0.contains_key("last-partition-id") {
+            restated.push(("last-partition-id", json!(last_partition_id)));
+        }
+        if purpose == Purpose::Scan && version == "1" {
+            restated.extend(with_lists(&json, &mut named_manifests)?.map(|it| ("snapshots", it)));
+        }
+        // pyiceberg gives defaults to the columns of version 2, which is otherwise read as version 3 is.
+        if purpose == Purpose::Scan && version == "2" && has_defaults {
+            restated.extend([("format-version", json!(3)), ("next-row-id", json!(0))]);
+        }
+        let restated = (!restated.is_empty()).then(|| json.with(restated));
         drop(json);
         let table =
-            serde_json::from_slice(completed.as_deref().unwrap_or(text)).map_err(unreadable)?;
+            serde_json::from_slice(restated.as_deref().unwrap_or(text)).map_err(unreadable)?;
         lazyjoin_rows::make_room_for_metadata();
-        let metadata = Metadata { table, location, refs, fields: HashMap::new() };
+        let metadata = Metadata { table, location, refs, fields: HashMap::new(), named_manifests };
         let mut fields = HashMap::new();
         for (&id, field) in metadata.schemas().into_iter().flat_map(|it| it.field_id_to_fields()) {
             fields.entry(id).or_insert_with(|| field.clone());
@@ -244,6 +273,32 @@ impl Metadata {
         let text = self.table.properties().get(NAME_MAPPING);
         text.map(|it| serde_json::from_str(it)).transpose().map_err(unreadable)
     }
+}
+
+/// If some snapshots name their manifests, moves those to `named`, and returns all the snapshots with a
+/// stand-in for the lists that they lack.
+fn with_lists(json: &Members<'_>, named: &mut HashMap<i64, Vec<String>>) -> Result<Option<Value>> {
+    if !json.text("snapshots").contains("\"manifests\"") {
+        return Ok(None);
+    }
+    let mut snapshots: Vec<serde_json::Map<String, Value>> = json.get("snapshots")?;
+    for snapshot in &mut snapshots {
+        let id = snapshot.get("snapshot-id").and_then(Value::as_i64);
+        if let Some((id, manifests)) = id.zip(snapshot.remove("manifests"))
+            && snapshot.get("manifest-list").is_none_or(Value::is_null)
+        {
+            named.insert(id, serde_json::from_value(manifests).map_err(unreadable)?);
+            snapshot.insert("manifest-list".into(), json!(""));
+        }
+    }
+    Ok(Some(snapshots.into()))
+}
+
+/// Whether some field within this type has one.
+fn has_initial_default(json: &Value) -> bool {
+    let fields = json["fields"].as_array().into_iter().flatten();
+    let parts = ["type", "element", "key", "value"].into_iter().filter_map(|part| json.get(part));
+    !json["initial-default"].is_null() || fields.chain(parts).any(has_initial_default)
 }
 
 /// `json` is a type, and `column` is the field that has it.

@@ -2,7 +2,7 @@
 //! and `write` commits a job's files as a new snapshot.
 //!
 //! ```text
-//! REST catalog, or a folder's version hint            rest, config, table
+//! REST catalog, or a folder's version hint            rest, config, table, restrictions
 //!   -> metadata file: schemas, specs, snapshots       metadata, columns
 //!     -> manifest list: a partition range for each    manifest, pruning
 //!       -> manifests: data files and delete files     manifest, pruning, deletes, input
@@ -22,6 +22,7 @@ mod metadata;
 mod pruning;
 mod ranges;
 mod rest;
+mod restrictions;
 mod table;
 mod values;
 mod write;

@@ -245,7 +245,7 @@ impl RestCatalog {
         format!("{}/v1", self.property("uri").unwrap_or_default().trim_end_matches('/'))
     }
 
-    fn property(&self, name: &str) -> Option<&str> {
+    pub fn property(&self, name: &str) -> Option<&str> {
         self.properties.get(name).map(String::as_str).filter(|it| !it.is_empty())
     }
 }

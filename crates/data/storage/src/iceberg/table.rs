@@ -6,8 +6,9 @@ use http::StatusCode;
 use lazyjoin_model::{ICEBERG_PREFIX, Url};
 use lazyjoin_protocol::Fault;
 
-use super::metadata::{Members, Metadata};
+use super::metadata::{Members, Metadata, Purpose};
 use super::rest::RestCatalog;
+use super::restrictions::{self, PLANNING_MODE};
 use super::{file_bytes_max, parse, unreadable};
 use crate::{Buckets, Result};
 
@@ -84,37 +85,57 @@ impl Table {
         }
     }
 
-    /// The table's current metadata, or `None` if there is no such table.
+    /// The table's current metadata for a commit, or `None` if there is no such table.
     pub async fn load(&self, buckets: &Buckets) -> Result<Option<Metadata>> {
+        self.load_for(Purpose::Commit, buckets).await
+    }
+
+    pub async fn load_for(&self, purpose: Purpose, buckets: &Buckets) -> Result<Option<Metadata>> {
         match self {
-            Table::MetadataFile(url) => load_file(buckets, url).await,
+            Table::MetadataFile(url) => load_file_for(purpose, buckets, url).await,
             Table::InFolder(folder) => match latest_file(buckets, folder).await? {
-                Some((_, url)) => load_file(buckets, &url).await,
+                Some((_, url)) => load_file_for(purpose, buckets, &url).await,
                 None => Ok(None),
             },
             Table::InCatalog { catalog, namespace, name } => {
                 let response = catalog.request(namespace, Some(name), None).await?;
+                let mode = catalog.property(PLANNING_MODE).map(String::from);
                 match response.status {
-                    StatusCode::OK => parse(move || parse_loaded(&response.body)).await.map(Some),
-                    StatusCode::NOT_FOUND => Ok(None),
-                    _ => Err(catalog.refusal(&response)),
+                    StatusCode::OK => {}
+                    StatusCode::NOT_FOUND => return Ok(None),
+                    _ => return Err(catalog.refusal(&response)),
                 }
+                parse(move || {
+                    let loaded = Members::of(&response.body)?;
+                    if purpose == Purpose::Scan {
+                        restrictions::check(&loaded, mode.as_deref())?;
+                    }
+                    metadata_in(&loaded, purpose).map(Some)
+                })
+                .await
             }
         }
     }
 }
 
 pub(super) async fn load_file(buckets: &Buckets, url: &Url) -> Result<Option<Metadata>> {
-    let Some(bytes) = buckets.of(url)?.get(url, file_bytes_max()).await? else { return Ok(None) };
-    let location = url.to_string();
-    parse(move || Metadata::of_file(&bytes, location)).await.map(Some)
+    load_file_for(Purpose::Commit, buckets, url).await
 }
 
-/// Parses a catalog's `LoadTableResult`.
+async fn load_file_for(purpose: Purpose, buckets: &Buckets, url: &Url) -> Result<Option<Metadata>> {
+    let Some(bytes) = buckets.of(url)?.get(url, file_bytes_max()).await? else { return Ok(None) };
+    let location = url.to_string();
+    parse(move || Metadata::of_file(&bytes, location, purpose)).await.map(Some)
+}
+
+/// Parses a catalog's `LoadTableResult` for a commit.
 pub(super) fn parse_loaded(body: &[u8]) -> Result<Metadata> {
-    let loaded = Members::of(body)?;
+    metadata_in(&Members::of(body)?, Purpose::Commit)
+}
+
+fn metadata_in(loaded: &Members<'_>, purpose: Purpose) -> Result<Metadata> {
     let location = loaded.get("metadata-location").unwrap_or_default();
-    Metadata::of_json(loaded.text("metadata").as_bytes(), location)
+    Metadata::of_json(loaded.text("metadata").as_bytes(), location, purpose)
 }
 
 /// The number and URL of the newest metadata file of a table in a folder. The hint is written after

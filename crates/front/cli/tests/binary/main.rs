@@ -74,6 +74,7 @@ mod statistics;
 mod synthetic_overview;
 mod table_formats;
 mod table_logs;
+mod table_obligations;
 mod transfers;
 mod trials;
 mod verifying;

@@ -13,7 +13,7 @@ use uuid::Uuid;
 use super::hint::{STAGED_HINT, update_hint};
 use super::{Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, summary};
 use crate::iceberg::columns::Columns;
-use crate::iceberg::metadata::Metadata;
+use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, parse_loaded, version_hint};
 use crate::iceberg::{file_bytes_max, parse, url};
 use crate::output::{Found, read_version};
@@ -93,7 +93,7 @@ async fn find_earlier_run(
             let text = Metadata::decompressed(&bytes)?;
             String::from_utf8_lossy(&text)
                 .contains(&name)
-                .then(|| Metadata::of_file(&text, url.to_string()))
+                .then(|| Metadata::of_file(&text, url.to_string(), Purpose::Commit))
                 .transpose()
         };
         if let Some(commit) = parse(parse_if_named)
