@@ -77,6 +77,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The Spark plugin](spark.md)
 - [A cluster for one job](hosted-clusters.md)
 - [Iceberg: deletes, pruning, and a commit that happens once](iceberg.md)
+- [What statistics prove](what-statistics-prove.md)
+- [What catalogs and tables demand of a reader, and fields that a file lacks](reader-obligations.md)
 - [Files and requests that attack a node](hostile-input.md)
 - [Using the parts together](first-use.md)
 
