@@ -474,8 +474,12 @@ impl<R: BufRead> Copier<R> {
             return Err(corrupt("a list in its footer has the wrong type"));
         }
         self.reserve((count as usize).saturating_mul(parsed_bytes))?;
-        self.copy.push(0xf0 | if matches!(element, Integer) { wire::I32 } else { wire::STRUCT });
-        put_varint(count, &mut self.copy);
+        // A short list's length is in its first byte. The copy must not grow longer than its original.
+        let tag = if matches!(element, Integer) { wire::I32 } else { wire::STRUCT };
+        self.copy.push((count.min(15) as u8) << 4 | tag);
+        if count >= 15 {
+            put_varint(count, &mut self.copy);
+        }
         Ok(count as usize)
     }
 

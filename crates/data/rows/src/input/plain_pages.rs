@@ -83,10 +83,6 @@ fn read(
     mask: ProjectionMask,
     mut sink: impl FnMut(RecordBatch) -> bool,
 ) -> Result<()> {
-    // Spark writes a part of a checkpoint even if no action falls to it.
-    if footer.row_groups().is_empty() {
-        return Ok(());
-    }
     let schema = footer.file_metadata().schema_descr();
     let leaves = Vec::from_iter((0..schema.num_columns()).filter(|&it| mask.leaf_included(it)));
     for group in footer.row_groups() {

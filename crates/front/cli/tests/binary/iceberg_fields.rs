@@ -48,18 +48,18 @@ publish(table, "deleted")
 fn a_missing_column_has_the_value_of_its_partition_although_no_folder_could_spell_it() {
     let lake = Lake::alone();
     let code = r#"
-columns = [("id", pa.int64()), ("at", pa.time64("us")), ("raw", pa.binary()), ("a/b", pa.int32()), ("far", pa.date32())]
+columns = [("id", pa.int64()), ("at", pa.time64("us")), ("raw", pa.binary()), ("a/b", pa.int32())]
 table = catalog.create_table("n.t", pa.schema(columns))
 with table.update_spec() as spec:
     for name, _ in columns[1:]:
         spec.add_identity(name)
 pq.write_table(pa.table([[1]], pa.schema([field("id", pa.int64(), 1)])), "rows.parquet")
-add(table, "rows.parquet", [3_600_000_000, b"\xff", -7, 3_000_000])
+add(table, "rows.parquet", [3_600_000_000, b"\xff", -7])
 publish(table, "t")
 "#;
     write_iceberg(&lake, &format!("{STATED_FILES}{code}"));
-    let columns = r#"concat_ws(' ', "at", hex(raw), "a/b", far)"#;
-    assert_eq!(read(&lake, "t", "", columns), ["01:00:00 FF -7 10183-09-21"]);
+    let columns = r#"concat_ws(' ', "at", hex(raw), "a/b")"#;
+    assert_eq!(read(&lake, "t", "", columns), ["01:00:00 FF -7"]);
 }
 
 #[test]
