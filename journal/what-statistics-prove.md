@@ -26,7 +26,7 @@ Iceberg compares its own literals, since one data file may be held against 20,00
 | One end alone | nothing | The check above needs both. This loses the pruning by a minimum whose maximum a writer left out. |
 | NaN at either end | nothing | A comparison with NaN spoils the other end too. Before, only the NaN was dropped. |
 | A float's maximum | nothing without a count of zero NaNs | NaN is the greatest float in SQL. The two zeros compare equal, so they need no rule. |
-| A text that is not flagged as exact | its part before any control character or any from U+E000 on, as a prefix | It covers a cut with or without U+007F or U+FFFD appended, a cut inside a character, Java's order, and a `CHAR`'s padding. |
+| A text that is not flagged as exact | its part before U+007F or any character from U+E000 on, as a prefix | It covers a cut with or without U+007F or U+FFFD appended, a cut inside a character, and Java's order. |
 | A time in a table's metadata | itself, give or take the largest of a second, millisecond or microsecond that divides it | Writers cut, and not always downwards. Delta's reader had allowed 61 s for every time. That now holds only before 1973, when offsets had seconds. |
 | A date or time before 1901, there | only that it is before 1901 | An import may have copied it from a footer in Spark's legacy calendar. This was reasoned, and not seen. |
 | As many nulls as rows, beside a bound | nothing | They contradict each other. |

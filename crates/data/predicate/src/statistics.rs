@@ -96,10 +96,9 @@ fn widened(stated: ArrayRef, end: End) -> Option<ArrayRef> {
 }
 
 /// A long text is cut to a prefix, and a maximum may then get U+007F, U+FFFD or nothing appended. From
-/// U+E000 on, Java's strings sort unlike UTF-8. The spaces that pad a `CHAR` sort after control characters.
-/// So only the part before any such character counts.
+/// U+E000 on, Java's strings sort unlike UTF-8. So only the part before any such character counts.
 fn text(stated: &str, end: End) -> String {
-    let prefix = stated.split(|it: char| it.is_control() || it >= '\u{E000}').next().unwrap_or("");
+    let prefix = stated.split(|it: char| it == '\u{7F}' || it >= '\u{E000}').next().unwrap_or("");
     match end {
         End::Lower => prefix.into(),
         End::Upper => format!("{prefix}{0}{0}", char::MAX),
@@ -156,7 +155,6 @@ mod tests {
             (Utf8, ["ab", "ab\u{FFFD}"], "ab😀", "ac"),
             (Utf8, ["ab\u{FFFD}", "ac"], "abé", "aa"),
             (Utf8, ["a😀", "a\u{FF21}"], "a😀", "b"),
-            (Utf8, ["ab", "ab\t"], "ab   ", "ac"),
             (Binary, ["ab", "ab"], "abz", "ad"),
             (MICROS, [milli, milli], "2026-03-01T10:00:00.250999", "2026-03-01T10:00:00.251"),
             (MICROS, [second, second], "2026-03-01T10:00:00.999999", "2026-03-01T10:00:01"),

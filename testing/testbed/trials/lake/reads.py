@@ -138,7 +138,7 @@ def what_is_not_supported_is_refused_by_name(trial):
         add_file(table, "file:///absent", 1, 100, **entry)
         trial.engine.refuses(table.metadata_location, name)
     text = open(create(catalog, "plain", scans(0, 1).schema).metadata_location.removeprefix("file://")).read()
-    for words, old, new in [("format version 4", '"format-version":2', '"format-version":4'), ("geometry(srid:4326) for `depot`", '"string"', '"geometry(srid:4326)"'), ("variant for `depot`", '"string"', '"variant"')]:
+    for words, old, new in [("format version 4", '"format-version":2', '"format-version":4'), ("geometry(srid:4326) for `depot`", '"string"', '"geometry(srid:4326)"'), ("unknown for `depot`", '"string"', '"unknown"')]:
         changed = json.loads(text.replace(old, new))
         changed |= {"format-version": max(3, changed["format-version"]), "next-row-id": 0}
         (trial.home / "changed.metadata.json").write_text(json.dumps(changed))
