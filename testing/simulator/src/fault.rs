@@ -169,8 +169,10 @@ fn active_kinds(world: &World) -> Vec<(FaultKind, usize)> {
 fn inject(world: &mut World, fault: InjectedFault) -> bool {
     let InjectedFault { kind, host: number, other, lasts, .. } = fault;
     if lasts.is_none() && !kind.is_slowness() {
-        world.hosts[number].hardware.has_permanent_fault = true;
-        world.hosts[other].hardware.has_permanent_fault |= kind == PairCut;
+        for host in [number].into_iter().chain((kind == PairCut).then_some(other)) {
+            world.hosts[host].hardware.has_permanent_fault = true;
+            world.hosts[host].hardware.may_withhold_files |= kind != DiskFull;
+        }
     }
     let other_site = world.hosts[other].hardware.spec.site.clone();
     let (env, host) = (&mut world.env, &mut world.hosts[number]);

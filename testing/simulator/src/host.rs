@@ -22,6 +22,8 @@ pub struct Hardware {
     pub is_in_cluster: bool,
     /// Whether it has a fault that will never heal, other than slowness.
     pub has_permanent_fault: bool,
+    /// Whether such a fault may keep it from sending its files. A full disk does not.
+    pub may_withhold_files: bool,
     /// Whether the machine is gone for good.
     pub is_lost: bool,
 }
@@ -71,7 +73,8 @@ pub struct Condition {
 
 impl Host {
     pub fn new(spec: HostSpec, is_in_cluster: bool) -> Host {
-        let (disk, condition, has_permanent_fault, is_lost) = Default::default();
+        let (disk, condition, has_permanent_fault, may_withhold_files, is_lost) =
+            Default::default();
         Host {
             hardware: Hardware {
                 spec,
@@ -79,6 +82,7 @@ impl Host {
                 condition,
                 is_in_cluster,
                 has_permanent_fault,
+                may_withhold_files,
                 is_lost,
             },
             process: None,
@@ -87,6 +91,11 @@ impl Host {
 
     pub fn is_healthy(&self) -> bool {
         self.hardware.is_in_cluster && !self.hardware.has_permanent_fault
+    }
+
+    /// Whether it will come to send its files to a worker that asks.
+    pub fn sends_files(&self) -> bool {
+        self.hardware.is_in_cluster && !self.hardware.may_withhold_files
     }
 }
 

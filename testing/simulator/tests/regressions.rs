@@ -195,12 +195,35 @@ fn a_join_outlasts_a_short_cut_of_its_only_holder_and_any_cut_of_one_peer() {
 }
 
 #[test]
-fn a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout() {
-    known_issue("A7", "fails late", || {
-        let [(full_at, _), (failed_at, _)] =
-            lines_with(&timed("only-holder-has-a-full-disk"), ["FAULT", "LOG Fail"]);
-        assert!(failed_at - full_at < 2.0 * 20.0, "it fails late, at {failed_at} s");
-    });
+fn holders_whose_disks_are_full_hand_their_file_to_a_worker_with_room() {
+    let one = timed("only-holder-has-a-full-disk");
+    let both = one.replace("parts=10 on=0", "parts=10 on=0,1").replace(
+        "worker machine=m2",
+        "worker machine=m2 threads=1 link_rate=1000000\nworker machine=m3",
+    ) + "fault kind=DiskFull worker=1 at=JoinSubmitted+5s\n";
+    for script in [one, both] {
+        for policy in ["Lazy", "Weighted", "Even"] {
+            lines_with(&script.replace("Lazy", policy), ["Replicate", "LOG Commit"]);
+        }
+    }
+}
+
+#[test]
+fn a_file_on_a_full_disk_is_handed_over_again_when_its_replica_is_of_no_use() {
+    let script = timed("only-holder-has-a-full-disk").replace(
+        "worker machine=m2",
+        "worker machine=m2 threads=1 link_rate=1000000\nworker machine=m3",
+    );
+    for kind in ["DiskFull", "DiskHung", "LostForGood", "DataPortCut"] {
+        for worker in 1..4 {
+            // The small table must outlive any one worker.
+            let fault = format!("fault kind={kind} worker={worker} at=JoinSubmitted+30s\n");
+            lines_with(
+                &(script.replace("parts=1 on=1", "parts=1 on=1,2") + &fault),
+                ["LOG Commit"],
+            );
+        }
+    }
 }
 
 #[test]

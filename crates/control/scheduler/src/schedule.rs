@@ -358,7 +358,9 @@ impl Schedule {
     ) {
         let join = &mut self.join;
         join.senders.unscanned(worker, split);
-        if join.senders.has_replica(worker, split) {
+        if matches!(fault, Fault::Missing | Fault::Changed)
+            && join.senders.has_replica(worker, split)
+        {
             join.senders.end_replicas_on(worker, out);
             return join.back_off(worker, fault, view, out);
         }
@@ -389,10 +391,9 @@ impl Schedule {
                 if join.senders.stop_scanning_everywhere(out) {
                     return;
                 }
-                let can_go_elsewhere = join.senders.has_other_holder(worker, split, view);
-                if (fault == Fault::DiskFull && can_go_elsewhere)
-                    || !join.passes.shrink(&join.sizes, view)
-                {
+                let can_go_elsewhere =
+                    fault == Fault::DiskFull && join.senders.note_full_disk(worker, split, view);
+                if can_go_elsewhere || !join.passes.shrink(&join.sizes, view) {
                     join.back_off(worker, fault, view, out);
                 }
             }

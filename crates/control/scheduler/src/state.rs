@@ -156,11 +156,13 @@ impl JoinState {
     }
 
     pub fn review_senders(&mut self, view: View, out: &mut Vec<Step>) {
-        let new_id = || {
+        let mut new_id = || {
             self.next_serial += 1;
             SegmentId { job: self.job, serial: self.next_serial - 1 }
         };
-        self.senders.replicate_stranded_files(&self.forecast, new_id, view, &self.shares, out);
+        self.senders.review_replicas(view, out);
+        self.senders.relieve_full_disks(&mut new_id, view, out);
+        self.senders.relieve_crawling_holders(&self.forecast, new_id, view, &self.shares, out);
         self.senders.review(view, &self.shares, out);
     }
 

@@ -158,6 +158,11 @@ impl Disk {
         });
     }
 
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let space = self.watch(|| rustix::fs::statvfs(&self.data).map_err(io::Error::from))?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
     pub fn sync(&self, path: &Path) -> io::Result<()> {
         self.watch(|| File::open(path)?.sync_all())
     }

@@ -155,10 +155,10 @@ fn place_of(listener: &Listener) -> Place {
 fn take_data_folder(disk: &Arc<Disk>) -> Result<(Held, u64), WorkerError> {
     let unusable = |cause: io::Error| WorkerError::Data { path: disk.data.clone(), cause };
     fs::create_dir_all(&disk.data).map_err(unusable)?;
-    let (folder, lock) = (File::open(&disk.data).map_err(unusable)?, Held(disk.clone()));
+    File::open(&disk.data).map_err(unusable)?;
+    let lock = Held(disk.clone());
     disk.lock.hold()?;
     store::make_private(&disk.data);
     disk.clear_scratch();
-    let space = rustix::fs::fstatvfs(&folder).map_err(|cause| unusable(cause.into()))?;
-    Ok((lock, space.f_bavail.saturating_mul(space.f_frsize)))
+    Ok((lock, disk.free_bytes().map_err(unusable)?))
 }

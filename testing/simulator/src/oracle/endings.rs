@@ -113,13 +113,13 @@ pub(super) fn is_emptied(world: &World, host: &Host) -> bool {
         && world.quorum.catalog.roster().find(&address(number)).is_some()
 }
 
-/// Whether the healthy hosts have all of the job's input, and can hold its copies far enough
+/// Whether all of the job's input can be had, and the healthy hosts can hold its copies far enough
 /// apart.
 pub(super) fn survives_enough(world: &World, job: &Job) -> bool {
-    let healthy = || world.hosts.iter().filter(|host| host.is_healthy());
-    healthy().next().is_some()
+    let sources = || world.hosts.iter().filter(|host| host.sends_files());
+    world.hosts.iter().any(Host::is_healthy)
         && has_room_for(world, job.redundancy)
-        && input_files(world, job).all(|file| healthy().any(|host| can_supply(world, host, file)))
+        && input_files(world, job).all(|file| sources().any(|host| can_supply(world, host, file)))
 }
 
 pub(super) fn has_room_for(world: &World, redundancy: Redundancy) -> bool {

@@ -55,6 +55,8 @@ pub struct History {
     pub emptied_hosts: BTreeSet<usize>,
     /// When each host, and the quorum, was last seen with a fault other than slowness.
     pub(super) troubled_at: BTreeMap<usize, Duration>,
+    /// The same, without the trouble that still lets a host send its files.
+    pub(super) withheld_at: BTreeMap<usize, Duration>,
     pub(super) quorum_troubled_at: Option<Duration>,
     /// When a fault last began or healed, a term began, or a job began or ended. Timeouts run from
     /// here.

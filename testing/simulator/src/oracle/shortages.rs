@@ -22,6 +22,9 @@ pub fn record(world: &mut World) {
     for host in world.hosts.iter().filter(|host| is_troubled(host)) {
         history.troubled_at.insert(host.hardware.spec.number, now);
     }
+    for host in world.hosts.iter().filter(|host| withholds_files(host)) {
+        history.withheld_at.insert(host.hardware.spec.number, now);
+    }
     let kinds = [LeaderKilled, LeaderCutOff, LeaderPaused, QuorumOutage, PowerLossEverywhere];
     if world.active_faults.iter().any(|it| kinds.contains(&it.fault.kind)) {
         history.quorum_troubled_at = Some(now);
@@ -42,7 +45,8 @@ pub(super) fn lacks_something(world: &World, job: &Job) -> bool {
     let has_room = job.redundancy.is_met(staying().map(|host| &host.hardware.spec.site));
     let has_workers = match &job.request.work {
         Work::Join(_) => {
-            let is_supplied = |file| working().any(|host| can_supply(world, host, file));
+            let sources = || world.hosts.iter().filter(|host| is_source(world, host));
+            let is_supplied = |file| sources().any(|host| can_supply(world, host, file));
             has_room && input_files(world, job).all(is_supplied)
         }
         Work::Attach { options, .. } => absent < options.min_copies.unwrap_or(1) as usize,
@@ -89,6 +93,12 @@ pub(super) fn is_working(world: &World, host: &Host) -> bool {
     !is_troubled(host) && !is_recent(world, troubled_at.copied())
 }
 
+/// The same for the sending of its files, which a full disk does not hinder.
+fn is_source(world: &World, host: &Host) -> bool {
+    let withheld_at = world.env.history.withheld_at.get(&host.hardware.spec.number);
+    !withholds_files(host) && !is_recent(world, withheld_at.copied())
+}
+
 fn holds_part_of(host: &Host, job: &Job) -> bool {
     let disk = &host.hardware.disk;
     disk.store.keys().chain(disk.destroyed.keys()).any(|id| id.job == job.id)
@@ -99,10 +109,14 @@ fn is_recent(world: &World, at: Option<Duration>) -> bool {
 }
 
 fn is_troubled(host: &Host) -> bool {
+    withholds_files(host) || host.hardware.condition.is_disk_full
+}
+
+fn withholds_files(host: &Host) -> bool {
     let it = &host.hardware.condition;
     let is_draining = host.process.as_ref().is_some_and(|process| process.signalled_at.is_some());
-    !host.is_healthy()
+    !host.sends_files()
         || (it.is_down || is_draining)
         || (it.is_unreachable() || it.is_port_cut || !it.cut_from.is_empty())
-        || (it.are_threads_hung || it.is_disk_hung || it.is_disk_full || it.has_disk_errors)
+        || (it.are_threads_hung || it.is_disk_hung || it.has_disk_errors)
 }

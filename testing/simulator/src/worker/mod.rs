@@ -365,13 +365,13 @@ impl Process {
             Order::Close(job) => self.close(job),
             Order::Copy { segment, stats, from } => {
                 if !self.link_twin(segment, stats, hardware, env) {
-                    self.copy(segment, stats, from);
+                    self.copy(segment, Request::Copy(Location::Store(segment), stats), from);
                 }
             }
-            // Only the largest scenarios get this order. Temporary replicas are not modelled, so
-            // the copy fails as missing.
-            Order::Replicate { copy, stats, replica_sources, .. } => {
-                self.copy(copy, stats, replica_sources[0])
+            // A real worker asks all of the sources at once.
+            Order::Replicate { copy, stats, replica_sources, source } => {
+                env.count("path: a temporary replica was ordered".into());
+                self.copy(copy, Request::Copy(source, stats), replica_sources[0])
             }
             Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
             Order::DeleteJob(job) => {
@@ -549,10 +549,10 @@ impl Process {
         true
     }
 
-    fn copy(&mut self, segment: SegmentId, stats: FileStats, from: WorkerId) {
+    fn copy(&mut self, segment: SegmentId, request: Request, from: WorkerId) {
         if !self.transfers.is_copying(segment, from) {
             self.abandon_copies(|id| id == segment);
-            self.transfers.start_copy(segment, stats, from);
+            self.transfers.start_copy(segment, request, from);
         }
     }
 
@@ -595,7 +595,7 @@ impl Process {
             it.is_copy() && it.payload.is_none() && hardware.disk.store.contains_key(&it.segment)
         };
         for transfer in Vec::from_iter(self.transfers.open.extract_if(.., is_here)) {
-            let (id, Request::Copy(stats)) = (transfer.segment, &transfer.request) else {
+            let (id, Request::Copy(_, stats)) = (transfer.segment, &transfer.request) else {
                 continue;
             };
             if hardware.condition.is_disk_hung
@@ -610,7 +610,6 @@ impl Process {
 
     fn serve(
         &mut self,
-        segment: SegmentId,
         request: &Request,
         hardware: &mut Hardware,
         env: &mut Environment,
@@ -625,10 +624,9 @@ impl Process {
         };
         let (pull, &cover) = match request {
             Request::Pull(_, pull, cover) => (pull, cover),
-            Request::Copy(stats) => {
-                let location = Location::Store(segment);
-                let file = self
-                    .with_store(env, |store, env| store.read(&location, *stats, hardware, env))?;
+            Request::Copy(location, stats) => {
+                let file =
+                    self.with_store(env, |store, env| store.read(location, *stats, hardware, env))?;
                 let is_new = env.history.record_copying(&file);
                 return Ok(Payload {
                     bytes: stats.bytes as f64,

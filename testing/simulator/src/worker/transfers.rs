@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, FileStats, Incarnation, JobId, SegmentId, Sides, WorkerId};
+use lazyjoin_model::{Cover, FileStats, Incarnation, JobId, Location, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Arrival, Flow};
@@ -62,7 +62,8 @@ pub struct Transfer {
 
 pub enum Request {
     Pull(PullId, Pull, Cover),
-    Copy(FileStats),
+    /// The file is there at the sender.
+    Copy(Location, FileStats),
 }
 
 /// What the sender has agreed to send.
@@ -145,8 +146,8 @@ impl Transfers {
         self.open.iter().any(|it| it.is_copy() && (it.segment, it.peer) == (segment, from))
     }
 
-    pub fn start_copy(&mut self, segment: SegmentId, stats: FileStats, from: WorkerId) {
-        self.open.push(Transfer::new(segment, from, Request::Copy(stats)));
+    pub fn start_copy(&mut self, segment: SegmentId, request: Request, from: WorkerId) {
+        self.open.push(Transfer::new(segment, from, request));
     }
 
     pub fn abandon_copies(&mut self, is_abandoned: impl Fn(SegmentId) -> bool) {
@@ -204,7 +205,7 @@ impl Transfer {
     }
 
     pub fn is_copy(&self) -> bool {
-        matches!(self.request, Request::Copy(_))
+        matches!(self.request, Request::Copy(..))
     }
 
     /// How an ended transfer went, as [`Pulling`] is told of it.
@@ -250,7 +251,7 @@ impl Transfer {
             }
             Some(payload) => payload,
             None => {
-                let served = process.serve(self.segment, &self.request, &mut sender.hardware, env);
+                let served = process.serve(&self.request, &mut sender.hardware, env);
                 self.payload.insert(served.map_err(TransferError::Refused)?)
             }
         };

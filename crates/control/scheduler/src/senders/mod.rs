@@ -5,7 +5,9 @@
 //! makes them again. Until it has, the old one goes on serving.
 
 mod balance;
+mod crawling_holders;
 mod everywhere;
+mod full_disks;
 mod jams;
 mod readers;
 mod scope;
@@ -23,6 +25,7 @@ use smallvec::SmallVec;
 
 use self::everywhere::Scanners;
 pub(crate) use self::scope::Scope;
+use self::temporary_replicas::{FileId, TemporaryReplica};
 use crate::{ByWorker, Shares, Step, View};
 
 /// Reviews are so far apart for each split. That spaces them out only in a join of many minutes.
@@ -58,8 +61,7 @@ pub(crate) struct Senders {
     review_due_at: Duration,
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
-    /// By the position of the split.
-    temporary_replicas: BTreeMap<usize, temporary_replicas::TemporaryReplica>,
+    temporary_replicas: BTreeMap<FileId, TemporaryReplica>,
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +93,8 @@ struct Sender {
     weight: f64,
     /// Whether some receiver cannot reach it.
     is_unreachable_for_some: bool,
+    /// Whether a scan has failed for that reason, and none has succeeded since.
+    is_disk_full: bool,
     /// What it should scan, and then what it could scan for a holder that is behind.
     queue: VecDeque<usize>,
     stealable: Vec<usize>,
@@ -262,6 +266,7 @@ impl Senders {
             return self.discard(worker, at, out);
         }
         if let Some(ordered_at) = self.end_scan(worker, at) {
+            self.workers[worker].is_disk_full = false;
             let took = view.fleet.now() - ordered_at;
             self.scan_time = Some(self.scan_time.map_or(took, |mean| (mean * 7 + took) / 8));
         }
@@ -300,17 +305,12 @@ impl Senders {
         self.splits[at].holders(view).next().is_some()
     }
 
-    pub fn has_other_holder(&self, worker: WorkerId, id: SplitId, view: View) -> bool {
-        let mut holders = self.splits[self.position(id)].holders(view);
-        holders.any(|holder| holder != worker && view.fleet.is_live(holder))
-    }
-
     /// Forgets all that the worker had, since it is about to say what it has.
     pub fn forget(&mut self, worker: WorkerId) {
         if !self.workers[worker].has_begun {
             return;
         }
-        self.workers[worker].scanned_bytes = 0.0;
+        (self.workers[worker].scanned_bytes, self.workers[worker].is_disk_full) = (0.0, false);
         for at in 0..self.splits.len() {
             self.unscan(worker, at);
             self.splits[at].barred.retain(|&holder| holder != worker);

@@ -12,7 +12,8 @@ use crate::{ByWorker, Shares, Step, View};
 
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
-        let is_withheld = self.awaits_replica(at) || self.splits[at].would_overload(view, shares);
+        let is_withheld =
+            self.awaits_replica(at, view) || self.splits[at].would_overload(view, shares);
         // Tasks that prefer their own rack pull from any listed source, so none of those may be slow.
         let speed_min = if self.scans_everywhere() { SLOW } else { CRAWLING };
         let state = &mut self.splits[at];

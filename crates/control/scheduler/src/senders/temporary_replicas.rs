@@ -1,166 +1,172 @@
-//! Takes a small file off holders that all crawl, in a large cluster.
+//! Copies of input files that last for one join.
 //!
-//! A sender answers one pull for every task of the job, however few rows it has. With hundreds of
-//! workers, those answers outweigh a small file many times. So the file is copied once to a healthy
-//! worker, who then counts as one more holder. This *temporary replica* is a stored file of the job
-//! that no manifest names, and is deleted with the job's other orphans.
-//!
-//! Without this, `slow-both` on 400 workers at 2 Mbit/s did not finish (`journal/crowds.md`).
+//! A *temporary replica* is a stored file of the job that no manifest names, and is deleted with the
+//! job's other orphans. Its worker counts as one more holder of the input file. This module follows each
+//! replica from its order to its end. `crawling_holders` and `full_disks` decide which are made.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use lazyjoin_model::{
-    Direction, LARGE_CLUSTER_WORKERS_MIN, Location, SegmentId, SplitId, WorkerId, WorkerState,
-};
+use lazyjoin_model::{Location, SegmentId, Side, SplitId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::Order;
 
 use super::{Senders, SplitState};
-use crate::forecast::Forecast;
-use crate::plan::PULL_OVERHEAD_BYTES;
-use crate::resources::CRAWLING;
-use crate::{ByWorker, Shares, Step, View};
+use crate::{ByWorker, Step, View};
 
-const TRIES_MAX: u32 = 8;
+/// A file's table, and its position in that.
+pub(super) type FileId = (Side, u32);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct TemporaryReplica {
-    tries: u32,
-    stage: Stage,
+    /// Every try has the same id, so the stall detector sees a try for the repeat that it is.
+    copy: SegmentId,
+    /// The positions of the file's splits.
+    splits: Vec<usize>,
+    pub purpose: Purpose,
+    /// The worker of each try so far, and when the last one was ordered.
+    pub tried: Vec<WorkerId>,
+    pub ordered_at: Duration,
+    pub stage: Stage,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-enum Stage {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Purpose {
+    /// The file's holders crawl. The join can do without the replica.
+    Speed,
+    /// The file's holders have no room for its runs.
+    Room,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Stage {
     #[default]
     Ended,
     Travelling {
-        copy: SegmentId,
         holder: WorkerId,
         /// The worker that is asked for it first.
         from: WorkerId,
     },
     Arrived {
-        copy: SegmentId,
         holder: WorkerId,
     },
 }
 
+/// A try at a replica of the file of the split at this position.
+pub(super) struct Try {
+    pub at: usize,
+    pub purpose: Purpose,
+    pub holder: WorkerId,
+    pub sources: Vec<WorkerId>,
+}
+
 impl Stage {
-    fn holder(self) -> Option<WorkerId> {
+    pub fn holder(self) -> Option<WorkerId> {
         match self {
-            Stage::Travelling { holder, .. } | Stage::Arrived { holder, .. } => Some(holder),
+            Stage::Travelling { holder, .. } | Stage::Arrived { holder } => Some(holder),
             Stage::Ended => None,
         }
     }
 }
 
+impl SplitState {
+    pub(super) fn file_id(&self) -> FileId {
+        (self.id.side, self.split.file)
+    }
+}
+
 impl Senders {
-    /// `new_id` gives each replica its id.
-    pub fn replicate_stranded_files(
-        &mut self,
-        forecast: &Forecast,
-        mut new_id: impl FnMut() -> SegmentId,
-        view: View,
-        shares: &Shares,
-        out: &mut Vec<Step>,
-    ) {
-        let (fleet, tasks) = (view.fleet, forecast.input_bytes / forecast.task_bytes.max(1.0));
-        let left = (forecast.unfetched_bytes / forecast.input_bytes).min(1.0);
+    /// Ends the replicas that are of no more use, or cannot arrive.
+    pub fn review_replicas(&mut self, view: View, out: &mut Vec<Step>) {
         // The heartbeats of a file's holder wait in the same long queue as the file, so silence ends nothing.
-        let is_there = |worker| fleet.state(worker) != WorkerState::Down;
-        let crawls = |worker| shares.speed(fleet, worker, Direction::Outbound) < CRAWLING;
-        self.end_replicas(out, |stage, state| match stage {
+        let (fleet, is_there) = (view.fleet, |it| view.fleet.state(it) != WorkerState::Down);
+        self.end_replicas(out, |replica, state| match replica.stage {
             Stage::Travelling { holder, .. } => {
-                !state.holders(view).any(is_there) || !fleet.is_live(holder) || crawls(holder)
+                !state.holders(view).any(is_there)
+                    || !fleet.is_live(holder)
+                    || fleet.is_disk_stalled(holder)
             }
-            Stage::Arrived { holder, .. } => !fleet.is_live(holder),
+            Stage::Arrived { holder } => !fleet.is_live(holder),
             Stage::Ended => false,
         });
-        if shares.are_fixed()
-            || fleet.live().count() < LARGE_CLUSTER_WORKERS_MIN
-            || !fleet.live().any(crawls)
-        {
+    }
+
+    /// Each try replaces whatever replica its file has. `new_id` gives a file's first try its id.
+    pub(super) fn order_replicas(
+        &mut self,
+        tries: Vec<Try>,
+        mut new_id: impl FnMut() -> SegmentId,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
+        if tries.is_empty() {
             return;
         }
-        let mut replicated = ByWorker::<u32>::default();
-        for holder in self.temporary_replicas.values().filter_map(|replica| replica.stage.holder())
-        {
-            replicated[holder] += 1;
+        let files = tries.iter().map(|it| (self.splits[it.at].file_id(), Vec::new()));
+        let mut splits = BTreeMap::from_iter(files);
+        for (at, state) in self.splits.iter().enumerate() {
+            splits.entry(state.file_id()).and_modify(|it| it.push(at));
         }
-        let mut sending_bytes = ByWorker::<u64>::default();
-        for (&at, replica) in &self.temporary_replicas {
-            if let Stage::Travelling { from, .. } = replica.stage {
-                sending_bytes[from] += self.splits[at].file(view).stats.bytes;
-            }
-        }
-        // The largest go first, so that the small ones can even out what each holder must send.
-        let stranded = self.splits.iter().enumerate();
-        let mut stranded = Vec::from_iter(stranded.filter(|it| it.1.assignee.is_none_or(crawls)));
-        stranded.sort_by_key(|(_, state)| Reverse(state.file(view).stats.bytes));
-        for (at, state) in stranded {
-            let (file, replica) =
-                (state.file(view), self.temporary_replicas.get(&at).copied().unwrap_or_default());
-            let holders = || state.holders(view).filter(|&holder| is_there(holder));
-            let file_bytes = file.stats.bytes as f64;
-            // An overloaded link that hundreds of workers ask for rows delivers almost none, however few are left.
-            let is_worth_it = file_bytes < left * (tasks * PULL_OVERHEAD_BYTES + file_bytes)
-                || (left > 0.0 && holders().all(|it| fleet.resources().is_overloaded(it)));
-            let is_wanted =
-                matches!(replica, TemporaryReplica { stage: Stage::Ended, tries: ..TRIES_MAX })
-                    && is_worth_it
-                    && state.split.part.count == 1
-                    && !matches!(file.location, Location::Object(_))
-                    && holders().next().is_some()
-                    && holders().all(crawls);
-            if !is_wanted {
-                continue;
-            }
-            let healthy = fleet.willing().filter(|&it| shares.task_speed(fleet, it) >= 1.0);
-            // Every task will soon ask a replica holder at once, so each takes one file. And a worker with
-            // little to send may be slow too, and not yet known for it.
-            let holder = healthy.min_by_key(|&it| {
-                let load = self.workers[it].load as u64;
-                (!fleet.resources().is_link_proven(it), replicated[it], load)
-            });
-            let Some(holder) = holder else { return };
-            replicated[holder] += 1;
-
-            let mut replica_sources = Vec::from_iter(holders());
-            replica_sources.sort_by_key(|&it| sending_bytes[it]);
-            let (copy, source, from) = (new_id(), file.location.clone(), replica_sources[0]);
-            sending_bytes[from] += file.stats.bytes;
-            tracing::info!(file = %source, ?replica_sources, replica_holder = %holder, %copy, "a file is replicated");
+        self.end_replicas(out, |_, state| splits.contains_key(&state.file_id()));
+        for Try { at, purpose, holder, sources: replica_sources } in tries {
+            let (id, file) = (self.splits[at].file_id(), self.splits[at].file(view));
+            let (copy, mut tried) = match self.temporary_replicas.remove(&id) {
+                Some(earlier) => (earlier.copy, earlier.tried),
+                None => (new_id(), Vec::new()),
+            };
+            tried.push(holder);
+            let replica = TemporaryReplica {
+                copy,
+                splits: splits.remove(&id).expect("a file has one try at a time"),
+                purpose,
+                tried,
+                ordered_at: view.fleet.now(),
+                stage: Stage::Travelling { holder, from: replica_sources[0] },
+            };
+            self.temporary_replicas.insert(id, replica);
+            let source = file.location.clone();
+            tracing::info!(file = %source, ?replica_sources, replica_holder = %holder, %copy, ?purpose, "a file is replicated");
             let order = Order::Replicate { copy, stats: file.stats, replica_sources, source };
             out.push(Step::Order(holder, order));
-            let stage = Stage::Travelling { copy, holder, from };
-            self.temporary_replicas
-                .insert(at, TemporaryReplica { tries: replica.tries + 1, stage });
         }
+    }
+
+    pub(super) fn replica_of(&self, at: usize) -> Option<&TemporaryReplica> {
+        self.temporary_replicas.get(&self.splits[at].file_id())
+    }
+
+    /// How many replicas each worker has, or is fetching.
+    pub(super) fn replica_counts(&self) -> ByWorker<u32> {
+        let mut counts = ByWorker::default();
+        let holders = self.temporary_replicas.values().filter_map(|it| it.stage.holder());
+        holders.for_each(|holder| counts[holder] += 1);
+        counts
+    }
+
+    /// For each replica that is on its way, the worker that is asked first, and a split of its file.
+    pub(super) fn travelling(&self) -> impl Iterator<Item = (WorkerId, Purpose, &SplitState)> {
+        self.temporary_replicas.values().filter_map(|it| match it.stage {
+            Stage::Travelling { from, .. } => Some((from, it.purpose, &self.splits[it.splits[0]])),
+            _ => None,
+        })
     }
 
     /// A worker has ended a copy, which may be a temporary replica.
     pub fn note_replicated(&mut self, worker: WorkerId, id: SegmentId, has_arrived: bool) {
-        for (&at, replica) in &mut self.temporary_replicas {
-            if let Stage::Travelling { copy, holder, .. } = replica.stage
-                && (copy, holder) == (id, worker)
+        for replica in self.temporary_replicas.values_mut() {
+            if let Stage::Travelling { holder, .. } = replica.stage
+                && (replica.copy, holder) == (id, worker)
             {
-                replica.stage =
-                    if has_arrived { Stage::Arrived { copy, holder } } else { Stage::Ended };
-                self.splits[at].readers.extend(has_arrived.then_some(holder));
+                replica.stage = if has_arrived { Stage::Arrived { holder } } else { Stage::Ended };
+                for &at in &replica.splits {
+                    self.splits[at].readers.extend(has_arrived.then_some(holder));
+                }
             }
         }
     }
 
     pub fn is_travelling(&self, id: SegmentId) -> bool {
         let mut replicas = self.temporary_replicas.values();
-        replicas.any(|it| matches!(it.stage, Stage::Travelling { copy, .. } if copy == id))
-    }
-
-    pub fn is_sending_replica(&self, worker: WorkerId, view: View) -> bool {
-        let travelling = self
-            .temporary_replicas
-            .iter()
-            .filter(|(_, it)| matches!(it.stage, Stage::Travelling { .. }));
-        travelling.flat_map(|(&at, _)| self.splits[at].holders(view)).any(|it| it == worker)
+        replicas.any(|it| it.copy == id && matches!(it.stage, Stage::Travelling { .. }))
     }
 
     pub fn has_replica(&self, worker: WorkerId, split: SplitId) -> bool {
@@ -169,38 +175,30 @@ impl Senders {
 
     /// Where the worker has the split's file, if it has replicated it.
     pub(super) fn replicated(&self, worker: WorkerId, at: usize) -> Option<Location> {
-        match self.temporary_replicas.get(&at)?.stage {
-            Stage::Arrived { copy, holder } if holder == worker => Some(Location::Store(copy)),
-            _ => None,
-        }
-    }
-
-    /// Whether the split is to have no source, so that pulls leave its holders' links to the replica.
-    pub(super) fn awaits_replica(&self, at: usize) -> bool {
-        self.temporary_replicas.get(&at).is_some_and(|replica| match replica.stage {
-            Stage::Travelling { .. } => true,
-            Stage::Arrived { holder, .. } => {
-                let state = &self.splits[at];
-                state.assignee == Some(holder) && !state.scanned_by.contains(&holder)
-            }
-            Stage::Ended => false,
-        })
+        let replica = self.replica_of(at)?;
+        (replica.stage == Stage::Arrived { holder: worker })
+            .then_some(Location::Store(replica.copy))
     }
 
     /// The worker may have neither its orders nor its replicated files.
     pub fn end_replicas_on(&mut self, worker: WorkerId, out: &mut Vec<Step>) {
-        self.end_replicas(out, |stage, _| stage.holder() == Some(worker));
+        self.end_replicas(out, |replica, _| replica.stage.holder() == Some(worker));
     }
 
-    fn end_replicas(&mut self, out: &mut Vec<Step>, is_over: impl Fn(Stage, &SplitState) -> bool) {
-        for (&at, replica) in &mut self.temporary_replicas {
-            if !is_over(replica.stage, &self.splits[at]) {
+    /// `is_over` is given one of the file's splits too.
+    pub(super) fn end_replicas(
+        &mut self,
+        out: &mut Vec<Step>,
+        is_over: impl Fn(&TemporaryReplica, &SplitState) -> bool,
+    ) {
+        for replica in self.temporary_replicas.values_mut() {
+            if !is_over(replica, &self.splits[replica.splits[0]]) {
                 continue;
             }
-            if let Stage::Travelling { copy, holder, .. } = std::mem::take(&mut replica.stage) {
-                out.push(Step::Order(holder, Order::AbandonCopy(copy)));
+            if let Stage::Travelling { holder, .. } = std::mem::take(&mut replica.stage) {
+                out.push(Step::Order(holder, Order::AbandonCopy(replica.copy)));
             }
-            self.splits[at].readers.clear();
+            replica.splits.iter().for_each(|&at| self.splits[at].readers.clear());
         }
     }
 }

@@ -12,7 +12,7 @@ use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Event, StoredCopy};
 use lazyjoin_wire::Meter;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::Id;
 
 use super::context::Context;
@@ -25,12 +25,14 @@ use crate::transfer::{self, IncomingFile, Peer, TransferError};
 /// Further copies wait their turns in order.
 const COPIES_IN_FLIGHT: usize = 16;
 
-/// The holders of a file that needs a temporary replica are known to be very slow. So each gets the
+/// The holders of a file that needs a temporary replica may be very slow. So each gets the
 /// longer timeout of a peer that has already failed this often.
 const REPLICA_SOURCE_FAILURES: u32 = 4;
 
 pub struct Copies {
     running: BTreeMap<SegmentId, RunningCopy>,
+    /// The size of each temporary replica that is stored or on its way, until its job is closed.
+    replica_bytes: BTreeMap<SegmentId, u64>,
     turns: Arc<Semaphore>,
 }
 
@@ -45,7 +47,8 @@ struct RunningCopy {
 
 impl Default for Copies {
     fn default() -> Copies {
-        Copies { running: BTreeMap::new(), turns: Arc::new(Semaphore::new(COPIES_IN_FLIGHT)) }
+        let turns = Arc::new(Semaphore::new(COPIES_IN_FLIGHT));
+        Copies { running: BTreeMap::new(), replica_bytes: BTreeMap::new(), turns }
     }
 }
 
@@ -65,11 +68,11 @@ impl Copies {
             return;
         }
         let (meter, received) = (Meter::default(), ReceivedBytes::new(counters));
-        let turn = self.turns.clone().acquire_owned();
-        let turn = turn.map(|turn| turn.expect("the semaphore is never closed"));
+        let turn = self.turn();
         let file = IncomingFile::new(context.node.clone(), segment, stats);
         let disk_steps = file.watch.steps().clone();
-        let work = transfer::copy(file, context.peer(from), twin, turn, meter.clone(), received);
+        let source = (context.peer(from), Location::Store(segment));
+        let work = transfer::copy(file, source, twin, turn, meter.clone(), received);
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
         let copy = RunningCopy { from: Some(from), stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
@@ -88,18 +91,26 @@ impl Copies {
         let (holders, meter) = (holders.iter().map(peer).collect(), Meter::default());
         let file = IncomingFile::new(context.node.clone(), segment, stats);
         let disk_steps = file.watch.steps().clone();
-        let work = transfer::replicate(file, location, holders, meter.clone());
+        self.replica_bytes.insert(segment, stats.bytes);
+        let (all_bytes, turn) = (self.replica_bytes.values().sum(), self.turn());
+        let work = transfer::replicate(file, location, holders, all_bytes, turn, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
         let copy = RunningCopy { from: None, stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
+    fn turn(&self) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
+        self.turns.clone().acquire_owned().map(|turn| turn.expect("the semaphore is never closed"))
+    }
+
     pub fn cancel(&mut self, segment: SegmentId) {
+        self.replica_bytes.remove(&segment);
         self.running.remove(&segment);
     }
 
     pub fn cancel_job(&mut self, job: JobId) {
         self.running.retain(|segment, _| segment.job != job);
+        self.replica_bytes.retain(|segment, _| segment.job != job);
     }
 
     pub fn finish(
@@ -132,6 +143,7 @@ impl Copies {
             .and_then(|()| is_held.then_some(()).ok_or_else(|| TransferError::Local(lost())));
         let outcome = outcome.map_err(|error| {
             tracing::debug!(%segment, ?from, ?error, "a copy failed");
+            self.replica_bytes.remove(&segment);
             match error {
                 TransferError::Local(fault) => fault,
                 TransferError::Refused(fault @ (Fault::Missing | Fault::Changed)) => fault,

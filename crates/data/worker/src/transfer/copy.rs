@@ -22,11 +22,11 @@ use crate::waits::InputWatch;
 
 const WRITE_BYTES: u64 = 128 * KIB;
 
-/// Fetches a segment once it has a `turn`, which it gives up before it waits for the sync. If this
+/// Fetches the peer's file at `location` once it has a `turn`, which it gives up before it waits for the sync. If this
 /// worker has a `twin` with the same checksum, it links that file under the segment's name instead.
 pub async fn copy(
     mut file: IncomingFile,
-    peer: Peer,
+    (peer, location): (Peer, Location),
     twin: Option<SegmentId>,
     turn: impl Future<Output = OwnedSemaphorePermit>,
     meter: Meter,
@@ -58,7 +58,7 @@ pub async fn copy(
     let (turn, waited) = (turn.take_output(), queued.elapsed());
 
     let mut credit = Credit::new(stats.bytes, Instant::now());
-    let (location, credit_bytes) = (Location::Store(segment), credit.grant().unwrap_or(0));
+    let credit_bytes = credit.grant().unwrap_or(0);
     let request = DataRequest::Read { location, stats, credit_bytes };
     let mut exchange = node.connections.ask(&peer, meter, &request).await?;
     while let Some(piece) = exchange.next().await? {

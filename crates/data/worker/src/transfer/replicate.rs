@@ -1,16 +1,21 @@
-//! Makes a temporary replica of a small input file whose holders are all very slow. It asks all of them
-//! at once for small ranges, so each contributes as much as its link allows.
+//! Makes a temporary replica of an input file. If it is given several holders, they are all very slow.
+//! It then asks all of them at once for small ranges, so each contributes as much as its link allows.
 
 use std::collections::BTreeMap;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lazyjoin_model::{KIB, Location};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_wire::Meter;
+use tokio::sync::OwnedSemaphorePermit;
 
-use super::{IncomingFile, Peer, TransferError};
+use super::{IncomingFile, Peer, TransferError, copy};
+use crate::disk::write_fault;
 use crate::node::Node;
+use crate::store;
+use crate::traffic::{Counters, ReceivedBytes};
 
 /// Small, because a holder's heartbeats wait behind a few of these, from every replica being made.
 const RANGE_BYTES: u64 = 8 * KIB;
@@ -20,8 +25,40 @@ const FAILURES_PER_HOLDER: usize = 4;
 /// Bounds the ranges that wait in memory for an earlier one.
 const RANGES_AHEAD_MAX: u64 = 64;
 
-/// Fetches the file at `location`, and fails only once every holder has. `meter` counts what has arrived.
+/// A replica stays until its job ends, and its runs and the job's segments need the same disk. So one is
+/// taken only if the disk has room for all of them this many times over.
+const ROOM_PER_REPLICA_BYTE: u64 = 2;
+
+/// Fetches the file at `location`. With it, this worker has `all_bytes` of replicas. `meter` counts what
+/// has arrived.
 pub async fn replicate(
+    file: IncomingFile,
+    location: Location,
+    mut holders: Vec<Peer>,
+    all_bytes: u64,
+    turn: impl Future<Output = OwnedSemaphorePermit>,
+    meter: Meter,
+) -> Result<(), TransferError> {
+    let node = file.node.clone();
+    if store::has(&node, file.segment, file.stats, &file.watch).await {
+        return Ok(());
+    }
+    let disk = node.disk.clone();
+    let free_bytes = node.disk.file_ops.run(move || disk.free_bytes()).await;
+    let free_bytes = free_bytes.map_err(|error| TransferError::Local(write_fault(error)))?;
+    if free_bytes < all_bytes.saturating_mul(ROOM_PER_REPLICA_BYTE) {
+        return Err(TransferError::Local(Fault::DiskFull));
+    }
+    // Ranges cost a round trip each, which a large file from one holder cannot afford.
+    if holders.len() == 1 && file.stats.bytes > RANGE_BYTES * RANGES_AHEAD_MAX {
+        let uncounted = ReceivedBytes::new(Counters::default());
+        return copy(file, (holders.remove(0), location), None, turn, meter, uncounted).await;
+    }
+    fetch_ranges(file, location, holders, meter).await
+}
+
+/// Fails only once every holder has.
+async fn fetch_ranges(
     mut file: IncomingFile,
     location: Location,
     holders: Vec<Peer>,
