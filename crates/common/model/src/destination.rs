@@ -68,8 +68,20 @@ pub struct Compaction {
     /// Files below `small_bytes` are merged into ones of about `file_bytes`.
     pub small_bytes: u64,
     pub file_bytes: u64,
-    /// About the most that one task rewrites.
+    /// About the most that one task rewrites. With zero, it rewrites only the pieces that cannot be
+    /// published as they are.
     pub task_bytes: u64,
+}
+
+impl Compaction {
+    /// Its tasks account for the same pieces, so some may merge and others not.
+    pub fn without_merging(self) -> Compaction {
+        Compaction { task_bytes: 0, ..self }
+    }
+
+    pub fn merges(self) -> bool {
+        self.task_bytes > 0
+    }
 }
 
 /// The lists that together name a job's files. Each task of its compaction writes one, which never

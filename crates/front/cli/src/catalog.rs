@@ -142,6 +142,7 @@ pub async fn export(client: &Client, args: &ExportArgs) -> CliResult {
     let exported =
         client.export(&args.table, &args.dir, args.stall_timeout.time(), |now| display.show(now));
     let exported = exported.await?;
+    display.warn(&exported.warnings);
     let text = format!(
         "wrote `{}`: {}, {} in {}",
         args.dir.display(),
@@ -156,6 +157,7 @@ pub async fn export(client: &Client, args: &ExportArgs) -> CliResult {
         "rows": exported.rows,
         "bytes": exported.bytes,
         "files": exported.files,
+        "warnings": exported.warnings,
     });
     Ok(Report { text, json })
 }

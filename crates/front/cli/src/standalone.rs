@@ -30,6 +30,7 @@ use crate::folder_jobs::FolderJobs;
 use crate::local::wait_for_workers;
 use crate::node::WorkerResources;
 use crate::outcome::{CliError, CliResult, Report};
+use crate::progress::ProgressDisplay;
 use crate::write_args::{LocalOutput, local_url};
 use crate::{delta, dry_run, jobs, process, summary};
 
@@ -170,7 +171,9 @@ impl Standalone {
         };
         move_segments(&table, staging).map_err(|cause| self.unwritable(cause))?;
         let merged = staging.finish(&table, write.file_bytes).await?;
-        let summary = Summary { files: merged.files as u64, bytes: merged.bytes, ..*summary };
+        let mut summary = Summary { files: merged.files as u64, bytes: merged.bytes, ..*summary };
+        ProgressDisplay::new().warn(&merged.warnings);
+        summary.warnings.extend(merged.warnings);
         Ok(summary::report(&self.request, &summary))
     }
 

@@ -30,11 +30,12 @@ const VERSIONS_MAX: usize = 8;
 const OBSTACLES_MAX: usize = 5;
 
 /// The totals of a finished export.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Exported {
     pub files: usize,
     pub rows: u64,
     pub bytes: u64,
+    pub warnings: Vec<String>,
 }
 
 impl Client {

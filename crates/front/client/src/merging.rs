@@ -51,7 +51,10 @@ impl Staging {
         if let Ok(Some(_)) = evolved_column(&table.schema) {
             parts = self.rewrite_parts(table, parts).await?;
         }
-        self.check(self.merge_small_parts(table, parts, asked_bytes).await?, table.rows()).await
+        let (parts, obstacle) = self.merge_small_parts(table, parts, asked_bytes).await?;
+        let warnings =
+            Vec::from_iter(obstacle.map(|why| format!("some small files were not merged: {why}")));
+        Ok(Exported { warnings, ..self.check(parts, table.rows()).await? })
     }
 
     /// Each part is checked against its checksum before it is read. [`Staging::check`] then counts the
@@ -84,21 +87,21 @@ impl Staging {
         rewrites.buffered(MERGES_AT_ONCE).try_collect().await
     }
 
-    /// Returns the parts that there are afterwards. Files that lazyjoin did not write stay as they
-    /// are, and so do those in partitions' folders.
+    /// Returns the parts that there are afterwards, and why some could not be merged. Files that
+    /// lazyjoin did not write stay as they are, and so do those in partitions' folders.
     async fn merge_small_parts(
         &self,
         table: &Table,
         parts: Vec<Part>,
         asked_bytes: Option<u64>,
-    ) -> Result<Vec<Part>, Error> {
+    ) -> Result<(Vec<Part>, Option<io::Error>), Error> {
         let (schema, partition_by) = (table.schema.clone(), Vec::new());
         let layout = Layout { schema, partition_by, stores_partition_columns: true };
         // Small row groups are encoded again, and must not lose what `--encodings all` gave them.
         let mut found = (0..table.files.len()).map(|index| encodings_of(&self.part(index)));
         let encodings = found.find(|&it| it == Encodings::All).unwrap_or_default();
         let Ok(layout) = ResolvedLayout::with_encodings(&layout, encodings) else {
-            return Ok(parts);
+            return Ok((parts, None));
         };
         let (file_bytes, small_bytes) =
             asked_bytes.map_or((FILE_BYTES, SMALL_FILE_BYTES), |it| (it.max(1), it / 2));
@@ -118,7 +121,7 @@ impl Staging {
         }
         groups.retain(|group| group.len() > 1);
         if groups.is_empty() {
-            return Ok(parts);
+            return Ok((parts, None));
         }
 
         let mut parts = BTreeMap::from_iter(parts.into_iter().enumerate());
@@ -126,24 +129,26 @@ impl Staging {
         let merges = stream::iter(groups).map(|group| {
             let (layout, cancelled) = (layout.clone(), cancellation.0.clone());
             let sources = Vec::from_iter(group.iter().filter_map(|index| parts.remove(index)));
-            let merge =
-                move || Ok::<_, io::Error>((group[0], merge(&layout, &sources, &cancelled)?));
+            let merge = move || {
+                let (left, obstacle) = merge(&layout, sources, &cancelled)?;
+                Ok::<_, io::Error>((group.into_iter().zip(left), obstacle))
+            };
             async move { tokio::task::spawn_blocking(merge).await? }
         });
         let merged: Vec<_> =
             merges.buffer_unordered(MERGES_AT_ONCE).try_collect().await.map_err(self.writing())?;
-        parts.extend(merged);
+        let mut first_obstacle = None;
+        for (left, obstacle) in merged {
+            parts.extend(left);
+            first_obstacle = first_obstacle.or(obstacle);
+        }
 
         let renumber = |(index, part): (usize, Part)| {
             let path = part.path.with_file_name(self.part(index).file_name().unwrap_or_default());
             fs::rename(&part.path, &path).map(|()| Part { path, ..part })
         };
-        parts
-            .into_values()
-            .enumerate()
-            .map(renumber)
-            .collect::<Result<_, _>>()
-            .map_err(self.writing())
+        let parts = parts.into_values().enumerate().map(renumber).collect::<Result<_, _>>();
+        Ok((parts.map_err(self.writing())?, first_obstacle))
     }
 
     /// Writes a part with the columns of a schema and no rows.
@@ -155,8 +160,13 @@ impl Staging {
     }
 }
 
-/// Replaces the first of the files by one with the rows of all.
-fn merge(layout: &ResolvedLayout, files: &[Part], cancelled: &AtomicBool) -> io::Result<Part> {
+/// Replaces the files by one with the rows of all. If that cannot be written, as on a disk with little
+/// room, it returns them as they are, with the reason.
+fn merge(
+    layout: &ResolvedLayout,
+    files: Vec<Part>,
+    cancelled: &AtomicBool,
+) -> io::Result<(Vec<Part>, Option<io::Error>)> {
     let sums = files.iter().map(|file| file.verify(cancelled)).collect::<io::Result<Vec<_>>>()?;
     let sources = files.iter().zip(&sums).map(|(Part { path, .. }, sums)| MergeSource {
         path,
@@ -165,10 +175,17 @@ fn merge(layout: &ResolvedLayout, files: &[Part], cancelled: &AtomicBool) -> io:
         format: PieceFormat::Parquet,
     });
     let path = files[0].path.clone();
-    let merged =
-        write(layout, &Vec::from_iter(sources), &path.with_extension("merged"), cancelled)?;
+    let draft = path.with_extension("merged");
+    let merged = match write(layout, &Vec::from_iter(sources), &draft, cancelled) {
+        Ok(merged) => merged,
+        Err(obstacle) => {
+            // The check before publishing refuses a folder in which it has stayed.
+            fs::remove_file(draft).ok();
+            return Ok((files, Some(obstacle)));
+        }
+    };
     files.iter().try_for_each(|file| fs::remove_file(&file.path))?;
-    fs::rename(&merged.path, &path).map(|()| Part { path, ..merged })
+    fs::rename(&merged.path, &path).map(|()| (vec![Part { path, ..merged }], None))
 }
 
 fn write(

@@ -59,6 +59,7 @@ impl Staging {
             files: parts.len(),
             rows: parts.iter().map(|part| part.rows).sum(),
             bytes: parts.iter().map(|part| part.bytes).sum(),
+            warnings: Vec::new(),
         };
         let cancellation = Cancellation::default();
         let checks = stream::iter(parts).map(|part| {

@@ -71,7 +71,7 @@ pub(crate) enum Subject {
     /// Whether the destination has the commit of a job from an earlier epoch.
     Recheck,
     /// This task of the compaction.
-    Compaction(u32),
+    Compaction { task: u32, merges: bool },
     /// The job's files and its destination, after it has lost so many races to other writers.
     Inspection(u32),
     /// The write to the destination that follows that inspection.

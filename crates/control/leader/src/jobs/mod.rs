@@ -207,7 +207,7 @@ impl Jobs {
         self.answering.retain(|job| self.runners.contains_key(&job));
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::Footers(_) | Subject::Compaction(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::Footers(_) | Subject::Compaction { .. }) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);

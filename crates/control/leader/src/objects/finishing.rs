@@ -27,6 +27,9 @@ use crate::jobs::stall_timer::StallTimer;
 
 /// A table that is written more often than a commit takes could starve the job for ever.
 const LOST_RACES_MAX: u32 = 20;
+/// Unless the user has asked for a size, no merge begins once merging has taken as long as the join did, and
+/// at least this long. That is far beyond what it was planned to take.
+const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
 
 pub(crate) struct Finishing {
     publication: Arc<Publication>,
@@ -77,6 +80,11 @@ impl Finishing {
             0 => file_sizes::slices(&segments(job, cluster), &compaction),
             _ => Vec::new(),
         };
+        let join_time = Duration::from_millis(sealed(job, cluster).summary.phases.commit_millis);
+        let merging_until = match request.write.file_bytes {
+            Some(_) => Duration::MAX,
+            None => now + join_time.max(MERGING_TIME_MIN),
+        };
         Finishing {
             publication: publication(job, cluster),
             lost_races: *lost_races,
@@ -91,6 +99,7 @@ impl Finishing {
                 join.spec.encodings,
                 compaction,
                 slices,
+                merging_until,
             ),
             inspection: HedgedRequest::default(),
             loss: None,
@@ -135,7 +144,7 @@ impl Finishing {
             return;
         }
         if !self.compacting.is_done() {
-            self.compacting.review(cluster);
+            self.compacting.review(self.timer.is_half_spent(cluster), cluster);
         } else if take_turn(job, table, cluster) && !self.timer.awaits_witnesses(cluster) {
             let topic = Topic::Job(job, Subject::Inspection(self.lost_races));
             self.inspection
@@ -176,7 +185,7 @@ impl Finishing {
                 }
             }
             _ if self.loss.is_some() => {}
-            Subject::Compaction(task) => {
+            Subject::Compaction { task, .. } => {
                 match self.compacting.answer(worker, task, answer, cluster) {
                     Ok(true) => {
                         self.timer = StallTimer::new(job, self.stall_timeout, cluster.fleet.now());
@@ -246,6 +255,7 @@ impl Finishing {
                 (summary.files, summary.rows, summary.bytes) = (totals.files, rows, totals.bytes);
                 summary.phases.commit_millis +=
                     (cluster.fleet.now() - self.started_at).as_millis() as u64;
+                summary.warnings.extend(self.compacting.warning());
                 summary.warnings.extend(warnings.into_iter().filter(|_| self.lost_races == 0));
                 tracing::info!(%job, %table, intent.version, "a job is bound to publish");
                 cluster.conclude(job, Command::Intend { job, intent, summary });

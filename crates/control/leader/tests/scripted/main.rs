@@ -2,6 +2,7 @@
 
 mod copies;
 mod hostile;
+mod merging;
 mod objects;
 mod script;
 mod stalls;

@@ -17,7 +17,7 @@ use crate::script::{Script, ask, request, schema, submit};
 const STATS: FileStats =
     FileStats { bytes: 100, rows: 1, decoded_bytes: 100, parts_max: 1, checksum: Checksum(0) };
 
-fn inspects(question: &Question) -> bool {
+pub fn inspects(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Inspect(_)))
 }
 
@@ -25,11 +25,11 @@ fn prepares(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Prepare(_)))
 }
 
-fn compacts(question: &Question) -> bool {
+pub fn compacts(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Compact(_)))
 }
 
-fn publishes(question: &Question) -> bool {
+pub fn publishes(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Publish(..)))
 }
 
@@ -46,7 +46,7 @@ impl Script {
         script
     }
 
-    fn submit_join(&mut self, name: &str, into: &str, deadline: Option<Timestamp>) {
+    pub fn submit_join(&mut self, name: &str, into: &str, deadline: Option<Timestamp>) {
         let join = JoinRequest {
             tables: Sides::from_fn(|_| "t".into()),
             spec: JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner),
@@ -70,7 +70,7 @@ impl Script {
         self.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
     }
 
-    fn work_up_to_merge(&mut self) {
+    pub fn work_up_to_merge(&mut self) {
         self.work_until(prepares);
         let layout =
             Layout { schema: schema(), partition_by: Vec::new(), stores_partition_columns: false };
@@ -135,7 +135,7 @@ impl Script {
     }
 
     /// An answer that this version is free, and that every segment accepted so far is there.
-    fn inspected(&self, version: u64) -> Answer {
+    pub fn inspected(&self, version: u64) -> Answer {
         let accepted =
             self.commands().filter(|it| matches!(it, Command::Enter(_, Entry::Accept(..))));
         Answer::Storage(StorageResponse::Inspected {
@@ -170,7 +170,7 @@ impl Script {
         Some((catalog.jobs().named("join")?.1?.clone(), !catalog.orphans().is_empty()))
     }
 
-    fn intended(&self) -> Option<&Summary> {
+    pub fn intended(&self) -> Option<&Summary> {
         self.commands().find_map(|command| match command {
             Command::Intend { summary, .. } => Some(&**summary),
             _ => None,

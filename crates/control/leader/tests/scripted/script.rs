@@ -16,6 +16,8 @@ use parquet::schema::parser::parse_message_type;
 
 pub struct Script {
     pub leader: Leader,
+    /// When the term began, and the time since.
+    pub began_at: Timestamp,
     pub now: Duration,
     pub logged: Vec<Batch>,
     /// The questions that have yet to be answered.
@@ -44,22 +46,22 @@ struct Asked {
 
 impl Script {
     pub fn with_two_workers() -> Script {
-        Script::after(Vec::new())
+        Script::after(Vec::new(), Timestamp::default())
     }
 
     /// Starts a new term from what was logged, and connects both workers to it.
     pub fn with_next_leader(self) -> Script {
-        Script::after(self.logged)
+        Script::after(self.logged, self.began_at + self.now)
     }
 
-    fn after(logged: Vec<Batch>) -> Script {
+    fn after(logged: Vec<Batch>, began_at: Timestamp) -> Script {
         let settings = Settings {
             address: Address("leader:1".into()),
             cluster: ClusterId(1),
             one_copy: false,
             is_hosted: false,
             seed: logged.len() as u64,
-            began_at: Timestamp::default(),
+            began_at,
         };
         let mut catalog = Catalog::default();
         logged.iter().for_each(|batch| assert!(catalog.apply_batch(batch.clone())));
@@ -67,6 +69,7 @@ impl Script {
         let (asked, ordered, copying, reply, is_confirming, trimmed, deleted) = Default::default();
         let mut script = Script {
             leader,
+            began_at,
             now,
             logged,
             asked,

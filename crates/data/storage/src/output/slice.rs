@@ -27,7 +27,7 @@ pub enum PlannedFile {
     },
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SourcePiece {
     pub object: Arc<Url>,
     pub offset: u64,
@@ -96,12 +96,18 @@ impl Batch {
         }
         let bytes = |(_, sources): &(_, Vec<SourcePiece>)| sources.iter().map(|it| it.bytes).sum();
         let own = cut_evenly(files, part.count.into(), bytes).remove(&part.index.into());
-        let plan = |(partition, sources): (_, Vec<SourcePiece>)| match &sources[..] {
-            [SourcePiece { file: Some(file), .. }] => PlannedFile::Kept(DataFile::clone(file)),
-            _ => PlannedFile::Merged { partition, sources },
+        let plan = |(partition, mut sources): (_, Vec<SourcePiece>)| {
+            let merges = compaction.merges() && sources.len() > 1;
+            let kept = sources.extract_if(.., |it| !merges && it.file.is_some());
+            let mut files =
+                Vec::from_iter(kept.flat_map(|it| it.file).map(|it| PlannedFile::Kept(*it)));
+            files.extend(
+                (!sources.is_empty()).then_some(PlannedFile::Merged { partition, sources }),
+            );
+            files
         };
         let large = self.large.into_iter().filter(|_| part.index == 0).map(PlannedFile::Kept);
-        large.chain(own.into_iter().flatten().map(plan)).collect()
+        large.chain(own.into_iter().flatten().flat_map(plan)).collect()
     }
 }
 
@@ -125,7 +131,7 @@ mod tests {
 
     #[test]
     fn the_slices_of_a_batch_take_every_piece_once() {
-        let compaction = Compaction { run: 0, small_bytes: 50, file_bytes: 200, task_bytes: 0 };
+        let compaction = Compaction { run: 0, small_bytes: 50, file_bytes: 200, task_bytes: 1 };
         let pack = Arc::new(Url::parse("s3://b/pack").unwrap());
         // Each piece is known by its number of rows.
         let entry = |rows: u64| IndexEntry {
@@ -141,6 +147,9 @@ mod tests {
         for count in [1, 2, 5, 500] {
             let mut seen = Vec::new();
             for index in 0..count {
+                // Some slices may give up merging while others do not.
+                let compaction =
+                    if index % 3 == 1 { compaction.without_merging() } else { compaction };
                 let mut batch = Batch::default();
                 (0..200)
                     .for_each(|it| batch.add(entry(it), &pack, |it| pack.join(it), &compaction));
@@ -150,6 +159,9 @@ mod tests {
                         PlannedFile::Merged { partition, sources } => {
                             assert!(sources.iter().all(|it| entry(it.rows).partition == partition));
                             assert!(sources.iter().map(|it| it.bytes).sum::<u64>() < 400);
+                            assert!(
+                                compaction.merges() || sources.iter().all(|it| it.file.is_none())
+                            );
                             seen.extend(sources.iter().map(|it| it.rows));
                         }
                     }

@@ -4,7 +4,7 @@
 //! The list is what ends the task. It is written only if it is absent, so the task can be repeated or
 //! raced, and exactly one worker's files count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::BufWriter;
 use std::ops::Range;
 use std::pin::pin;
@@ -31,6 +31,9 @@ use crate::waits::InputWatch;
 
 const DOWNLOADS_MIN: u64 = 4;
 const DOWNLOADS_MAX: u64 = 16;
+
+/// The pieces that are to become one file.
+type Merge = (PartitionTuple, Vec<SourcePiece>);
 
 /// What a task has downloaded: one range of each object, one after another in a scratch file.
 struct Downloaded {
@@ -63,56 +66,97 @@ async fn run(
     folder: &JobFolder,
     watch: &InputWatch,
 ) -> Result<(), Fault> {
-    let (mut files, mut merges, steps) = (Vec::new(), Vec::new(), watch.steps());
+    let (mut files, mut merges) = (Vec::new(), VecDeque::new());
     for planned in folder.plan(task).await? {
         match planned {
             PlannedFile::Kept(file) => files.push(file),
-            PlannedFile::Merged { partition, sources } => merges.push((partition, sources)),
+            PlannedFile::Merged { partition, sources } => merges.push_back((partition, sources)),
         }
     }
-    if !merges.is_empty() {
-        let layout = ResolvedLayout::with_encodings(&task.output.layout, task.encodings);
-        let layout = &layout.map_err(|error| Failure::BadJoin(error.to_string()))?;
-        let downloaded = &Arc::new(download(node, folder, &merges).await?);
-        let serial = rand::random();
-        let write = |(number, (partition, sources)): (usize, (PartitionTuple, _))| async move {
-            let path = folder.data_path(&layout.folders(&partition), serial, number);
-            let (shared, layout, downloaded) = (node.clone(), layout.clone(), downloaded.clone());
-            let (merge_steps, in_line) = (steps.clone(), watch.join_line());
-            let merging = node.compute.run_in(Lane::InOrder, move |cancelled| {
-                drop(in_line);
-                downloaded.merge(&shared, &layout, sources, cancelled, &merge_steps)
-            });
-            let (draft, Merged { stats, columns }) = merging.await?;
-            let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];
-            let url = folder.data_url(&path);
-            // All uploads share a few parts of memory.
-            let _in_line = watch.join_line();
-            let etag = upload(node, &url, &draft.into(), &whole, steps).await?;
-            Ok::<_, Fault>(DataFile {
-                path,
-                rows: stats.rows,
-                bytes: stats.bytes,
-                checksum: stats.checksum,
-                etag,
-                partition,
-                columns,
-            })
-        };
-        let written =
-            stream::iter(merges).enumerate().map(write).buffered(node.budget.workspaces + 1);
-        files.extend(written.try_collect::<Vec<_>>().await?);
-    }
     folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await?;
+    let mut round_bytes = u64::MAX;
+    while !merges.is_empty() {
+        let round = take_round(&mut merges, round_bytes);
+        let pieces = || round.iter().flat_map(|(_, sources)| sources);
+        match rewrite(node, task, folder, &round, watch).await {
+            Ok(written) => files.extend(written),
+            // What is left to rewrite cannot be published as it is, so it must fit whatever room there is.
+            Err(Fault::DiskFull) if !task.compaction.merges() && pieces().count() > 1 => {
+                round_bytes = pieces().map(|it| it.bytes).sum::<u64>() / 2;
+                round.into_iter().rev().for_each(|merge| merges.push_front(merge));
+            }
+            // If a piece is damaged in the store, the next try must not publish it unmerged.
+            Err(fault @ Fault::Transfer(_)) => {
+                let mut alone =
+                    Vec::from_iter(pieces().filter_map(|it| it.file.as_deref().cloned()));
+                folder.read_back(alone.iter_mut().collect()).await?;
+                return Err(fault);
+            }
+            Err(fault) => return Err(fault),
+        }
+    }
     // The pieces stay until the job has ended. A cluster that was restored from a backup of this one
     // may merge otherwise, and commit them as they are.
     folder.write_list(task.compaction.run, task.number, &files).await
 }
 
+/// Takes the first merges that come to at most `bytes_max`. If the very first is larger, it takes a part
+/// of that, of at least one piece.
+fn take_round(merges: &mut VecDeque<Merge>, mut bytes_max: u64) -> Vec<Merge> {
+    let mut fits = |bytes| bytes_max.checked_sub(bytes).map(|left| bytes_max = left).is_some();
+    let whole =
+        merges.iter().take_while(|(_, it)| fits(it.iter().map(|it| it.bytes).sum())).count();
+    match &mut merges[0] {
+        (partition, sources) if whole == 0 && sources.len() > 1 => {
+            let count = sources.iter().take_while(|it| fits(it.bytes)).count().max(1);
+            vec![(partition.clone(), sources.drain(..count).collect())]
+        }
+        _ => merges.drain(..whole.max(1)).collect(),
+    }
+}
+
+/// Makes one file of each merge, and uploads it.
+async fn rewrite(
+    node: &Arc<Node>,
+    task: &CompactionTask,
+    folder: &JobFolder,
+    merges: &[Merge],
+    watch: &InputWatch,
+) -> Result<Vec<DataFile>, Fault> {
+    let layout = ResolvedLayout::with_encodings(&task.output.layout, task.encodings);
+    let layout = &layout.map_err(|error| Failure::BadJoin(error.to_string()))?;
+    let downloaded = &Arc::new(download(node, folder, merges).await?);
+    let (serial, steps) = (rand::random(), watch.steps());
+    let write = |(number, (partition, sources)): (usize, Merge)| async move {
+        let path = folder.data_path(&layout.folders(&partition), serial, number);
+        let (shared, layout, downloaded) = (node.clone(), layout.clone(), downloaded.clone());
+        let (merge_steps, in_line) = (steps.clone(), watch.join_line());
+        let merging = node.compute.run_in(Lane::InOrder, move |cancelled| {
+            drop(in_line);
+            downloaded.merge(&shared, &layout, sources, cancelled, &merge_steps)
+        });
+        let (draft, Merged { stats, columns }) = merging.await?;
+        let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];
+        let url = folder.data_url(&path);
+        // All uploads share a few parts of memory.
+        let _in_line = watch.join_line();
+        let etag = upload(node, &url, &draft.into(), &whole, steps).await?;
+        let (rows, bytes, checksum) = (stats.rows, stats.bytes, stats.checksum);
+        Ok::<_, Fault>(DataFile { path, rows, bytes, checksum, etag, partition, columns })
+    };
+    let written = stream::iter(merges.to_vec()).enumerate().map(write);
+    let mut files: Vec<_> = written.buffered(node.budget.workspaces + 1).try_collect().await?;
+    match folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await {
+        // The file's pieces are still there, so the job has lost nothing.
+        Err(Fault::FailsJob(failure)) => Err(Fault::StorageUnavailable(failure.to_string())),
+        outcome => outcome.map(|()| files),
+    }
+}
+
 async fn download(
     node: &Arc<Node>,
     folder: &JobFolder,
-    merges: &[(PartitionTuple, Vec<SourcePiece>)],
+    merges: &[Merge],
 ) -> Result<Downloaded, Fault> {
     let mut ranges = BTreeMap::<Arc<Url>, (Range<u64>, u64)>::new();
     for SourcePiece { object, offset, bytes, .. } in merges.iter().flat_map(|(_, sources)| sources)

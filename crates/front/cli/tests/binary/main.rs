@@ -29,6 +29,7 @@ mod evolved_folders;
 mod exit_codes;
 mod expressions;
 mod fatal_files;
+mod full_disks;
 mod globs;
 mod hanging_inputs;
 mod harness;
