@@ -23,6 +23,7 @@ mod departure;
 mod disk;
 mod env;
 mod fault;
+mod full_disks;
 mod host;
 mod limits;
 mod network;
@@ -44,6 +45,7 @@ use std::time::Duration;
 
 pub use check::{Bounds, Checked, Counterexample, check};
 pub use departure::DEPARTURE_SEEDS;
+pub use full_disks::FULL_DISK_SEEDS;
 pub use limits::LIMIT_SEEDS;
 pub use oracle::{Promise, Violation};
 pub use racks::RACK_SEEDS;

@@ -4,7 +4,7 @@
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
 //! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`],
-//! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`TABLE_SEEDS`] or, from
+//! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
 
@@ -26,7 +26,7 @@ use crate::data::{self, Content, KEY, Skew};
 use crate::env::{Milestone, Trigger};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
-use crate::{DEPARTURE_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
+use crate::{DEPARTURE_SEEDS, FULL_DISK_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
 
 /// The product's default stall timeout, which is longer than any fault that heals.
 pub const AMPLE_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -88,6 +88,7 @@ impl Scenario {
             _ if TABLE_SEEDS.contains(&seed) => scenario.with_table(),
             _ if RACK_SEEDS.contains(&seed) => scenario.with_racks(seed),
             _ if LIMIT_SEEDS.contains(&seed) => scenario.with_limits(seed),
+            _ if FULL_DISK_SEEDS.contains(&seed) => scenario.with_full_disks(seed),
             _ => scenario,
         }
     }

@@ -1,8 +1,8 @@
 //! A sample of each family of random seeds. `simulate seeds` runs many more.
 
 use lazyjoin_simulator::{
-    DEPARTURE_SEEDS, FAULT_KINDS, LIMIT_SEEDS, ONE_COPY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM,
-    Sweep, TABLE_SEEDS, run, sweep,
+    DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS, RACK_SEEDS,
+    SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, run, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -55,6 +55,12 @@ fn every_promise_holds_while_uplinks_disks_and_processors_set_the_pace() {
     let found = ["a slow disk was named", "slow processors were named"];
     let twins = ["a twin was kept as the second copy", "a twin came out in other bytes"];
     keeps_every_promise(LIMIT_SEEDS.start, 600, &[&paths[..], &found, &twins].concat());
+}
+
+#[test]
+fn every_promise_holds_when_all_holders_of_a_file_have_full_disks() {
+    let paths = ["a temporary replica was ordered", "Join committed"];
+    keeps_every_promise(FULL_DISK_SEEDS.start, 400, &paths);
 }
 
 #[test]
