@@ -86,7 +86,7 @@ pub use roster::{
 pub use row_checksum::{RowChecksum, SplitTotals};
 pub use side::{Side, Sides};
 pub use span::Span;
-pub use summary::{MatchCounts, Phases, Summary, Traffic, WorkerShare};
+pub use summary::{MISSED_DEADLINE, MatchCounts, Phases, Summary, Traffic, WorkerShare};
 pub use table::{
     Checksum, FileStats, Location, Origin, Part, Schema, Table, TableFile, TableIdentity, digest_of,
 };

@@ -1,11 +1,13 @@
-//! What a committed job did. Times and traffic are as its last leader saw them.
+//! What a committed job did. Its traffic is what its last leader saw.
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Redundancy, ResourceUse, Sides, Url};
+use crate::{Address, Redundancy, ResourceUse, Sides, Timestamp, Url};
+
+pub const MISSED_DEADLINE: &str = "the join has missed its deadline";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Summary {
@@ -32,6 +34,18 @@ pub struct Summary {
     pub warnings: Vec<String>,
 }
 
+impl Summary {
+    /// Notes that the job, so many milliseconds after its submission, has yet to commit or is just doing so.
+    pub fn note_time(&mut self, millis: u64, now: Timestamp, deadline: Option<Timestamp>) {
+        self.phases.commit_millis = self.phases.commit_millis.max(millis);
+        if deadline.is_some_and(|it| it < now)
+            && !self.warnings.iter().any(|it| it == MISSED_DEADLINE)
+        {
+            self.warnings.push(MISSED_DEADLINE.into());
+        }
+    }
+}
+
 /// How many of one side's rows have a partner on the other side, and how many have none. Rows that
 /// fail the side's predicate are in neither count, and rows with a null key are unmatched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,7 +54,8 @@ pub struct MatchCounts {
     pub unmatched: u64,
 }
 
-/// The phases overlap, so each is given by when it ended, counted from the job's start.
+/// The phases overlap, so each is given by when it ended, counted from the job's submission. One that
+/// ended under an earlier leader is given by when the last leader took over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Phases {
     pub scan_millis: u64,

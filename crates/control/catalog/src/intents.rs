@@ -15,6 +15,7 @@
 
 use std::sync::Arc;
 
+use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::Confirmations;
 use lazyjoin_model::{
     Commit, Compaction, FILE_LIST_NAME, Failure, FileLists, ICEBERG_PREFIX, Intent, OrphanObjects,
@@ -101,13 +102,21 @@ pub(crate) fn failed(writing: Option<&Writing>, failure: Failure) -> Outcome {
     }
 }
 
-/// The outcome of a job that its table shows to have committed.
-pub(crate) fn settle(job: &Job, commit: Commit) -> Result<Outcome, Denial> {
+/// The outcome of a job that its table shows to have committed. Its summary was logged before the write,
+/// so only its history has the time of that.
+pub(crate) fn settle(
+    job: &Job,
+    commit: Commit,
+    history: Option<&JobHistory>,
+) -> Result<Outcome, Denial> {
     let writing = job.join.as_ref().and_then(|join| join.writing.as_deref());
-    let summary = match writing {
+    let mut summary = match writing {
         Some(Writing { sealed: Some(sealed), intent: Some(_), .. }) => sealed.summary.clone(),
         _ => only_warning("an earlier run of this job had committed, so nothing was added"),
     };
+    if let Some(history @ &JobHistory { ended_at: Some(at), .. }) = history {
+        summary.note_time(history.millis_at(at), at, job.request.deadline);
+    }
     committed(job, summary, commit)
 }
 

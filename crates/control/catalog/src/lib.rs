@@ -182,7 +182,9 @@ impl Catalog {
                 self.end(job, Outcome::Unknown(reason));
             }
             Command::Settle { job, commit } => match self.jobs.running(job) {
-                Some(running) => self.end(job, intents::settle(running, commit)?),
+                Some(running) => {
+                    self.end(job, intents::settle(running, commit, self.history_store.get(job))?)
+                }
                 None => intents::settle_late(self.jobs.unknown_mut(job)?, commit)?,
             },
             Command::OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),

@@ -24,12 +24,19 @@ pub(crate) fn time_left(
     now: &Column,
     by_links: Option<Duration>,
 ) -> Option<Duration> {
-    let has_begun = now.done_per_million >= BEGUN_PER_MILLION || now.at_millis >= BEGUN_MILLIS;
+    let has_begun =
+        now.done_per_million >= BEGUN_PER_MILLION || worked_millis(earlier, now) >= BEGUN_MILLIS;
     has_begun.then_some(by_links?.max(by_recent_progress(earlier, now).unwrap_or_default()))
 }
 
+/// Leaves out the time for which the join waited to begin.
+fn worked_millis(earlier: &[Column], now: &Column) -> u64 {
+    let first = earlier.iter().find(|column| column.seen_millis > 0).unwrap_or(now);
+    now.at_millis.saturating_sub(first.at_millis.saturating_sub(first.seen_millis))
+}
+
 fn by_recent_progress(earlier: &[Column], now: &Column) -> Option<Duration> {
-    let span = RECENT_MILLIS_MIN.max((now.at_millis as f64 * RECENT_PART) as u64);
+    let span = RECENT_MILLIS_MIN.max((worked_millis(earlier, now) as f64 * RECENT_PART) as u64);
     let seen = || earlier.iter().filter(|column| column.seen_millis > 0);
     let from = seen().rfind(|column| column.at_millis + span <= now.at_millis)?.at_millis;
     // Work that is lost sets the join back once, and says nothing of its rate of progress.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, Timestamp, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::Incidents;
+use crate::{Incidents, Kind};
 
 const COLUMNS_MAX: usize = 96;
 /// A *strip* is one link's row of cells in the page's heat map. A compact history keeps the strips
@@ -21,6 +21,7 @@ const ABRIDGED_INCIDENTS_MAX: usize = 8;
 /// A time series of the join's progress and of each link's traffic, and a list of incidents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobHistory {
+    /// When the join was submitted.
     pub started_at: Timestamp,
     pub ended_at: Option<Timestamp>,
     /// Whether it is expected to miss its deadline, by more than the forecast's usual error.
@@ -45,10 +46,10 @@ pub struct Column {
     /// How much of the interval a leader observed. It is zero for the history that was lost with a
     /// leader.
     pub seen_millis: u64,
-    /// When the last snapshot was taken, counted from the join's start.
+    /// When the last snapshot was taken, counted from the join's submission.
     pub at_millis: u64,
     pub done_per_million: u32,
-    /// When the join was then expected to end, counted from its start.
+    /// When the join was then expected to end, counted from the same.
     pub expected_millis: Option<u64>,
     /// What all links together received, for this join and any other.
     pub bytes: u64,
@@ -105,6 +106,32 @@ pub enum Condition {
 }
 
 impl JobHistory {
+    pub fn submitted_at(started_at: Timestamp) -> JobHistory {
+        JobHistory { started_at, ..JobHistory::default() }
+    }
+
+    /// Whether some leader has begun the join, which may first wait behind others.
+    pub fn has_begun(&self) -> bool {
+        !self.workers.is_empty() || !self.columns.is_empty()
+    }
+
+    /// The time since the submission. It never falls below the last snapshot's, even if this leader's clock
+    /// is behind the last one's.
+    pub fn millis_at(&self, now: Timestamp) -> u64 {
+        let so_far = self.last_column().map_or(0, |last| last.at_millis);
+        so_far.max(now.since(self.started_at).as_millis() as u64)
+    }
+
+    /// Notes the job's end. The recorder has missed a deadline that passed only in its last moments, or
+    /// while it was not joining.
+    pub fn end(&mut self, now: Timestamp, deadline: Option<Timestamp>) {
+        self.ended_at = Some(now);
+        if let Some(deadline) = deadline.filter(|&it| it < now && !self.is_late) {
+            self.incidents.add(self.millis_at(deadline), 0, Kind::Late, None, "");
+            self.is_late = true;
+        }
+    }
+
     pub fn last_column(&self) -> Option<&Column> {
         self.columns.iter().rfind(|column| column.seen_millis > 0)
     }

@@ -64,15 +64,15 @@ struct WorkerTracker {
 }
 
 impl HistoryRecorder {
-    /// Carries on from what an earlier leader `saved`, if it did.
+    /// Carries on from what was `saved` at the submission, or by an earlier leader.
     pub fn new(
         job: JobId,
         deadline: Option<Timestamp>,
         saved: Option<JobHistory>,
         now: Timestamp,
     ) -> HistoryRecorder {
-        let is_resumed = saved.is_some();
-        let history = saved.unwrap_or(JobHistory { started_at: now, ..JobHistory::default() });
+        let is_resumed = saved.as_ref().is_some_and(JobHistory::has_begun);
+        let history = saved.unwrap_or(JobHistory::submitted_at(now));
         let trackers = history.workers.iter().map(|worker| WorkerTracker {
             slow: [&worker.inbound, &worker.outbound]
                 .map(|link| Debounce::new(link.condition == Condition::Slow)),
@@ -143,7 +143,8 @@ impl HistoryRecorder {
         let (job, named) = (self.job, worker.map(tracing::field::display));
         let said = Some(detail).filter(|detail| !detail.is_empty());
         tracing::info!(%job, incident = ?kind, worker = named, detail = said, "{}", kind.headline());
-        let (at_millis, together_millis) = (self.millis(now), self.history.column_millis);
+        let (at_millis, together_millis) =
+            (self.history.millis_at(now), self.history.column_millis);
         self.history.incidents.add(at_millis, together_millis, kind, worker, detail);
     }
 
@@ -160,7 +161,7 @@ impl HistoryRecorder {
         }
         let mut column = Column {
             seen_millis: (now.since(self.snapshot_at).as_millis() as u64).max(1),
-            at_millis: self.millis(now),
+            at_millis: self.history.millis_at(now),
             done_per_million: (snapshot.fraction.clamp(0.0, 1.0) * 1e6) as u32,
             moves: snapshot
                 .moves
@@ -266,7 +267,7 @@ impl HistoryRecorder {
         self.snapshots_without_gain = if has_gained { 0 } else { self.snapshots_without_gain + 1 };
         let by_links = snapshot.time_left.filter(|_| !self.is_stalled());
         let left = forecast::time_left(&self.history.columns, column, by_links);
-        column.expected_millis = left.map(|left| self.millis(now + left));
+        column.expected_millis = left.map(|left| self.history.millis_at(now + left));
 
         let Some(deadline) = self.deadline else { return };
         let slack = match (self.is_late(), snapshot.is_scanning) {
@@ -289,17 +290,6 @@ impl HistoryRecorder {
             self.saved_at = Some(now);
             self.history.compact()
         })
-    }
-
-    pub fn finish(&self, now: Timestamp) -> JobHistory {
-        JobHistory { ended_at: Some(now), ..self.history.compact() }
-    }
-
-    /// The time since the join's start. It never falls, even if this leader's clock is behind the
-    /// last one's.
-    fn millis(&self, now: Timestamp) -> u64 {
-        let so_far = self.history.last_column().map_or(0, |last| last.at_millis);
-        so_far.max(now.since(self.history.started_at).as_millis() as u64)
     }
 }
 

@@ -97,7 +97,7 @@ fn the_history_of_a_year_of_troubled_joins_on_a_thousand_workers_is_bounded() {
         scenario.recorder.note(scenario.now, Kind::BackedOff, Some(WorkerId(1)), &detail);
         scenario.run(30, 1e-4);
     }
-    let last = scenario.recorder.finish(scenario.now);
+    let last = scenario.recorder.job_history().compact();
     assert!(last.incidents.dropped > 0 && scenario.kinds().contains(&Kind::WorkerLost));
     assert_eq!(last.workers[500].inbound.strip.last().unwrap().condition, Condition::Absent);
 

@@ -10,6 +10,7 @@ use std::hash::{Hash, Hasher};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Instant, SystemTime};
 
 use lazyjoin_client::{Client, Error, Part, Staging};
 use lazyjoin_coordinator::Coordinator;
@@ -169,12 +170,26 @@ impl Standalone {
             Ok(joined) => joined,
             Err(forecast) => return Ok(forecast),
         };
+        let joined_at = Instant::now();
         move_segments(&table, staging).map_err(|cause| self.unwritable(cause))?;
         let merged = staging.finish(&table, write.file_bytes).await?;
-        let mut summary = Summary { files: merged.files as u64, bytes: merged.bytes, ..*summary };
-        ProgressDisplay::new().warn(&merged.warnings);
-        summary.warnings.extend(merged.warnings);
-        Ok(summary::report(&self.request, &summary))
+        let summary = Summary { files: merged.files as u64, bytes: merged.bytes, ..*summary };
+        Ok(self.report_staged(summary, joined_at, merged.warnings))
+    }
+
+    /// Adds to the join's summary what this process has done since, and shows the new warnings.
+    fn report_staged(
+        &self,
+        mut summary: Summary,
+        joined_at: Instant,
+        warnings: Vec<String>,
+    ) -> Report {
+        let shown = summary.warnings.len();
+        summary.warnings.extend(warnings);
+        let millis = summary.phases.commit_millis + joined_at.elapsed().as_millis() as u64;
+        summary.note_time(millis, SystemTime::now().into(), self.request.deadline);
+        ProgressDisplay::new().warn(&summary.warnings[shown..]);
+        summary::report(&self.request, &summary)
     }
 
     /// Has the worker write partitioned files in the workspace, as it would for a table format, and
@@ -198,6 +213,7 @@ impl Standalone {
             Ended::Committed(summary) => *summary,
             Ended::Forecast(report) => return Ok(report),
         };
+        let joined_at = Instant::now();
         let path = |url: &Url| Path::new("/").join(url.key());
         let list =
             fs::read_to_string(path(summary.file_list.as_ref().expect("the files are listed")));
@@ -212,7 +228,7 @@ impl Standalone {
         }
         staging.check(parts, summary.rows).await?;
         let (redundancy, file_list) = (Some(lazyjoin_model::Redundancy::OneCopy), None);
-        Ok(summary::report(&self.request, &Summary { redundancy, file_list, ..summary }))
+        Ok(self.report_staged(Summary { redundancy, file_list, ..summary }, joined_at, Vec::new()))
     }
 
     /// Joins into a table in object storage or on a local disk. The job has the user's name, because

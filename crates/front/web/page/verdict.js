@@ -35,6 +35,7 @@ function outlook({ summary, time, isRunning, phase }, now) {
   if (!isRunning) return `On ${day(ended_at)} at ${time(ended_at)}. Nothing was published.`;
   if (state === "waiting") return `It starts when an earlier join ends.${due}`;
   if (state === "stalled") return `It is making no progress.${due}`;
+  if (expected_at == null && ["merging", "committing", "publishing"].includes(phase)) return `Its rows are joined, and it is ${phase}.${due}`;
   if (expected_at == null) return `It is too early to tell when it will end.${due}`;
   const caveat = phase === "scanning" ? " Until the scan ends, that errs on the late side." : "";
   return `Expected at ${time(expected_at)}${against(expected_at)}.${caveat}`;

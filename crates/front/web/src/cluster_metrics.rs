@@ -64,7 +64,9 @@ pub(crate) fn add_joins(scrape: &mut Scrape, overview: &Overview) {
     gauge("join_stalled", "Whether the join makes no progress", &|it| is(it, JoinState::Stalled));
     gauge("join_failed", "Whether the join has failed", &|it| is(it, JoinState::Failed));
     gauge("join_progress_ratio", "How much of the join is done", &|it| Some(it.fraction.into()));
-    gauge("join_start_timestamp_seconds", "When the join began", &|it| seconds(it.started_at));
+    gauge("join_start_timestamp_seconds", "When the join was submitted", &|it| {
+        seconds(it.started_at)
+    });
     gauge("join_end_timestamp_seconds", "When the join ended, or is expected to", &|it| {
         seconds(it.ended_at.or(it.expected_at))
     });

@@ -6,3 +6,4 @@ pub mod limits;
 pub mod overview;
 pub mod polls;
 pub mod status;
+mod times;

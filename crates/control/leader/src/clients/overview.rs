@@ -1,15 +1,15 @@
 //! Describes running and past jobs, for the web page and for `lazyjoin jobs`.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use lazyjoin_catalog::Job;
 use lazyjoin_history::JobHistory;
 use lazyjoin_model::{Failure, Outcome, Work};
-use lazyjoin_protocol::client::{LISTED_JOBS_MAX, ListedJob, ListedState};
+use lazyjoin_protocol::client::{LISTED_JOBS_MAX, ListedJob, ListedState, Phase};
 use lazyjoin_protocol::overview::{JoinDetails, JoinState, JoinSummary, Overview};
 
 use super::status::worker_statuses;
+use super::times;
 use crate::Cluster;
 use crate::jobs::Jobs;
 
@@ -101,7 +101,11 @@ impl Reporter<'_> {
                     details.obstacles = join.schedule.obstacles(view);
                 }
             }
-            (None, None) => {}
+            (None, None) => {
+                let progress = times::progress(job, self.jobs, self.cluster);
+                details.phase = Some(progress.phase).filter(|&it| it != Phase::Waiting);
+                details.warnings = progress.warnings;
+            }
         }
         Some(details)
     }
@@ -120,15 +124,11 @@ impl Reporter<'_> {
             (Some(Outcome::Failed(_)), _) => (JoinState::Failed, None),
             (Some(Outcome::Unknown(_)), _) => (JoinState::Unknown, None),
             (None, Some(join)) if join.history.recorder.is_stalled() => (JoinState::Stalled, None),
-            (None, None) if history.is_none() => (JoinState::Waiting, None),
+            (None, None) if !history.is_some_and(JobHistory::has_begun) => {
+                (JoinState::Waiting, None)
+            }
             (None, _) => (JoinState::Running, None),
         };
-        let last = history.and_then(JobHistory::last_column).copied().unwrap_or_default();
-        // A leader can be lost between logging a join's end and logging its job history.
-        let end = |it: &JobHistory| {
-            it.ended_at.unwrap_or(it.started_at + Duration::from_millis(last.at_millis))
-        };
-        let is_overdue = job.request.deadline.is_some_and(|at| at < self.cluster.timestamp());
         let fraction = history.map_or(0.0, JobHistory::fraction);
         Some(JoinSummary {
             name: job.request.name.clone(),
@@ -139,10 +139,10 @@ impl Reporter<'_> {
             state,
             fraction: if summary.is_some() { 1.0 } else { fraction as f32 },
             deadline: job.request.deadline,
-            is_late: outcome.is_none() && (is_overdue || history.is_some_and(|it| it.is_late)),
+            is_late: outcome.is_none() && times::is_late(job, self.jobs, self.cluster),
             started_at: history.map(|it| it.started_at),
-            expected_at: history.and_then(JobHistory::expected_at).filter(|_| outcome.is_none()),
-            ended_at: outcome.and(history).map(end),
+            expected_at: times::expected_at(job, self.jobs, self.cluster),
+            ended_at: outcome.and(history).map(|it| times::ended_at(it, summary)),
             rows: summary.map_or(0, |it| it.rows),
             bytes: summary.map_or(0, |it| it.bytes),
             slow_links: history.map_or(0, |it| it.slow_links),

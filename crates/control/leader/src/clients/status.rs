@@ -3,11 +3,12 @@
 use lazyjoin_catalog::{Job, Version};
 use lazyjoin_model::{Direction, Location, Outcome, WorkerId};
 use lazyjoin_protocol::client::{
-    JobState, JobStatus, Progress, Refusal, Reply, Response, Status, TableStatus, WorkerStatus,
+    JobState, JobStatus, Refusal, Reply, Response, Status, TableStatus, WorkerStatus,
 };
 
 use super::keys::{expiring_keys, key_warnings};
-use crate::jobs::{Jobs, Runner};
+use super::times;
+use crate::jobs::Jobs;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
@@ -115,15 +116,9 @@ pub fn job_reply(name: &str, jobs: &Jobs, cluster: &Cluster) -> Reply {
 }
 
 fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: &Cluster) -> JobStatus {
-    let mut state = match (outcome, jobs.get(job.id)) {
-        (Some(outcome), _) => JobState::Ended(outcome.clone()),
-        (None, Some(Runner::Join(join))) => {
-            JobState::Running(join.history.progress(&join.schedule, cluster))
-        }
-        (None, Some(Runner::Finishing(it))) => JobState::Running(it.progress()),
-        (None, Some(Runner::Publishing(it))) => JobState::Running(it.progress(cluster)),
-        (None, Some(Runner::Rechecking(it))) => JobState::Running(it.progress(cluster)),
-        (None, _) => JobState::Running(Progress::default()),
+    let mut state = match outcome {
+        Some(outcome) => JobState::Ended(outcome.clone()),
+        None => JobState::Running(times::progress(job, jobs, cluster)),
     };
     // Warnings about keys are not logged with the outcome, so that they disappear once the key has
     // been replaced.

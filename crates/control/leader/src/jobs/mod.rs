@@ -27,7 +27,7 @@ use self::load::Load;
 use self::stall_timer::StallTimer;
 use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::join::Join;
+use crate::join::{Join, note_end};
 use crate::objects::{Finishing, Listing, Preflight, Publishing, Rechecking};
 use crate::tables::maintenance::Maintenance;
 
@@ -215,6 +215,7 @@ impl Jobs {
                 rival.schedule.note_rival_ended();
             }
         }
+        note_end(job, cluster);
     }
 
     /// Takes each join into object storage from one stage to the next.

@@ -1,5 +1,5 @@
-//! Shows a running join to its history recorder, logs that history, and reports the join's
-//! progress.
+//! Keeps a join's history from its submission to its end. While the join runs, this shows it to its
+//! recorder, and reports its progress.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,6 @@ pub(crate) struct History {
     job: JobId,
     /// The name that the user gave the job.
     pub name: String,
-    deadline: Option<Timestamp>,
     pub recorder: HistoryRecorder,
 }
 
@@ -32,7 +31,7 @@ impl History {
         let (job, deadline) = (running.id, running.request.deadline);
         let (catalog, now) = (cluster.catalog(), cluster.timestamp());
         let saved = catalog.history_store().get(job).cloned();
-        let is_new = saved.is_none();
+        let is_new = !saved.as_ref().is_some_and(JobHistory::has_begun);
         let mut recorder = HistoryRecorder::new(job, deadline, saved, now);
         if is_new {
             cluster.fleet.live().for_each(|worker| recorder.add_worker(worker));
@@ -42,7 +41,7 @@ impl History {
             let detail = format!("{popular} {}", if popular == 1 { "key" } else { "keys" });
             recorder.note(now, Kind::PopularKeys, None, &detail);
         }
-        History { job, name: running.request.name.clone(), deadline, recorder }
+        History { job, name: running.request.name.clone(), recorder }
     }
 
     /// Adds an incident that concerns one worker.
@@ -81,20 +80,21 @@ impl History {
             self.recorder.snapshot(now, &snapshot);
         }
         if let Some(job_history) = self.recorder.save(now) {
-            self.log_job_history(job_history, cluster);
+            log(self.job, self.name.clone(), job_history, cluster);
         }
     }
 
+    /// Takes the last snapshot, once the join has ended or has only its files left to merge and publish.
     pub fn finish(&mut self, schedule: &Schedule, metrics: &Metrics, cluster: &mut Cluster) {
         let (now, fraction) = (cluster.timestamp(), self.recorder.job_history().fraction());
         let snapshot = Snapshot { fraction, ..snapshot_of_cluster(schedule, metrics, cluster) };
         self.recorder.snapshot(now, &snapshot);
-        self.log_job_history(self.recorder.finish(now), cluster);
+        log(self.job, self.name.clone(), self.recorder.job_history().compact(), cluster);
     }
 
-    fn log_job_history(&self, job_history: JobHistory, cluster: &mut Cluster) {
-        let (job, name, job_history) = (self.job, self.name.clone(), Arc::new(job_history));
-        cluster.log.must_apply(Command::JobHistory { job, name, job_history });
+    /// The time since the join was submitted.
+    pub fn millis(&self, cluster: &Cluster) -> u64 {
+        self.recorder.job_history().millis_at(cluster.timestamp())
     }
 
     pub fn progress(&self, schedule: &Schedule, cluster: &Cluster) -> Progress {
@@ -106,16 +106,34 @@ impl History {
         }
         let left = self.recorder.job_history().expected_at().map(|at| at.since(now));
         progress.time_left = progress.time_left.max(left);
-        progress.warnings.extend(self.missed_deadline(cluster).or_else(|| {
-            self.recorder.is_late().then(|| "the join is expected to miss its deadline".into())
-        }));
         progress
     }
+}
 
-    pub fn missed_deadline(&self, cluster: &Cluster) -> Option<String> {
-        let has_passed = self.deadline? < cluster.timestamp();
-        has_passed.then(|| "the join has missed its deadline".into())
+/// Begins the history of a running join that has none. Every time that is shown of the join counts from `at`.
+pub(crate) fn note_submission(name: &str, at: Timestamp, cluster: &mut Cluster) {
+    if let Some((job, None)) = cluster.catalog().jobs().named(name)
+        && job.join.is_some()
+        && cluster.catalog().history_store().get(job.id).is_none()
+    {
+        log(job.id, name.into(), JobHistory::submitted_at(at), cluster);
     }
+}
+
+/// The job has just ended, or the next command ends it. A job that has no history, such as a load, gets none.
+pub(crate) fn note_end(job: JobId, cluster: &mut Cluster) {
+    let (catalog, now) = (cluster.catalog(), cluster.timestamp());
+    let history = catalog.history_store().get(job).filter(|it| it.ended_at != Some(now));
+    let found = || catalog.jobs().running(job).or_else(|| Some(&catalog.jobs().ended(job)?.job));
+    let Some((mut history, job)) = history.and_then(|it| Some((it.clone(), found()?))) else {
+        return;
+    };
+    history.end(now, job.request.deadline);
+    log(job.id, job.request.name.clone(), history, cluster);
+}
+
+fn log(job: JobId, name: String, job_history: JobHistory, cluster: &mut Cluster) {
+    cluster.log.must_apply(Command::JobHistory { job, name, job_history: Arc::new(job_history) });
 }
 
 fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: &Cluster) -> Snapshot {

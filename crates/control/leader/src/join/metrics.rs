@@ -1,7 +1,6 @@
 //! Collects the times and byte counts for a join's closing summary.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use lazyjoin_model::{Direction, Phases, Roster, Summary, Traffic, WorkerId, WorkerShare};
 use lazyjoin_protocol::session::JobEvent;
@@ -10,7 +9,6 @@ use lazyjoin_scheduler::{Schedule, View};
 use super::stall_detector::Gain;
 
 pub(crate) struct Metrics {
-    started_at: Duration,
     /// When the latest event of each phase was seen.
     phases: Phases,
     traffic: BTreeMap<WorkerId, WorkerTraffic>,
@@ -24,22 +22,31 @@ struct WorkerTraffic {
 }
 
 impl Metrics {
-    pub fn new(started_at: Duration) -> Metrics {
-        Metrics { started_at, phases: Phases::default(), traffic: BTreeMap::new() }
+    /// Every time counts from the join's submission. A phase that this leader does not see had ended
+    /// by `millis`.
+    pub fn new(millis: u64) -> Metrics {
+        let phases = Phases {
+            scan_millis: millis,
+            shuffle_millis: millis,
+            join_millis: millis,
+            copy_millis: millis,
+            commit_millis: millis,
+        };
+        Metrics { phases, traffic: BTreeMap::new() }
     }
 
-    pub fn note_event(&mut self, event: &JobEvent, now: Duration) {
+    pub fn note_event(&mut self, event: &JobEvent, millis: u64) {
         match event {
-            JobEvent::Fetched(_) => self.phases.shuffle_millis = self.millis(now),
-            JobEvent::Written(..) => self.phases.join_millis = self.millis(now),
+            JobEvent::Fetched(_) => self.phases.shuffle_millis = millis,
+            JobEvent::Written(..) => self.phases.join_millis = millis,
             _ => {}
         }
     }
 
-    pub fn note_entry(&mut self, gain: Gain, now: Duration) {
+    pub fn note_entry(&mut self, gain: Gain, millis: u64) {
         match gain {
-            Gain::Totals => self.phases.scan_millis = self.millis(now),
-            Gain::Copy => self.phases.copy_millis = self.millis(now),
+            Gain::Totals => self.phases.scan_millis = millis,
+            Gain::Copy => self.phases.copy_millis = millis,
         }
     }
 
@@ -63,7 +70,7 @@ impl Metrics {
     /// The catalog adds the rows, bytes and files of the table when it commits the join.
     pub fn summary(&self, schedule: &Schedule, view: View) -> Summary {
         let mut summary = Summary {
-            phases: Phases { commit_millis: self.millis(view.fleet.now()), ..self.phases },
+            phases: self.phases,
             moves: schedule.moves(),
             resources: schedule.resource_use(),
             warnings: schedule.warnings(view),
@@ -90,10 +97,6 @@ impl Metrics {
             });
         }
         summary
-    }
-
-    fn millis(&self, now: Duration) -> u64 {
-        (now - self.started_at).as_millis() as u64
     }
 }
 

@@ -29,6 +29,7 @@ use rand::Rng;
 
 use self::commit::{Committer, Verdict};
 use self::history::History;
+pub(crate) use self::history::{note_end, note_submission};
 use self::metrics::Metrics;
 pub(crate) use self::stall_detector::RecentProgress;
 use self::stall_detector::{Gain, StallDetector};
@@ -80,14 +81,15 @@ impl Join {
             (descriptor.partitioning.local_hot(), descriptor.partitioning.popular.len());
         let name = &running.request.name;
         tracing::info!(%job, name, extent = ?descriptor.extent, ?local_hot, popular, %policy, segments, "a join starts");
+        let history = History::new(running, cluster);
         let mut join = Join {
             job,
-            history: History::new(running, cluster),
+            metrics: Metrics::new(history.millis(cluster)),
+            history,
             policy,
             schedule: new_schedule(job, descriptor.spec.how, policy, cluster),
             descriptor,
             committer: Committer::new(job),
-            metrics: Metrics::new(timer.started_at),
             stalls: StallDetector::new(job, timer),
         };
         join.open_everywhere(cluster);
@@ -152,7 +154,7 @@ impl Join {
     pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
         tracing::trace!(%worker, ?event);
         self.stalls.hear_event(worker, &event, &self.schedule, cluster);
-        self.metrics.note_event(&event, cluster.fleet.now());
+        self.metrics.note_event(&event, self.history.millis(cluster));
         self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
     }
 
@@ -251,7 +253,7 @@ impl Join {
     /// Returns whether the entry has brought the join nearer to its end.
     fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
         let gain = Gain::of(&entry);
-        gain.inspect(|&gain| self.metrics.note_entry(gain, cluster.fleet.now()));
+        gain.inspect(|&gain| self.metrics.note_entry(gain, self.history.millis(cluster)));
         cluster.log.apply(Command::Enter(self.job, entry))?;
         Ok(gain.inspect(|&gain| self.stalls.note_entry(gain, cluster)).is_some())
     }
@@ -276,12 +278,11 @@ impl Join {
     fn summary(&self, cluster: &Cluster) -> Box<Summary> {
         let view = cluster.view(self.job).expect("it is running");
         let mut summary = Box::new(self.metrics.summary(&self.schedule, view));
-        if let Some(Work::Join(join)) =
-            cluster.catalog().jobs().running(self.job).map(|job| &job.request.work)
-        {
+        let request = &cluster.catalog().jobs().running(self.job).expect("it is running").request;
+        if let Work::Join(join) = &request.work {
             summary.matches = Sides::from_fn(|side| view.ledger.match_counts(side, join.spec.how));
         }
-        summary.warnings.extend(self.history.missed_deadline(cluster));
+        summary.note_time(self.history.millis(cluster), cluster.timestamp(), request.deadline);
         summary
     }
 

@@ -52,6 +52,15 @@ impl Conditions {
         let has_links = self.workers > 1 || self.store != StoreKind::SharedFolder;
         self.link_bytes_per_second.filter(|_| has_links && total_bytes >= MEASURABLE_BYTES_MIN)
     }
+
+    /// How long the links need to download and then upload what the compaction rewrites, if they set the pace.
+    pub fn merging_time(&self, segments: &[Segment], compaction: &Compaction) -> Option<Duration> {
+        let rewritten = segments.iter().filter(|it| is_rewritten(it, compaction));
+        let bytes = rewritten.map(|it| it.stats.bytes).sum();
+        let busy = self.workers.min(slices(segments, compaction).len() as u64);
+        let rate = self.limiting_rate(bytes)? * busy;
+        Duration::try_from_secs_f64(2.0 * bytes as f64 / rate as f64).ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -111,11 +120,7 @@ pub fn choose(
 /// same ones.
 pub fn slices(segments: &[Segment], compaction: &Compaction) -> Vec<Slice> {
     let segments = Vec::from_iter(segments.iter().filter(|it| it.stats.rows > 0));
-    let piece_bytes = |it: &Segment| it.stats.bytes / u64::from(it.stats.parts_max.max(1));
-    let is_rewritten = |it: &Segment| match it.stats.parts_max {
-        1 => it.stats.bytes < compaction.small_bytes,
-        _ => piece_bytes(it) < compaction.small_bytes.max(SMALL_FILE_BYTES),
-    };
+    let is_rewritten = |it: &Segment| is_rewritten(it, compaction);
     // The part of a batch that a segment fills.
     let weight = |it: &Segment| match is_rewritten(it) {
         true => (piece_bytes(it) as f64 / compaction.file_bytes as f64)
@@ -144,6 +149,17 @@ pub fn slices(segments: &[Segment], compaction: &Compaction) -> Vec<Slice> {
         slices.extend((0..count).map(slice));
     }
     slices
+}
+
+fn piece_bytes(segment: &Segment) -> u64 {
+    segment.stats.bytes / u64::from(segment.stats.parts_max.max(1))
+}
+
+fn is_rewritten(segment: &Segment, compaction: &Compaction) -> bool {
+    match segment.stats.parts_max {
+        1 => segment.stats.bytes < compaction.small_bytes,
+        _ => piece_bytes(segment) < compaction.small_bytes.max(SMALL_FILE_BYTES),
+    }
 }
 
 #[cfg(test)]

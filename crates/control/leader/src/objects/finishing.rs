@@ -36,7 +36,8 @@ pub(crate) struct Finishing {
     lost_races: u32,
     /// Tasks wait until the seal is witnessed, so that no later leader begins another merge beside theirs.
     sealed_at: u64,
-    started_at: Duration,
+    /// When the merging should end, if the links' rate tells.
+    merged_at: Option<Duration>,
     stall_timeout: Duration,
     pub timer: StallTimer,
     /// The job that last had the turn at the table, how many races it had lost, and whether it had an intent.
@@ -50,15 +51,7 @@ pub(crate) struct Finishing {
 /// Seals the complete ledger of a join that has got as far as this summary says.
 pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Cluster) {
     let run = cluster.random.random();
-    let (fleet, segments) = (&cluster.fleet, segments(job, cluster));
-    let waited_for_links =
-        matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
-    let conditions = Conditions {
-        workers: fleet.live().count() as u64,
-        store: writing(job, cluster).output.folder.store(),
-        link_bytes_per_second: fleet.typical_rate().filter(|_| waited_for_links),
-        join_time: Duration::from_millis(summary.phases.commit_millis),
-    };
+    let (segments, conditions) = (segments(job, cluster), conditions(job, &summary, cluster));
     let request = &cluster.catalog().jobs().running(job).expect("it is running").request;
     let (compaction, warning) =
         file_sizes::choose(&segments, request.write.file_bytes, &conditions, run);
@@ -67,6 +60,17 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Cluster) {
     let lists = FileLists { run, count: file_sizes::slices(&segments, &compaction).len() as u32 };
     cluster
         .conclude(job, Command::Seal { job, sealed: Sealed { compaction, lists, summary }.into() });
+}
+
+fn conditions(job: JobId, summary: &Summary, cluster: &Cluster) -> Conditions {
+    let waited_for_links =
+        matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
+    Conditions {
+        workers: cluster.fleet.live().count() as u64,
+        store: writing(job, cluster).output.folder.store(),
+        link_bytes_per_second: cluster.fleet.typical_rate().filter(|_| waited_for_links),
+        join_time: Duration::from_millis(summary.phases.commit_millis),
+    }
 }
 
 impl Finishing {
@@ -80,16 +84,17 @@ impl Finishing {
             0 => file_sizes::slices(&segments(job, cluster), &compaction),
             _ => Vec::new(),
         };
-        let join_time = Duration::from_millis(sealed(job, cluster).summary.phases.commit_millis);
+        let conditions = conditions(job, &sealed(job, cluster).summary, cluster);
+        let merging_time = conditions.merging_time(&segments(job, cluster), &compaction);
         let merging_until = match request.write.file_bytes {
             Some(_) => Duration::MAX,
-            None => now + join_time.max(MERGING_TIME_MIN),
+            None => now + conditions.join_time.max(MERGING_TIME_MIN),
         };
         Finishing {
             publication: publication(job, cluster),
             lost_races: *lost_races,
             sealed_at: cluster.log.to_witness(),
-            started_at: now,
+            merged_at: merging_time.map(|it| now + it),
             stall_timeout: request.stall_timeout,
             timer: StallTimer::new(job, request.stall_timeout, now),
             ahead: None,
@@ -207,9 +212,11 @@ impl Finishing {
         }
     }
 
-    pub fn progress(&self) -> Progress {
+    pub fn progress(&self, cluster: &Cluster) -> Progress {
         let phase = if self.compacting.is_done() { Phase::Committing } else { Phase::Merging };
-        Progress { phase, fraction: self.compacting.fraction(), ..Progress::default() }
+        let merged_at = self.merged_at.filter(|_| phase == Phase::Merging);
+        let time_left = merged_at.and_then(|it| it.checked_sub(cluster.fleet.now()));
+        Progress { phase, time_left, fraction: self.compacting.fraction(), ..Progress::default() }
     }
 
     /// Whether the job is still at the stage for which this was made.
@@ -253,8 +260,10 @@ impl Finishing {
                 }
                 let mut summary = Box::new(sealed(job, cluster).summary.clone());
                 (summary.files, summary.rows, summary.bytes) = (totals.files, rows, totals.bytes);
-                summary.phases.commit_millis +=
-                    (cluster.fleet.now() - self.started_at).as_millis() as u64;
+                let (catalog, now) = (cluster.catalog(), cluster.timestamp());
+                let millis = catalog.history_store().get(job).map_or(0, |it| it.millis_at(now));
+                let deadline = catalog.jobs().running(job).and_then(|it| it.request.deadline);
+                summary.note_time(millis, now, deadline);
                 summary.warnings.extend(self.compacting.warning());
                 summary.warnings.extend(warnings.into_iter().filter(|_| self.lost_races == 0));
                 tracing::info!(%job, %table, intent.version, "a job is bound to publish");

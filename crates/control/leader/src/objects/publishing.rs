@@ -17,6 +17,7 @@ use super::hedged_request::HedgedRequest;
 use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::jobs::stall_timer::StallTimer;
+use crate::join::note_end;
 
 pub(crate) struct Publishing {
     publication: Arc<Publication>,
@@ -96,6 +97,7 @@ impl Publishing {
             Ok(Some(StorageResponse::Published(version))) => {
                 let Summary { files, rows, bytes, .. } = sealed(job, cluster).summary;
                 let commit = Commit { version, files, rows, bytes };
+                note_end(job, cluster);
                 cluster.log.must_apply(Command::Settle { job, commit });
             }
             Ok(Some(StorageResponse::LostRace { is_reversible })) => {

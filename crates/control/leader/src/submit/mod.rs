@@ -26,6 +26,7 @@ use crate::clients::status::job_reply;
 use crate::cluster::ARRIVAL_TIME;
 use crate::cluster::outbox::Topic;
 use crate::jobs::Jobs;
+use crate::join::note_submission;
 use crate::objects::{Preview, Searches};
 use crate::{Cluster, Ticket};
 
@@ -166,6 +167,11 @@ impl Submissions {
                 let reply = submission.accept(jobs, cluster);
                 cluster.reply(submission.ticket, reply);
                 cancel_questions(submission.ticket, cluster);
+                // This comes last, so that neither the reply nor the job waits for it to be logged.
+                if submission.mode != Mode::Forecast {
+                    let at = cluster.settings.began_at + submission.submitted_at;
+                    note_submission(&submission.request.name, at, cluster);
+                }
             }
             !is_ready
         });

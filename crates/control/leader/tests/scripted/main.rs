@@ -6,6 +6,7 @@ mod merging;
 mod objects;
 mod script;
 mod stalls;
+mod times;
 mod trimming;
 mod witnesses;
 

@@ -21,7 +21,7 @@ pub fn inspects(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Inspect(_)))
 }
 
-fn prepares(question: &Question) -> bool {
+pub fn prepares(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Prepare(_)))
 }
 

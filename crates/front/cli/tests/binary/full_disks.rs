@@ -56,8 +56,11 @@ fn a_result_that_no_disk_has_room_to_merge_is_published_as_it_is() {
 fn the_pieces_of_partitions_become_files_a_few_at_a_time_when_room_is_short() {
     let mut shell = Shell::new();
     shell.env = with_room_for(8192, &shell);
-    let summary = shell.json("join scans parcels --on id --into out --partition-by id");
-    assert_eq!(summary["rows"], shell.check_folder("out", "inner"));
+    shell.ok("join scans parcels --on id --into out --partition-by id");
+    let digest = "SELECT count(*), sum(hash(id::BIGINT, depot, city)) FROM";
+    let expected = "'scans/*.parquet' JOIN 'parcels/*.parquet' USING (id)";
+    let digests = shell.sql(&format!("{digest} 'out/*/*.parquet' UNION ALL {digest} {expected}"));
+    assert_eq!(digests[0], digests[1]);
 }
 
 #[test]

@@ -1,0 +1,55 @@
+//! How far a job is, and how that stands to its deadline. Replies about jobs, the page and the metrics all
+//! take it from here.
+
+use std::time::Duration;
+
+use lazyjoin_catalog::Job;
+use lazyjoin_history::JobHistory;
+use lazyjoin_model::{MISSED_DEADLINE, Summary, Timestamp};
+use lazyjoin_protocol::client::Progress;
+
+use crate::Cluster;
+use crate::jobs::{Jobs, Runner};
+
+pub fn progress(job: &Job, jobs: &Jobs, cluster: &Cluster) -> Progress {
+    let mut progress = match jobs.get(job.id) {
+        Some(Runner::Join(join)) => join.history.progress(&join.schedule, cluster),
+        Some(Runner::Finishing(it)) => it.progress(cluster),
+        Some(Runner::Publishing(it)) => it.progress(cluster),
+        Some(Runner::Rechecking(it)) => it.progress(cluster),
+        _ => Progress::default(),
+    };
+    if job.request.deadline.is_some_and(|it| it < cluster.timestamp()) {
+        progress.warnings.push(MISSED_DEADLINE.into());
+    } else if is_late(job, jobs, cluster) {
+        progress.warnings.push("the join is expected to miss its deadline".into());
+    }
+    progress
+}
+
+/// When a running job is expected to end. While it joins, that leaves out the merging of its files.
+pub fn expected_at(job: &Job, jobs: &Jobs, cluster: &Cluster) -> Option<Timestamp> {
+    match jobs.get(job.id)? {
+        Runner::Join(join) => join.history.recorder.job_history().expected_at(),
+        Runner::Finishing(it) => Some(cluster.timestamp() + it.progress(cluster).time_left?),
+        _ => None,
+    }
+}
+
+/// Whether a running job has missed its deadline, or is expected to.
+pub fn is_late(job: &Job, jobs: &Jobs, cluster: &Cluster) -> bool {
+    let is_after_deadline = |at| job.request.deadline.is_some_and(|it| it < at);
+    is_after_deadline(cluster.timestamp())
+        || match jobs.join(job.id) {
+            Some(join) => join.history.recorder.is_late(),
+            None => expected_at(job, jobs, cluster).is_some_and(is_after_deadline),
+        }
+}
+
+/// When a job has ended. A leader can be lost between logging that and logging the history, which leaves
+/// the job's last snapshot, and its `summary` if it has committed.
+pub fn ended_at(history: &JobHistory, summary: Option<&Summary>) -> Timestamp {
+    let seen_millis = history.last_column().map_or(0, |it| it.at_millis);
+    let millis = seen_millis.max(summary.map_or(0, |it| it.phases.commit_millis));
+    (history.started_at + Duration::from_millis(millis)).max(history.ended_at.unwrap_or_default())
+}
