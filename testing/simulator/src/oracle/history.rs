@@ -96,6 +96,7 @@ pub struct History {
     scanned: BTreeSet<(JobId, SplitId)>,
     joined: BTreeSet<RowSetId>,
     copied: BTreeSet<RowSetId>,
+    replicated: BTreeSet<SegmentId>,
     /// The most steps that any attempt at each scan and join has taken.
     computed: BTreeMap<(JobId, ComputeUnit), u64>,
     /// When something was last scanned, sent, joined, copied or covered for the first time.
@@ -216,6 +217,7 @@ impl History {
     pub fn record_disturbance(&mut self, now: Duration) {
         self.disturbed_at = now;
         (self.sent, self.scanned, self.joined, self.copied, self.computed) = Default::default();
+        self.replicated.clear();
     }
 
     /// Returns whether any of these cells is being sent for the first time.
@@ -227,6 +229,11 @@ impl History {
         let is_new = cells.contains(&false);
         cells.fill(true);
         is_new
+    }
+
+    /// Returns whether this is the first try at the temporary replica that gets as far as its bytes.
+    pub fn record_replicating(&mut self, replica: SegmentId) -> bool {
+        self.replicated.insert(replica)
     }
 
     /// Returns whether no file with the same rows was copied before.

@@ -610,6 +610,7 @@ impl Process {
 
     fn serve(
         &mut self,
+        segment: SegmentId,
         request: &Request,
         hardware: &mut Hardware,
         env: &mut Environment,
@@ -627,7 +628,10 @@ impl Process {
             Request::Copy(location, stats) => {
                 let file =
                     self.with_store(env, |store, env| store.read(location, *stats, hardware, env))?;
-                let is_new = env.history.record_copying(&file);
+                let is_new = match location.segment() == Some(segment) {
+                    true => env.history.record_copying(&file),
+                    false => env.history.record_replicating(segment),
+                };
                 return Ok(Payload {
                     bytes: stats.bytes as f64,
                     file: Some(file),

@@ -251,7 +251,7 @@ impl Transfer {
             }
             Some(payload) => payload,
             None => {
-                let served = process.serve(&self.request, &mut sender.hardware, env);
+                let served = process.serve(self.segment, &self.request, &mut sender.hardware, env);
                 self.payload.insert(served.map_err(TransferError::Refused)?)
             }
         };

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::{Location, SegmentId, SplitId, WorkerId};
+use lazyjoin_model::{Direction, Location, SegmentId, SplitId, WorkerId};
 
 use super::temporary_replicas::{Purpose, Stage, Try};
 use super::{Senders, SplitState};
@@ -40,6 +40,7 @@ impl Senders {
             return;
         }
         let targets = Vec::from_iter(self.with_room(view).filter(|&it| fleet.takes_work(it)));
+        self.end_slow_replicas(&targets, view, out);
         let (mut replicated, mut sending) = (self.replica_counts(), ByWorker::<u32>::default());
         self.travelling().for_each(|(from, ..)| sending[from] += 1);
         let (mut files, mut tries) = (BTreeSet::new(), Vec::new());
@@ -52,27 +53,45 @@ impl Senders {
                 Some(it) if fleet.now() < it.ordered_at + RETRY_GAP => continue,
                 earlier => earlier.map_or(&[][..], |it| &it.tried),
             };
-            let holders = &state.file(view).holders;
-            let is_source = |it: &_| {
-                fleet.is_live(*it) && !fleet.is_disk_stalled(*it) && !state.barred.contains(it)
-            };
-            let mut sources = Vec::from_iter(holders.iter().copied().filter(is_source));
+            let mut sources = Vec::from_iter(state.replica_sources(view));
+            if tried.len() < TRUSTED_TRIES_MAX && sources.iter().any(|&it| !sends_slowly(it, view))
+            {
+                sources.retain(|&it| !sends_slowly(it, view));
+            }
             // A source may be why the last try failed.
             let turn = (at + tried.len()) % sources.len().max(1);
             sources.rotate_left(turn);
             let Some(from) = sources.into_iter().find(|&it| sending[it] < SENT_AT_ONCE) else {
                 continue;
             };
-            let others = targets.iter().copied().filter(|it| !holders.contains(it));
+            let others = targets
+                .iter()
+                .copied()
+                .filter(|&it| state.holders(view).all(|holder| holder != it));
             let holder = others.min_by_key(|&it| {
                 let tries = tried.iter().filter(|&&other| other == it).count();
-                (tries, fleet.keeps_failing(it), replicated[it], self.workers[it].load as u64)
+                let is_poor = fleet.keeps_failing(it) || fleet.is_slow(it, Direction::Inbound);
+                (tries, is_poor, replicated[it], self.workers[it].load as u64)
             });
             let Some(holder) = holder else { continue };
             (replicated[holder], sending[from]) = (replicated[holder] + 1, sending[from] + 1);
             tries.push(Try { at, purpose: Purpose::Room, holder, sources: vec![from] });
         }
         self.order_replicas(tries, new_id, view, out);
+    }
+
+    /// A replica that crosses a slow link is begun again if it need not, but only so often.
+    fn end_slow_replicas(&mut self, targets: &[WorkerId], view: View, out: &mut Vec<Step>) {
+        let receives_slowly = |it| view.fleet.is_slow(it, Direction::Inbound);
+        let has_fast_target = targets.iter().any(|&it| !receives_slowly(it));
+        self.end_replicas(out, |replica, state| {
+            let Stage::Travelling { holder, from } = replica.stage else { return false };
+            let has_fast_source = || state.replica_sources(view).any(|it| !sends_slowly(it, view));
+            replica.purpose == Purpose::Room
+                && replica.tried.len() < TRUSTED_TRIES_MAX
+                && ((receives_slowly(holder) && has_fast_target)
+                    || (sends_slowly(from, view) && has_fast_source()))
+        });
     }
 
     /// Whether the split is needed, a holder has no room for its runs, and no other can stand in.
@@ -89,12 +108,25 @@ impl Senders {
         view.fleet.live().filter(move |&it| self.can_scan(it, view) && !view.fleet.is_leaving(it))
     }
 
-    /// A worker that is only backed off counts, since that soon ends.
+    /// A worker that is only backed off counts, while the join has the time to wait for it.
     fn can_scan(&self, worker: WorkerId, view: View) -> bool {
         view.fleet.delivers(worker)
+            && (view.fleet.is_fit(worker) || !view.stands_still())
             && !self.workers[worker].is_disk_full
             && !view.fleet.is_disk_stalled(worker)
             && !view.fleet.are_all_threads_hung(worker)
             && !self.is_jammed(worker, view)
     }
+}
+
+impl SplitState {
+    fn replica_sources<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = WorkerId> {
+        self.file(view).holders.iter().copied().filter(move |&it| {
+            view.fleet.is_live(it) && !view.fleet.is_disk_stalled(it) && !self.barred.contains(&it)
+        })
+    }
+}
+
+fn sends_slowly(worker: WorkerId, view: View) -> bool {
+    view.fleet.is_slow(worker, Direction::Outbound)
 }

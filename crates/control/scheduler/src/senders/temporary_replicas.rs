@@ -157,8 +157,12 @@ impl Senders {
                 && (replica.copy, holder) == (id, worker)
             {
                 replica.stage = if has_arrived { Stage::Arrived { holder } } else { Stage::Ended };
-                for &at in &replica.splits {
-                    self.splits[at].readers.extend(has_arrived.then_some(holder));
+                for &at in replica.splits.iter().filter(|_| has_arrived) {
+                    // It may be a holder that has lost its own copy.
+                    let state = &mut self.splits[at];
+                    if state.barred.extract_if(.., |it| *it == holder).count() == 0 {
+                        state.readers.push(holder);
+                    }
                 }
             }
         }
