@@ -33,6 +33,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 
 - [A worker's memory and scratch](worker-memory.md)
 - [Reading and writing disks in large pieces](disks.md)
+- [Input files on full disks](full-disks.md)
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)
@@ -63,6 +64,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Expressions as keys, and struct fields](computed-keys.md)
 - [Reading a table from Python](readers.md)
 - [Seeing a join: the history, the forecast and the page](seeing.md)
+- [A join's times, from submission to commit](true-times.md)
 - [Draining and retiring workers](departures.md)
 - [Replacing a coordinator](replacing-a-coordinator.md)
 - [The bandwidth cap](bandwidth-cap.md)
@@ -73,6 +75,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Tables with a log, and what `--replace` may delete](table-formats.md)
 - [Files in: evolved folders, deleted rows and Delta](files-in.md)
 - [Files of a sensible size, from small tasks](file-sizes.md)
+- [Optional work never fails a job](optional-work.md)
 - [Appending to Delta tables that others write too](delta-writes.md)
 - [The Spark plugin](spark.md)
 - [A cluster for one job](hosted-clusters.md)

@@ -83,13 +83,13 @@ An independent review [did not break this fix](#the-attempt-to-break-it).
 
 A join still does what it can first, with each piece of that work counted at most four times, in these cases:
 
-- The only holder of a file has a full disk. Each smaller pass might fit its memory, and is tried (seed 806004784). `a_join_whose_only_holder_has_a_full_disk_fails_after_one_stall_timeout` is expected to fail: that join fails after 315 s.
+- The only holder of a file has a full disk, and no other worker can [take the file](full-disks.md). Each smaller pass might fit its memory, and is tried.
   No rule was found that would be safe, since only a scan shows whether a smaller pass fits, and a join that can finish so must not be failed.
 - A disk takes 4 KiB, but no segment.
 - Every cell of a lost split is with a task that has yet to fetch it.
 - Some workers can write and connect, but cuts, full disks or hung threads leave none that has both the input and a partner. Of 2,000 random scripts with up to seven lasting faults, 43 failed after more than three stall timeouts, the latest after 14.
 
-The second case has no test, since the simulator's disks are either full or not. Nor have the last two.
+None of these has a test. The simulator's disks are either full or not.
 
 ## The attempt to break it
 
