@@ -267,6 +267,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Several wide joins at once take a small worker past its memory](bug-new-wide-joins-at-once.md)
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
 - [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
+- [Null-safe keys, and conditions that were taken for keys](null-safe-keys.md)
 
 ## Reviews and costs
 

@@ -124,8 +124,8 @@ class Client:
         table.
 
         `on` is a key, several, or a mapping from left keys to right keys. A key is a column or a
-        SQL expression. An exception in this process, such as Ctrl-C, leaves the job running:
-        `cancel` stops it.
+        SQL expression, and the nulls of `"a <=> b"` match each other. An exception in this process,
+        such as Ctrl-C, leaves the job running: `cancel` stops it.
         """
         return self._run_job("join", [left, right], {"on": on, "into": into, **options})
 

@@ -31,7 +31,8 @@ impl JoinSpec {
     }
 }
 
-/// One key: for each side, the name of a column or a SQL expression.
+/// One key: for each side, the name of a column or a SQL expression. If both sides have the same
+/// text, that may also be a whole equality, such as `a <=> b`.
 pub type KeyPair = Sides<String>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, IntoStaticStr)]

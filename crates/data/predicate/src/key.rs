@@ -10,7 +10,9 @@ use arrow_buffer::BooleanBuffer;
 use arrow_schema::DataType::{self, *};
 use arrow_select::filter::filter;
 
-use crate::bind::{self, Bound};
+use crate::bind::{self, Bound, Expr, Node};
+use crate::functions::Function::{Contains, EndsWith, StartsWith};
+use crate::syntax::Op;
 use crate::{Columns, PredicateError, Result, Syntax, types};
 
 /// One side of a computed key, whose names and types have been checked against its table.
@@ -52,6 +54,19 @@ impl KeyExpression {
 
     pub fn data_type(&self) -> &DataType {
         &self.0.root.data_type
+    }
+
+    /// Whether it is the outcome of a test, however that is wrapped, and not a stored boolean.
+    pub fn is_test(&self) -> bool {
+        fn has_test(expr: &Expr) -> bool {
+            match &expr.node {
+                Node::Column(_) | Node::Literal(_) => false,
+                Node::InList(..) => true,
+                Node::Call(Op::Function(StartsWith | EndsWith | Contains), _) => true,
+                Node::Call(op, operands) => op.is_condition() || operands.iter().any(has_test),
+            }
+        }
+        *self.data_type() == Boolean && has_test(&self.0.root)
     }
 
     /// The most that one key takes: so many bytes, and so many copies of its operands' text.

@@ -189,8 +189,8 @@ fn is_clock(word: &str) -> bool {
 }
 
 fn is_comparison(tree: &Expr) -> bool {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    matches!(tree, Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. })
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
+    matches!(tree, Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, .. })
 }
 
 /// Flattens `a AND b AND c` into its operands with a loop, because a long chain is too deep for
@@ -216,6 +216,7 @@ fn binary(operator: &BinaryOperator, left: Term, right: Term) -> Option<Term> {
         Sql::GtEq => return binary(&Sql::LtEq, right, left),
         Sql::NotEq => return Some(Op::Not.of([binary(&Sql::Eq, left, right)?])),
         Sql::Eq => Op::Compare(Comparison::Equal),
+        Sql::Spaceship => Op::NullSafeEqual,
         Sql::Lt => Op::Compare(Comparison::Less),
         Sql::LtEq => Op::Compare(Comparison::LessOrEqual),
         Sql::Plus => Op::Arithmetic(Arithmetic::Add),

@@ -33,6 +33,11 @@ impl Syntax {
             _ => None,
         }
     }
+
+    /// Whether its outermost operator is a comparison, or another that states a condition.
+    pub fn is_condition(&self) -> bool {
+        matches!(&self.0, Term::Call(op, _) if op.is_condition())
+    }
 }
 
 /// An untyped expression tree.
@@ -94,6 +99,14 @@ pub(crate) enum Arithmetic {
 }
 
 impl Op {
+    pub fn is_condition(&self) -> bool {
+        use Op::{And, Between, Compare, In, IsNull, Like, Not, NullSafeEqual, Or};
+        matches!(
+            self,
+            And | Or | Not | IsNull | Compare(_) | NullSafeEqual | In | Between | Like(_)
+        )
+    }
+
     pub fn of(self, operands: impl IntoIterator<Item = Term>) -> Term {
         Term::Call(self, operands.into_iter().collect())
     }

@@ -91,7 +91,9 @@ pub use oversized::{
     set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays};
-pub use resolved::{AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax};
+pub use resolved::{
+    AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_keys,
+};
 pub use run::{CombinedRun, Run, combine_runs};
 pub use scan::{
     DeleteError, DeleteSearch, DeleteSet, Keep, ScanError, Scanned, Split, check_values_fit,

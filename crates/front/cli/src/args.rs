@@ -15,7 +15,6 @@ use lazyjoin_protocol::client::LISTED_JOBS_MAX;
 use crate::cluster::{Cluster, parse_address};
 use crate::deadline::parse_deadline;
 use crate::hosted::{self, HostedCommand};
-use crate::join_keys::{JoinKeys, parse_keys};
 use crate::keys::KeysCommand;
 use crate::membership::{ReplaceArgs, RetireArgs};
 use crate::process::LogFormat;
@@ -406,8 +405,8 @@ pub struct JoinArgs {
     /// The right table
     pub right: String,
     /// The keys, each a column or a SQL expression. Write LEFT=RIGHT for one that differs between
-    /// the tables
-    #[arg(long, value_name = "KEY,...", required = true, value_parser = parse_keys)]
+    /// the tables, and LEFT<=>RIGHT for one whose nulls match each other
+    #[arg(long, value_name = "KEY,...", required = true, value_parser = |text: &str| lazyjoin_rows::split_keys(text).map(JoinKeys))]
     pub on: Vec<JoinKeys>,
     /// The table to make, or s3://BUCKET/FOLDER/ for a Delta table there
     #[arg(long, value_name = "TABLE")]
@@ -448,6 +447,10 @@ pub struct JoinArgs {
     #[command(flatten, next_help_heading = "With no cluster")]
     pub resources: Resources,
 }
+
+/// The pairs of one `--on`.
+#[derive(Clone)]
+pub struct JoinKeys(Vec<lazyjoin_model::KeyPair>);
 
 impl JoinArgs {
     pub fn spec(&self) -> JoinSpec {

@@ -25,7 +25,6 @@ mod file_lists;
 mod folder_jobs;
 mod hosted;
 mod jobs;
-mod join_keys;
 mod keys;
 mod local;
 mod membership;

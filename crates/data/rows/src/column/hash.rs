@@ -15,8 +15,8 @@ pub fn mix(word: u64) -> u64 {
     (word ^ word >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-/// The xxh3 hash of each row's key columns, which picks its partition. The hash of a null key is
-/// arbitrary.
+/// The xxh3 hash of each row's key columns, which picks its partition. A null counts as zero or as
+/// the empty string, which is what its word stands for.
 pub fn key_hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
     let mut hashes = vec![seed; rows.len()];
     for Column { values, .. } in keys {

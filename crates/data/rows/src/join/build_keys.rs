@@ -5,13 +5,17 @@
 
 use std::ops::Range;
 
+use lazyjoin_model::Side;
+
 use super::reproducible::compare;
 use crate::bits::load;
 use crate::column::distinct::Numbering;
 use crate::column::hash::key_hashes;
 use crate::column::{Batch, Column, Kind};
+use crate::{Content, ResolvedJoin};
 
-/// The group of the rows whose key is null or is not in the table. Real keys are numbered from one.
+/// The group of the rows that a null keeps from matching, or whose key is not in the table.
+/// Real keys are numbered from one.
 pub const NO_MATCH: u32 = 0;
 
 /// The memory that the join needs for each key outside this table: its rank in
@@ -19,6 +23,7 @@ pub const NO_MATCH: u32 = 0;
 const WORKING_BYTES: usize = 24;
 
 pub struct BuildKeys {
+    resolved: ResolvedJoin,
     seed: u64,
     numbering: Numbering,
     /// Each distinct key once. The key of group `n` is in row `n - 1`.
@@ -26,8 +31,14 @@ pub struct BuildKeys {
 }
 
 impl BuildKeys {
-    pub fn new(kinds: &[Kind], seed: u64) -> BuildKeys {
-        BuildKeys { seed, numbering: Numbering::with_capacity(256), keys: Batch::new(kinds) }
+    pub fn new(resolved: &ResolvedJoin, side: Side, seed: u64) -> BuildKeys {
+        let keys = Batch::new(resolved.kinds(side, Content::Keys));
+        BuildKeys {
+            resolved: resolved.clone(),
+            seed,
+            numbering: Numbering::with_capacity(256),
+            keys,
+        }
     }
 
     /// The number of groups, including [`NO_MATCH`].
@@ -44,8 +55,9 @@ impl BuildKeys {
     pub fn insert(&mut self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
         let theirs = &batch.columns[..self.keys.columns.len()];
         let hashes = key_hashes(theirs, rows.clone(), self.seed);
+        let strict_keys = self.resolved.strict_keys(batch);
         let group = |(row, hash): (usize, u64)| {
-            if has_null(theirs, row) {
+            if strict_keys.iter().any(|key| key.nulls[row]) {
                 return NO_MATCH;
             }
             let ours = &mut self.keys.columns;
@@ -63,7 +75,7 @@ impl BuildKeys {
         let (ours, theirs) = (&self.keys.columns, &batch.columns[..self.keys.columns.len()]);
         rows.clone().zip(key_hashes(theirs, rows, self.seed)).map(move |(row, hash)| {
             let found = self.numbering.find(hash, |key| equal(ours, key, theirs, row));
-            found.filter(|_| !has_null(theirs, row)).map_or(NO_MATCH, |number| number + 1)
+            found.map_or(NO_MATCH, |number| number + 1)
         })
     }
 
@@ -92,14 +104,12 @@ impl BuildKeys {
     }
 }
 
-#[inline]
-fn has_null(keys: &[Column], row: usize) -> bool {
-    keys.iter().any(|key| key.nulls[row])
-}
-
+/// Here a null equals a null. The table has none but those of null-safe keys.
 #[inline]
 fn equal(ours: &[Column], our_row: usize, theirs: &[Column], their_row: usize) -> bool {
-    ours.iter().zip(theirs).all(|(Column { values: ours, .. }, Column { values: theirs, .. })| {
-        ours.equal(ours.words[our_row], theirs, theirs.words[their_row])
+    ours.iter().zip(theirs).all(|(ours, theirs)| {
+        let (our_word, their_word) = (ours.values.words[our_row], theirs.values.words[their_row]);
+        ours.nulls[our_row] == theirs.nulls[their_row]
+            && ours.values.equal(our_word, &theirs.values, their_word)
     })
 }

@@ -141,7 +141,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let (earlier_pairs, mut matched_build_rows) = (self.pairs, 0);
         loop {
             let is_first = unbuilt.start == partition.rows[side].start;
-            let mut keys = BuildKeys::new(self.resolved.kinds(side, Content::Keys), self.seed);
+            let mut keys = BuildKeys::new(self.resolved, side, self.seed);
             let expected = if needs_rows { unbuilt.clone() } else { 0..0 };
             let (mut batch, mut groups) = self.allocate(side, expected, build_bytes_max / 2);
             // The number of rows in each group, if the rows themselves are not kept.

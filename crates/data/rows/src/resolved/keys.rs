@@ -3,6 +3,9 @@
 //! A pair of two columns is SQL's `USING`: the two become one column of the result. A pair with an
 //! expression is SQL's `ON`: its key is computed by the scans and travels with the rows, but it is
 //! not in the result, and the columns that it reads are ordinary ones.
+//!
+//! Each side is computed from its own table alone. A condition such as `a < b` would be true or false
+//! within each table, and joining on that gives a cross product, so it is refused.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -17,17 +20,19 @@ use lazyjoin_predicate::{KeyExpression, PredicateError, Syntax, UUID, Unresolved
 use parquet::basic::{Repetition, Type as Storage};
 use parquet::schema::types::Type;
 
+use super::key_text::{Equation, is_bracketed};
 use super::spaces::{self, Neighbours};
 use super::{AnalysisError, Scope, Shipped};
 use crate::column::Column;
 use crate::input::FileError;
-use crate::schema::{self, Field, Operand, Unjoinable};
+use crate::schema::{self, Cast, Field, Operand, Unjoinable};
 
 /// One pair of `--on`.
 pub struct Key {
     pub shipped: Sides<Shipped>,
     /// The result's column, under its left name. A computed key has none.
     pub result: Option<Field>,
+    pub is_null_safe: bool,
 }
 
 /// One side of a pair that has an expression.
@@ -52,11 +57,18 @@ pub fn resolve(
 ) -> Result<Vec<Key>, AnalysisError> {
     let mut keys: Vec<Key> = Vec::new();
     for position in 0..on.len() {
-        let pair = &as_meant(on, position, tables)?;
+        let is_name = |text: &str| tables.left.names.has(text) || tables.right.names.has(text);
+        let whole = Some(&on[position].left).filter(|&it| *it == on[position].right);
+        let equation = whole.filter(|it| !is_name(it) && !is_name(it.trim()));
+        let equation = equation.and_then(|it| Equation::of(it));
+        let is_lone = whole.is_some() && equation.is_none();
+        let Equation { sides, is_null_safe } =
+            equation.unwrap_or(Equation { sides: on[position].clone(), is_null_safe: false });
+        let pair = &as_meant(&sides, on, position, tables)?;
         let sources = Sides::try_from_fn(|side| find(&tables[side], side, &pair[side]))?;
         let (KeySource::Column(left), KeySource::Column(right)) = (&sources.left, &sources.right)
         else {
-            keys.push(computed(pair, &sources, tables)?);
+            keys.push(Key { is_null_safe, ..computed(pair, is_lone, &sources, tables)? });
             continue;
         };
         let columns = Sides { left: *left, right: *right };
@@ -65,22 +77,23 @@ pub fn resolve(
                 return Err(AnalysisError::RepeatedKey { column: columns[side].name().to_owned() });
             }
         }
-        keys.push(stored(columns, how)?);
+        keys.push(stored(columns, how, is_null_safe)?);
     }
     Ok(keys)
 }
 
-/// One pair of `on`, without the spaces that are not part of a name. It is refused if the text that
+/// The sides of one key of `on`, without the spaces that are not part of a name. It is refused if the text that
 /// it was cut from is also the name of a column.
 fn as_meant(
+    pair: &KeyPair,
     on: &[KeyPair],
     position: usize,
     tables: &Sides<Scope<'_>>,
 ) -> Result<KeyPair, AnalysisError> {
-    let (pair, neighbours) = (&on[position], Neighbours::in_list(position, on.len()));
+    let (written, neighbours) = (&on[position], Neighbours::in_list(position, on.len()));
     let is_name = |text: &str| tables.left.names.has(text) || tables.right.names.has(text);
-    let next = on.get(position + 1).map(|next| (&pair.right, ',', &next.left));
-    let own = (pair.left != pair.right).then_some((&pair.left, '=', &pair.right));
+    let next = on.get(position + 1).map(|next| (&written.right, ',', &next.left));
+    let own = (written.left != written.right).then_some((&written.left, '=', &written.right));
     for (first, separator, second) in own.into_iter().chain(next) {
         let text = format!("{first}{separator}{second}");
         if is_name(text.trim()) {
@@ -140,24 +153,35 @@ fn find<'a>(table: &Scope<'a>, side: Side, text: &str) -> Result<KeySource<'a>, 
     }
 }
 
-fn stored(columns: Sides<&Field>, how: JoinType) -> Result<Key, AnalysisError> {
+fn stored(columns: Sides<&Field>, how: JoinType, is_null_safe: bool) -> Result<Key, AnalysisError> {
     let (common, casts) = schema::common_key(columns, how).map_err(|why| refuse(columns, why))?;
     let shipped = Sides::from_fn(|side| Shipped {
         leaves: common.leaves(),
-        cast: casts[side],
+        // A value that does not fit is dropped by making it null, which here would give it matches.
+        cast: Cast { drops_unfit: casts[side].drops_unfit && !is_null_safe, ..casts[side] },
         ..Shipped::whole(columns[side])
     });
     let is_nullable = columns.left.is_nullable() || columns.right.is_nullable();
-    Ok(Key { shipped, result: Some(common.with(columns.left.name(), is_nullable)) })
+    Ok(Key { shipped, result: Some(common.with(columns.left.name(), is_nullable)), is_null_safe })
 }
 
 /// A column that is paired with an expression is computed too, so that both sides have one type and
-/// one representation.
+/// one representation. A pair `is_lone` if one text was written for both sides.
 fn computed(
     pair: &KeyPair,
+    is_lone: bool,
     sources: &Sides<KeySource<'_>>,
     tables: &Sides<Scope<'_>>,
 ) -> Result<Key, AnalysisError> {
+    let condition = |side: Side| AnalysisError::ConditionAsKey { text: pair[side].clone() };
+    for side in Side::BOTH {
+        // In `a=b AND c`, the user did not mean `b AND c` for one side.
+        if matches!(&sources[side], KeySource::Expression(it) if it.is_condition())
+            && (is_lone || !is_bracketed(&pair[side]))
+        {
+            return Err(condition(side));
+        }
+    }
     let bound = Sides::try_from_fn(|side| {
         let syntax = match &sources[side] {
             KeySource::Column(field) => &Syntax::column(field.name()),
@@ -166,6 +190,9 @@ fn computed(
         KeyExpression::bind(syntax, tables[side].types())
             .map_err(|error| AnalysisError::KeyExpression { side, text: pair[side].clone(), error })
     })?;
+    if is_lone && (bound.left.is_test() || bound.right.is_test()) {
+        return Err(condition(Side::Left));
+    }
     let [left, right] = KeyExpression::unify(bound.left, bound.right)
         .map_err(|error| AnalysisError::KeyExpressionTypes { pair: pair.clone(), error })?;
 
@@ -181,7 +208,7 @@ fn computed(
         Shipped { computed: Some(Arc::new(key)), ..Shipped::whole(&field) }
     };
     let shipped = Sides { left: shipped(Side::Left, left), right: shipped(Side::Right, right) };
-    Ok(Key { shipped, result: None })
+    Ok(Key { shipped, result: None, is_null_safe: false })
 }
 
 impl ComputedKey {

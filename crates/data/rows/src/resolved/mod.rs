@@ -2,6 +2,7 @@
 //! resolves a query.
 
 mod file_filter;
+mod key_text;
 mod keys;
 mod layout;
 mod spaces;
@@ -14,12 +15,13 @@ use lazyjoin_model::{Encodings, JoinSpec, JoinType, PartitionValues, Schema, Sid
 use lazyjoin_predicate::{Bounds, Columns, Names, Predicate, PredicateError, Syntax};
 
 use crate::block::Content;
-use crate::column::Kind;
+use crate::column::{Batch, Column, Kind};
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::LatestDictionaries;
 use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError};
 pub use file_filter::{FileFilter, FilterColumn};
+pub use key_text::split_keys;
 pub(crate) use keys::ComputedKey;
 use layout::Role;
 
@@ -45,8 +47,8 @@ pub struct ResolvedJoin(Arc<Parts>);
 struct Parts {
     how: JoinType,
     encodings: Encodings,
-    /// How many key columns there are.
-    keys: usize,
+    /// For each key column, whether a null in it matches a null.
+    null_safe: Vec<bool>,
     /// The columns that each side ships: the keys first, and then the payload that the result
     /// needs.
     shipped: Sides<Vec<Shipped>>,
@@ -126,6 +128,12 @@ pub enum AnalysisError {
     KeyExpression { side: Side, text: String, error: PredicateError },
     #[error("cannot join `{}` to `{}`: {error}", .pair.left, .pair.right)]
     KeyExpressionTypes { pair: Sides<String>, error: PredicateError },
+    #[error(
+        "`{text}` is a condition, and not a key; write keys as LEFT=RIGHT or LEFT<=>RIGHT, with \
+         commas between them and no brackets around them, and put other conditions in --left-where \
+         or --right-where; to join on a condition's outcome, write (CONDITION)=(CONDITION)"
+    )]
+    ConditionAsKey { text: String },
     #[error("column `{column}` is a key twice; name it once")]
     RepeatedKey { column: String },
     #[error(
@@ -210,7 +218,7 @@ impl ResolvedJoin {
         Ok(Self(Arc::new(Parts {
             how,
             encodings: spec.encodings,
-            keys: spec.on.len(),
+            null_safe: keys.iter().map(|key| key.is_null_safe).collect(),
             shipped,
             kinds,
             conditions,
@@ -270,7 +278,13 @@ impl ResolvedJoin {
 
     /// How many of the leading columns of either side are keys.
     pub(crate) fn keys(&self) -> usize {
-        self.0.keys
+        self.0.null_safe.len()
+    }
+
+    /// Those of a batch's key columns in which a null keeps its row from matching.
+    pub(crate) fn strict_keys<'b>(&self, batch: &'b Batch) -> Vec<&'b Column> {
+        let keys = batch.columns.iter().zip(&self.0.null_safe);
+        keys.filter(|(_, is_null_safe)| !**is_null_safe).map(|(key, _)| key).collect()
     }
 
     pub(crate) fn shipped(&self, side: Side) -> &[Shipped] {
@@ -281,7 +295,7 @@ impl ResolvedJoin {
     pub(crate) fn kinds(&self, side: Side, content: Content) -> &[Kind] {
         match content {
             Content::Rows => &self.0.kinds[side],
-            Content::Keys => &self.0.kinds[side][..self.0.keys],
+            Content::Keys => &self.0.kinds[side][..self.keys()],
         }
     }
 

@@ -16,6 +16,7 @@ use crate::column::Batch;
 use crate::column::hash::{key_hashes, mix, reduce, row_hashes};
 
 pub struct Router {
+    resolved: ResolvedJoin,
     seed: u64,
     /// The partitions for ordinary keys.
     shuffled: Span,
@@ -23,10 +24,8 @@ pub struct Router {
     /// can.
     local_hot: Span,
     popular: HashSet<Fingerprint, RandomState>,
-    /// How many leading columns are keys.
-    keys: usize,
-    /// Whether the join emits this side's unmatched rows. If not, rows with a null key are dropped
-    /// here.
+    /// Whether the join emits this side's unmatched rows. If not, rows that a null key keeps from
+    /// matching are dropped here.
     keeps_null_keys: bool,
     split_seed: u64,
     /// How many rows have been routed so far.
@@ -40,11 +39,11 @@ impl Router {
         let or_all =
             |span: Span| if span.is_empty() { Span::new(0, partitioning.partitions) } else { span };
         Router {
+            resolved: resolved.clone(),
             seed: partitioning.seed,
             shuffled: or_all(partitioning.shuffled()),
             local_hot: or_all(partitioning.local_hot()),
             popular: partitioning.popular.iter().copied().collect(),
-            keys: resolved.keys(),
             keeps_null_keys: resolved.how().keeps_unmatched(split.side),
             split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
             position: 0,
@@ -60,12 +59,12 @@ impl Router {
             let is_popular = self.popular.contains(&Fingerprint::of(hash));
             Some(within(if is_popular { self.local_hot } else { self.shuffled }, hash))
         };
-        let keys = &batch.columns[..self.keys];
+        let keys = &batch.columns[..self.resolved.keys()];
         let hashes = key_hashes(keys, 0..rows, self.seed);
         let mut routes: Vec<_> = hashes.iter().map(route).collect();
-        for key in keys {
+        for key in self.resolved.strict_keys(batch) {
             for row in (0..rows).filter(|&row| key.nulls[row]) {
-                // A null key matches nothing, so such rows are spread evenly by their position.
+                // Such rows match nothing, so they are spread evenly by their position.
                 let hash =
                     xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
                 routes[row] = self.keeps_null_keys.then_some(within(self.local_hot, hash));

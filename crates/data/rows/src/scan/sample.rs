@@ -74,7 +74,8 @@ pub fn sample(
         && !context.is_cancelled()
         && let Some((batch, rows)) = reader.next()?
     {
-        let is_null = |row: usize| batch.columns.iter().any(|column| column.nulls[row]);
+        let strict_keys = resolved.strict_keys(batch);
+        let is_null = |row: usize| strict_keys.iter().any(|column| column.nulls[row]);
         let hashes = key_hashes(&batch.columns, 0..rows, seed).into_iter().enumerate();
         keys.extend(hashes.filter(|&(row, _)| !is_null(row)).map(|(_, hash)| hash as u32));
         sample.rows += rows as u64;

@@ -4,6 +4,7 @@ mod faults;
 mod joins;
 mod keys;
 mod meanings;
+mod null_safe;
 mod pipeline;
 mod remote;
 mod reproducible;

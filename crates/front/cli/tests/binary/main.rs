@@ -50,6 +50,7 @@ mod long_lists;
 mod match_counts;
 mod memory_bound;
 mod monitoring;
+mod null_safe_keys;
 mod page;
 mod predicate_limits;
 mod predicate_values;
