@@ -48,6 +48,8 @@ pub struct Expr {
     is_fraction: bool,
     /// Whether DuckDB takes this text for JSON.
     is_json: bool,
+    /// The length of a top-level `CHAR` column.
+    char_length: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -116,6 +118,10 @@ impl Binder<'_> {
             Term::Literal(value) => Ok(literal(value.clone())),
             Term::Call(op, terms) => {
                 let operands = terms.iter().map(|term| self.bind(term)).collect::<Result<_>>()?;
+                let operands = match op {
+                    Op::In | Op::Compare(_) | Op::NullSafeEqual => self.padded(op, operands)?,
+                    _ => operands,
+                };
                 match op {
                     Op::In => self.membership(terms, operands),
                     Op::Between => self.between(terms, operands),
@@ -163,8 +169,26 @@ impl Binder<'_> {
             self.operands.len() - 1
         });
         let column = Expr::new(Node::Column(operand), types::widened(&data_type));
+        if let Some(length) = types::char_length(&data_type) {
+            let char_length = Some(length).filter(|_| path.len() == 1);
+            return Ok(Expr { char_length, ..pad(column, length)? });
+        }
         let (is_fraction, is_json) = (types::is_fraction(&data_type), data_type == types::JSON);
         Ok(Expr { is_fraction, is_json, ..column })
+    }
+
+    /// Pads the operands of a comparison to one length, if Spark does.
+    fn padded(&mut self, op: &Op, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+        let length = common_char_length(&operands);
+        let Some(length) = length.filter(|_| *op != Op::In || operands[0].char_length.is_some())
+        else {
+            return Ok(operands);
+        };
+        let padded = |operand| {
+            let padded = pad(operand, length)?;
+            self.count(false, &padded).map(|()| padded)
+        };
+        operands.into_iter().map(padded).collect()
     }
 
     /// Binds `x BETWEEN low AND high` as two comparisons.
@@ -185,7 +209,11 @@ impl Binder<'_> {
             match &member.node {
                 Node::Literal(constant) if constant.is_valid(0) => constants.push(constant.clone()),
                 _ => {
-                    let pair = vec![self.bind(&terms[0])?, member];
+                    let again = match value.padded_length() {
+                        Some(length) => pad(self.bind(&terms[0])?, length)?,
+                        None => self.bind(&terms[0])?,
+                    };
+                    let pair = vec![again, member];
                     let test = typed(Op::Compare(Comparison::Equal), pair)?;
                     self.count(true, &test)?;
                     tests.push(test);
@@ -198,6 +226,30 @@ impl Binder<'_> {
             tests.insert(0, Expr::new(Node::InList(value.into(), sorted), Boolean));
         }
         typed(Op::Or, tests)
+    }
+}
+
+/// The length at which Spark compares these operands, if they are all top-level `CHAR` columns, or one
+/// such column and constant text. Anywhere else the spaces of a `CHAR` count like any characters.
+pub fn common_char_length(operands: &[Expr]) -> Option<usize> {
+    let columns = Vec::from_iter(operands.iter().filter_map(|it| it.char_length));
+    let constants = Vec::from_iter(operands.iter().filter_map(|it| match &it.node {
+        Node::Literal(value) => {
+            let text = value.as_string_opt::<i32>()?.iter().next()?;
+            Some(text.map_or(0, |it| it.chars().count()))
+        }
+        _ => None,
+    }));
+    let is_padded = columns.len() + constants.len() == operands.len()
+        && (columns.len() == 1 || constants.is_empty());
+    columns.into_iter().chain(constants).max().filter(|_| is_padded)
+}
+
+/// Pads text with spaces to at least `length` characters.
+pub fn pad(text: Expr, length: usize) -> Result<Expr> {
+    match text.padded_length() {
+        Some(own) if own >= length => Ok(text),
+        _ => call(Op::Function(Function::Pad(length)), vec![text]),
     }
 }
 
@@ -406,7 +458,12 @@ fn literal(value: ArrayRef) -> Expr {
 impl Expr {
     fn new(node: Node, data_type: DataType) -> Expr {
         let cost = Cost::of(&node, &data_type);
-        Expr { cost, node, data_type, is_fraction: false, is_json: false }
+        Expr { cost, node, data_type, is_fraction: false, is_json: false, char_length: None }
+    }
+
+    fn padded_length(&self) -> Option<usize> {
+        let Node::Call(Op::Function(Function::Pad(length)), _) = self.node else { return None };
+        Some(length)
     }
 
     fn is_text_with_offset(&self) -> bool {

@@ -11,6 +11,7 @@ use arrow_array::{Array, ArrayRef};
 use arrow_schema::DataType;
 
 use crate::bind::{Expr, Node};
+use crate::functions::Function;
 use crate::syntax::Op;
 use crate::{PredicateError, Result};
 
@@ -62,6 +63,7 @@ impl Cost {
         let value = match op {
             _ if !is_text => fixed(VALUE_BYTES),
             Op::Cast { .. } => fixed(CAST_TEXT_BYTES) + values.sum(),
+            Op::Function(Function::Pad(length)) => fixed(*length) + values.sum(),
             Op::Case | Op::Coalesce => values.fold(Footprint::default(), Footprint::max),
             _ => values.sum(),
         };

@@ -47,6 +47,8 @@ pub enum Function {
     StartsWith,
     EndsWith,
     Contains,
+    /// Adds spaces up to so many characters. It has no name in SQL, and is applied to a `CHAR`.
+    Pad(usize),
 }
 
 impl Function {
@@ -82,7 +84,7 @@ impl Function {
     pub fn apply(self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let first = &arguments[0];
         let strings = || first.as_string::<i32>().iter();
-        let map_text = |change: fn(&str) -> String| -> ArrayRef {
+        let map_text = |change: &dyn Fn(&str) -> String| -> ArrayRef {
             Arc::new(StringArray::from_iter(strings().map(|it| it.map(change))))
         };
         Ok(match self {
@@ -92,12 +94,15 @@ impl Function {
             Function::Round => whole(first, f64::round, |units, one| {
                 units.saturating_add(units.signum() * (one / 2)) / one
             })?,
-            Function::Lower => map_text(|it| match it.is_ascii() {
+            Function::Lower => map_text(&|it| match it.is_ascii() {
                 true => it.to_ascii_lowercase(),
                 false => it.chars().map(text::lower).collect(),
             }),
-            Function::Upper => map_text(|it| it.chars().map(text::upper).collect()),
-            Function::Trim => map_text(|it| it.trim_matches(text::is_space).to_owned()),
+            Function::Upper => map_text(&|it| it.chars().map(text::upper).collect()),
+            Function::Trim => map_text(&|it| it.trim_matches(text::is_space).to_owned()),
+            Function::Pad(length) => {
+                map_text(&|it| it.to_owned() + &" ".repeat(text::padding(it.as_bytes(), length)))
+            }
             Function::Length => {
                 let lengths = strings().map(|it| Some(it?.chars().count() as i64));
                 Arc::new(Int64Array::from_iter(lengths))

@@ -46,8 +46,13 @@ impl KeyExpression {
             Some(common) => common,
             None => return refuse(format!("{} cannot meet {}; cast one", names[0], names[1])),
         };
+        let char_length = bind::common_char_length(&[left.0.root.clone(), right.0.root.clone()]);
         let cast = |KeyExpression(bound)| -> Result<KeyExpression> {
-            Ok(KeyExpression(Bound { root: bind::convert(bound.root, &common)?, ..bound }))
+            let root = match char_length {
+                Some(length) => bind::pad(bound.root, length)?,
+                None => bind::convert(bound.root, &common)?,
+            };
+            Ok(KeyExpression(Bound { root, ..bound }))
         };
         Ok([cast(left)?, cast(right)?])
     }

@@ -252,7 +252,12 @@ fn call(name: &str, terms: Vec<Term>) -> Option<Term> {
         ("coalesce", [_, ..]) | ("ifnull", [_, _]) => Op::Coalesce.of(terms),
         ("nullif", [value, _]) => {
             let value = value.clone();
-            Op::Case.of([Op::Compare(Comparison::Equal).of(terms), null(), value])
+            // Spark does not pad the other operand to the length of a `CHAR` here, as it does for `=`.
+            let plain = terms.into_iter().map(|it| match it {
+                Term::Column(_) => Op::Coalesce.of([it]),
+                _ => it,
+            });
+            Op::Case.of([Op::Compare(Comparison::Equal).of(plain), null(), value])
         }
         (_, [_]) if let Some(part) = date_part(name) => Op::Extract(part).of(terms),
         _ => Function::named(name, terms.len())?.of(terms),

@@ -3,15 +3,17 @@
 //! rows are read.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, new_null_array};
+use arrow_array::{Array, ArrayRef, StringArray, new_null_array};
 use arrow_ord::ord::make_comparator;
 use arrow_schema::DataType;
 
 use crate::bind::{Expr, Node};
 use crate::cast::cast;
 use crate::evaluate::{Rows, comparable, partition_point};
+use crate::functions::Function;
 use crate::syntax::{Comparison, Op};
 use crate::types;
 
@@ -131,6 +133,16 @@ fn bounds(expr: &Expr, columns: &[Bounds]) -> Bounds {
             let inner = bounds(&operands[0], columns);
             let convert = |limit: Option<ArrayRef>| cast(&limit?, to, false).ok();
             Bounds { least: convert(inner.least), greatest: convert(inner.greatest), ..inner }
+        }
+        Node::Call(Op::Function(Function::Pad(_)), operands) => {
+            // Padding lifts `ab` above `ab\t`, but no value above the bound's first word and a `!`.
+            let inner = bounds(&operands[0], columns);
+            let above = |greatest: ArrayRef| {
+                let word =
+                    greatest.as_string_opt::<i32>()?.value(0).split(|it| it <= ' ').next()?;
+                Some(Arc::new(StringArray::from(vec![format!("{word}!")])) as ArrayRef)
+            };
+            Bounds { greatest: inner.greatest.and_then(above), ..inner }
         }
         _ => sole_value(expr, columns).map_or(Bounds::UNKNOWN, Bounds::exactly),
     }

@@ -24,6 +24,17 @@ pub fn instant(unit: TimeUnit) -> DataType {
     Timestamp(unit, Some(UTC.into()))
 }
 
+/// The type to declare for a column of `CHAR(length)`, whose values are given as `Utf8`, with or
+/// without their padding.
+pub fn character(length: usize) -> DataType {
+    DataType::new_fixed_size_list(Utf8, length.try_into().unwrap_or(i32::MAX), false)
+}
+
+/// The inverse of [`character`].
+pub fn char_length(declared: &DataType) -> Option<usize> {
+    if let FixedSizeList(_, length) = declared { Some(*length as usize) } else { None }
+}
+
 /// The type of every decimal of this scale.
 pub fn decimal(scale: i8) -> DataType {
     Decimal128(PRECISION, scale)
@@ -44,7 +55,7 @@ pub fn opaque() -> DataType {
 pub fn widened(narrow: &DataType) -> DataType {
     match narrow {
         UInt64 => decimal(0),
-        &JSON => Utf8,
+        &JSON | FixedSizeList(..) => Utf8,
         Decimal128(_, scale) => decimal(*scale),
         integer if integer.is_integer() => Int64,
         other => other.clone(),

@@ -61,6 +61,11 @@ pub fn read(texts: &StringArray, to: &DataType, is_lenient: bool) -> Result<Arra
     }
 }
 
+/// How many spaces this UTF-8 needs to have at least `length` characters.
+pub fn padding(text: &[u8], length: usize) -> usize {
+    length.saturating_sub(text.iter().filter(|&&byte| byte & 0xC0 != 0x80).count())
+}
+
 /// Unicode's simple case mapping, which always gives one character for one.
 pub fn lower(letter: char) -> char {
     // The one letter that has a longer mapping is `İ`, which gives `i` and a combining dot.

@@ -3,13 +3,14 @@
 //!
 //! That is needed when a key is cast to the type that both sides share, when the files of a table
 //! store a decimal differently or have narrower types, and for Spark's legacy calendar. The arithmetic is exact, in 256
-//! bits, and a value that does not fit is never rounded.
+//! bits, and a value that does not fit is never rounded. Text is converted only to pad a `CHAR`.
 
 use arrow_buffer::i256;
+use lazyjoin_predicate::padding;
 
 use super::calendar::Rebase;
 use crate::bits::load;
-use crate::column::{Column, Values};
+use crate::column::{Column, Values, place, reserve};
 use crate::schema::{Cast, Leaf, Number, Widening};
 
 const JULIAN_DAY_OF_EPOCH: i128 = 2_440_588;
@@ -20,6 +21,8 @@ pub enum Conversion {
     FloatToDouble,
     IntegerToDouble(Number),
     Exact(Box<Exact>),
+    /// Pads text with spaces to so many characters.
+    Pad(usize),
 }
 
 /// Reads a number as `from`, rebases it, widens it to its table's type, rescales it by `cast`, and
@@ -47,6 +50,8 @@ pub enum Unfit {
          time zone of the reader; rewrite the file with Spark's rebase modes set to CORRECTED"
     )]
     Calendar,
+    #[error("is a CHAR that is longer than a row may be")]
+    Length,
 }
 
 impl Conversion {
@@ -61,6 +66,7 @@ impl Conversion {
         cast: Cast,
     ) -> Option<Conversion> {
         match widening {
+            _ if let Some(length) = shipped.char_length => return Some(Conversion::Pad(length)),
             Widening::FloatToDouble => return Some(Conversion::FloatToDouble),
             Widening::IntegerToDouble => return stored.number.map(Conversion::IntegerToDouble),
             _ => {}
@@ -92,6 +98,17 @@ impl Conversion {
     pub fn apply(&self, values: &Values, out: &mut Values) -> Result<Vec<usize>, Unfit> {
         match self {
             Conversion::Exact(exact) => return exact.apply(values, out),
+            &Conversion::Pad(length) => {
+                (length <= crate::row_bytes_max()).then_some(()).ok_or(Unfit::Length)?;
+                for &word in &values.words {
+                    let (start, text) = (out.data.len(), values.bytes(word));
+                    let bytes = text.len() + padding(text, length);
+                    reserve(&mut out.data, bytes);
+                    out.data.extend_from_slice(text);
+                    out.data.resize(start + bytes, b' ');
+                    out.words.push(place(start, bytes));
+                }
+            }
             Conversion::FloatToDouble => {
                 let double = |&word: &u64| f64::from(f32::from_bits(word as u32)).to_bits();
                 out.words.extend(values.words.iter().map(double));

@@ -219,6 +219,12 @@ impl LeafReader {
         let Some(conversion) = &self.plan.conversion else {
             return self.pages.read_values(count, bytes_max, out);
         };
+        let count = match conversion {
+            Conversion::Pad(length) => {
+                count.min((bytes_max.saturating_sub(out.data.len()) / length.max(&1)).max(1))
+            }
+            _ => count,
+        };
         self.unconverted.clear(usize::MAX);
         let read = self.pages.read_values(count, bytes_max, &mut self.unconverted)?;
         let unfit = |why| FileError::Unfit(format!("column `{}` {why}", self.plan.name));

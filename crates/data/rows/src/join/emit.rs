@@ -101,6 +101,8 @@ impl<'a, 'w> Emitter<'a, 'w> {
             let (side, at) = match leaf {
                 ResultLeaf::Key(at) => (self.outer, at),
                 ResultLeaf::Payload(side, at) => (side, at),
+                ResultLeaf::Coalesced(at) if self.batches.left.is_some() => (Side::Left, at.left),
+                ResultLeaf::Coalesced(at) => (Side::Right, at.right),
             };
             let column = &self.batches[side]?.columns[at];
             Some(Selection { column, has_nulls: self.has_nulls[side][at], rows: &self.rows[side] })

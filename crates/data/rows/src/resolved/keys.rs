@@ -25,12 +25,14 @@ use super::spaces::{self, Neighbours};
 use super::{AnalysisError, Scope, Shipped};
 use crate::column::Column;
 use crate::input::FileError;
-use crate::schema::{self, Cast, Field, Operand, Unjoinable};
+use crate::schema::{self, Cast, Field, Leaf, Operand, Unjoinable};
 
 /// One pair of `--on`.
 pub struct Key {
     pub shipped: Sides<Shipped>,
-    /// The result's column, under its left name. A computed key has none.
+    /// The two columns, and the one that takes their place in the result, under the left name. A pair
+    /// with an expression has neither.
+    pub columns: Option<Sides<Field>>,
     pub result: Option<Field>,
     pub is_null_safe: bool,
 }
@@ -77,7 +79,14 @@ pub fn resolve(
                 return Err(AnalysisError::RepeatedKey { column: columns[side].name().to_owned() });
             }
         }
-        keys.push(stored(columns, how, is_null_safe)?);
+        let mut key = stored(columns, how, is_null_safe)?;
+        // They are compared at the greater length, but the result has each at its own.
+        if let [Some(left), Some(right)] = [left, right].map(|it| it.leaves()[0].char_length)
+            && left != right
+        {
+            key.shipped = computed(pair, false, &sources, tables)?.shipped;
+        }
+        keys.push(key);
     }
     Ok(keys)
 }
@@ -120,7 +129,11 @@ fn as_meant(
 impl Key {
     /// Whether the key takes the place of this column in the result.
     pub fn is_column(&self, side: Side, column: &Field) -> bool {
-        self.result.is_some() && self.shipped[side].source.name() == column.name()
+        self.columns.as_ref().is_some_and(|it| it[side].name() == column.name())
+    }
+
+    pub fn is_computed(&self) -> bool {
+        self.shipped.left.computed.is_some()
     }
 }
 
@@ -156,13 +169,21 @@ fn find<'a>(table: &Scope<'a>, side: Side, text: &str) -> Result<KeySource<'a>, 
 fn stored(columns: Sides<&Field>, how: JoinType, is_null_safe: bool) -> Result<Key, AnalysisError> {
     let (common, casts) = schema::common_key(columns, how).map_err(|why| refuse(columns, why))?;
     let shipped = Sides::from_fn(|side| Shipped {
-        leaves: common.leaves(),
+        leaves: vec![Leaf {
+            char_length: columns[side].leaves()[0].char_length,
+            ..common.leaves().remove(0)
+        }],
         // A value that does not fit is dropped by making it null, which here would give it matches.
         cast: Cast { drops_unfit: casts[side].drops_unfit && !is_null_safe, ..casts[side] },
         ..Shipped::whole(columns[side])
     });
     let is_nullable = columns.left.is_nullable() || columns.right.is_nullable();
-    Ok(Key { shipped, result: Some(common.with(columns.left.name(), is_nullable)), is_null_safe })
+    Ok(Key {
+        shipped,
+        columns: Some(columns.map(|&it| it.clone())),
+        result: Some(common.with(columns.left.name(), is_nullable)),
+        is_null_safe,
+    })
 }
 
 /// A column that is paired with an expression is computed too, so that both sides have one type and
@@ -208,7 +229,7 @@ fn computed(
         Shipped { computed: Some(Arc::new(key)), ..Shipped::whole(&field) }
     };
     let shipped = Sides { left: shipped(Side::Left, left), right: shipped(Side::Right, right) };
-    Ok(Key { shipped, result: None, is_null_safe: false })
+    Ok(Key { shipped, columns: None, result: None, is_null_safe: false })
 }
 
 impl ComputedKey {

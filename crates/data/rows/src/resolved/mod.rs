@@ -71,6 +71,8 @@ pub(crate) enum ResultLeaf {
     /// A key, which both sides have.
     Key(usize),
     Payload(Side, usize),
+    /// The left row's value, or the right row's if there is no left row.
+    Coalesced(Sides<usize>),
 }
 
 /// A side's predicate, and the columns that it reads.
@@ -183,12 +185,27 @@ impl ResolvedJoin {
         let (mut result, mut result_leaves) = (Vec::new(), Vec::new());
         let mut leaf_counts = Sides::from_fn(|_| spec.on.len());
         let outputs = layout::outputs(&tables, &keys, spec)?;
+        let mut ship = |side: Side, field: &Field| {
+            let (column, first) = (Shipped::whole(field), leaf_counts[side]);
+            leaf_counts[side] += column.leaves.len();
+            shipped[side].push(column);
+            first..leaf_counts[side]
+        };
         for output in &outputs {
             match output.role {
                 Role::Key(at, field) => {
                     let kept = field.with(&output.name, field.is_nullable());
                     result.push(kept.with_renamed_references(|_| None));
-                    result_leaves.push(ResultLeaf::Key(at));
+                    let columns = keys[at].columns.as_ref().filter(|_| keys[at].is_computed());
+                    result_leaves.push(match (columns, schema::key_source(how)) {
+                        (None, _) => ResultLeaf::Key(at),
+                        (Some(it), Some(side)) => {
+                            ResultLeaf::Payload(side, ship(side, &it[side]).start)
+                        }
+                        (Some(it), None) => ResultLeaf::Coalesced(Sides::from_fn(|side| {
+                            ship(side, &it[side]).start
+                        })),
+                    });
                 }
                 Role::Payload(side, field) => {
                     let kept = field.with(&output.name, field.is_nullable());
@@ -196,11 +213,7 @@ impl ResolvedJoin {
                         kept.with_renamed_references(|name| layout::renamed(&outputs, side, name));
                     let is_padded = how.keeps_unmatched(side.other());
                     result.push(if is_padded { kept.null_padded() } else { kept });
-                    let (column, first) = (Shipped::whole(field), leaf_counts[side]);
-                    leaf_counts[side] += column.leaves.len();
-                    result_leaves
-                        .extend((first..leaf_counts[side]).map(|at| ResultLeaf::Payload(side, at)));
-                    shipped[side].push(column);
+                    result_leaves.extend(ship(side, field).map(|at| ResultLeaf::Payload(side, at)));
                 }
             }
         }
@@ -345,10 +358,12 @@ impl Shipped {
         Shipped { source, leaves, cast: Cast::NONE, first_leaf: 0, computed: None }
     }
 
-    /// Only the one leaf that an operand needs.
+    /// Only the one leaf that an operand needs. An expression pads a `CHAR` itself, so that it can
+    /// use statistics, which are those of the stored values.
     pub fn of_operand(operand: &Operand) -> Shipped {
         let column = Shipped::whole(&operand.field);
-        let leaves = Vec::from_iter(column.leaves.get(operand.leaf).cloned());
+        let leaf = column.leaves.get(operand.leaf).cloned();
+        let leaves = Vec::from_iter(leaf.map(|it| Leaf { char_length: None, ..it }));
         Shipped { leaves, first_leaf: operand.leaf, ..column }
     }
 
@@ -359,6 +374,7 @@ impl Shipped {
         let (ours, theirs) =
             (self.leaves.get(start..start + other.leaves.len())?.first()?, &other.leaves[0]);
         let is_alike = self.source.name() == other.source.name()
+            && (theirs.char_length.is_none() || ours.char_length == theirs.char_length)
             && (self.cast, ours.physical, ours.number)
                 == (other.cast, theirs.physical, theirs.number);
         is_alike.then_some(start)

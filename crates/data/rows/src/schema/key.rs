@@ -114,7 +114,7 @@ pub fn common_key(fields: Sides<&Field>, how: JoinType) -> Result<Common, Unjoin
     }
     let (left, right) = (fields.left, fields.right);
     if classes.left == classes.right && node::unify(&left.node, &right.node).is_some() {
-        let field = match source(how) {
+        let field = match key_source(how) {
             Some(side) => fields[side].clone(),
             None if leaf::is_int96(&left.node)
                 && left.hint.data_type() != right.hint.data_type() =>
@@ -150,12 +150,12 @@ pub fn common_key(fields: Sides<&Field>, how: JoinType) -> Result<Common, Unjoin
         ) => return common_time(fields, Sides { left: (a, left), right: (b, right) }, how),
         _ => common_decimal(Sides::try_from_fn(|side| digits(classes[side]))?, how)?,
     };
-    let side = source(how).unwrap_or(Side::Left);
+    let side = key_source(how).unwrap_or(Side::Left);
     Ok((field.described_like(fields[side], fields[side.other()]), casts))
 }
 
 /// The side from which every key in the result comes. A full outer join has none.
-fn source(how: JoinType) -> Option<Side> {
+pub fn key_source(how: JoinType) -> Option<Side> {
     Side::BOTH.into_iter().find(|side| !how.keeps_unmatched(side.other()))
 }
 
@@ -187,7 +187,7 @@ fn common_time(
             // correctly. So it is chosen only if its unmatched rows might not fit another type.
             let fits = unit >= MICROSECOND_NANOS && has_whole_microseconds(fields[side]);
             if how.keeps_unmatched(side) && !fits {
-                if source(how).is_none() {
+                if key_source(how).is_none() {
                     return Ok(int96_of_both(fields, times.map(|it| it.1)));
                 }
                 own(side)
@@ -253,7 +253,7 @@ fn common_decimal(digits: Sides<(i32, i32)>, how: JoinType) -> Result<Common, Un
     let own = digits.map(|(whole, scale)| whole + scale);
     let is_common = own.left.max(own.right) <= COMMON_PRECISION_MAX;
     let allowed = if is_common { COMMON_PRECISION_MAX } else { PRECISION_MAX };
-    let (precision, scale) = match source(how) {
+    let (precision, scale) = match key_source(how) {
         _ if needed <= allowed => (needed, finest),
         Some(side) => (own[side], digits[side].1),
         None => (allowed, finest),

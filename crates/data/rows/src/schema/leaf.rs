@@ -32,6 +32,8 @@ pub struct Leaf {
     /// The unit of a date or a timestamp, if Spark's legacy calendar can apply to its type.
     pub epoch_unit_nanos: Option<i64>,
     pub is_interval: bool,
+    /// The length of a `CHAR`, to which its values are padded with spaces as they are read.
+    pub char_length: Option<usize>,
     /// The repetition of each node from the top-level column down to the leaf itself.
     pub path: Vec<Repetition>,
 }
@@ -92,7 +94,14 @@ impl Leaf {
                 (Physical::Fixed(length), decimal.then_some(Number::BigEndian(Some(length))))
             }
         };
-        Leaf { physical, number, epoch_unit_nanos, is_interval, path: Vec::new() }
+        Leaf {
+            physical,
+            number,
+            epoch_unit_nanos,
+            is_interval,
+            char_length: None,
+            path: Vec::new(),
+        }
     }
 
     pub fn is_nested(&self) -> bool {

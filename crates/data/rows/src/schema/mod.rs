@@ -12,6 +12,7 @@
 //! A [`Schema`], which the catalog stores, holds all of these as a Parquet file with no rows.
 
 mod categories;
+mod chars;
 mod delta;
 mod delta_columns;
 mod entries;
@@ -47,7 +48,7 @@ pub use delta_columns::DeltaColumns;
 pub(crate) use entries::{Entries, EntryFormat};
 pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
-pub(crate) use key::{Cast, DAY_NANOS, Unjoinable, common_key, unit_nanos};
+pub(crate) use key::{Cast, DAY_NANOS, Unjoinable, common_key, key_source, unit_nanos};
 pub(crate) use leaf::{Leaf, Number, Physical};
 pub use mapping::{DeclaredColumn, StoredAs, declare};
 pub(crate) use mapping::{LeafDefault, LeafMapping, ValueSource};
@@ -173,7 +174,12 @@ impl Field {
     }
 
     pub fn leaves(&self) -> Vec<Leaf> {
-        leaf::leaves(&self.node)
+        let mut leaves = leaf::leaves(&self.node);
+        if let Some(marker) = self.metadata.spark.as_ref().and_then(|it| it.char_marker()) {
+            let lengths = chars::lengths(&self.node, marker);
+            leaves.iter_mut().zip(lengths).for_each(|(leaf, length)| leaf.char_length = length);
+        }
+        leaves
     }
 
     pub fn leaf_hints(&self) -> Vec<&Hint> {

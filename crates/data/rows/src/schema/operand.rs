@@ -10,7 +10,7 @@ use arrow_array::{
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{JSON, UUID, decimal, instant, opaque};
+use lazyjoin_predicate::{JSON, UUID, character, decimal, instant, opaque};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
 use super::key::{Class, DAY_NANOS, Timescale, classify};
@@ -82,9 +82,19 @@ impl Operands {
 impl Operand {
     /// The type to bind names against: that of the column, with the fields of any structs.
     pub fn type_of(field: &Field) -> DataType {
-        let child = |it: Field| arrow_schema::Field::new(it.name(), Operand::type_of(&it), true);
+        Operand::declared_type(field, &field.leaves())
+    }
+
+    /// `leaves` are the field's own, but taken from its column, since only that tells a `CHAR`.
+    fn declared_type(field: &Field, mut leaves: &[Leaf]) -> DataType {
+        let char_length = leaves.first().and_then(|it| it.char_length);
+        let child = |it: Field| {
+            let own = leaves.split_off(..it.leaves().len()).expect("they are among the struct's");
+            arrow_schema::Field::new(it.name(), Operand::declared_type(&it, own), true)
+        };
         match field.struct_fields() {
             fields if fields.is_empty() => match classify(field) {
+                Ok(Class::Text) if let Some(length) = char_length => character(length),
                 Ok(Class::Decimal { precision: precision @ ..=38, scale }) => {
                     DataType::Decimal128(precision as u8, scale as i8)
                 }

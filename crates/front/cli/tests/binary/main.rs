@@ -70,6 +70,7 @@ mod s3_types;
 mod samples;
 mod scrubbing;
 mod shared_folders;
+mod spark_types;
 mod stall_timeout;
 mod standalone;
 mod statistics;

@@ -108,6 +108,11 @@ impl Column {
             || self.data_type.as_str().is_some_and(|name| name.contains("collate"))
     }
 
+    /// The type as it was declared, if it has a `CHAR` or a `VARCHAR` in it.
+    pub fn char_marker(&self) -> Option<&str> {
+        self.metadata.get(CHAR_TYPE)?.as_str()
+    }
+
     pub fn interval(&self) -> Option<&str> {
         self.data_type.as_str().filter(|name| name.starts_with("interval"))
     }

@@ -1,0 +1,68 @@
+//! Spark's `CHAR(n)`, which is stored as a plain string, with or without its trailing spaces.
+//!
+//! Only a marker in the top-level column's metadata tells it, such as `struct<code:char(3),n:int>`.
+//! Spark pads every such value to its length when it reads it, and so does the scan.
+
+use parquet::basic::LogicalType;
+use parquet::schema::types::Type;
+
+use super::{leaf, node};
+
+/// The length of each leaf of `node` that `marker` declares as a `CHAR`. Like Spark, it matches the
+/// members of structs by position.
+pub fn lengths(node: &Type, marker: &str) -> Vec<Option<usize>> {
+    let (kind, arguments) = marker.split_once(['<', '(']).unwrap_or((marker, ""));
+    let (kind, logical) = (kind.trim().to_ascii_lowercase(), node::logical_type(node));
+    let children = match (kind.as_str(), logical) {
+        ("char", Some(LogicalType::String)) => {
+            return vec![arguments.split(')').next().and_then(|it| it.trim().parse().ok())];
+        }
+        ("array", Some(LogicalType::List)) | ("map", Some(LogicalType::Map)) => {
+            node.get_fields()[0].get_fields()
+        }
+        ("struct", None) if node.is_group() => node.get_fields(),
+        _ => return vec![None; leaf::leaves(node).len()],
+    };
+    let mut parts = parts(arguments).into_iter();
+    children.iter().flat_map(|child| lengths(child, parts.next().unwrap_or(""))).collect()
+}
+
+/// The types in `a:int,b:map<int,int>>`, without the names.
+fn parts(arguments: &str) -> Vec<&str> {
+    let (mut parts, mut start, mut depth, mut is_quoted) = (Vec::new(), 0, 0, false);
+    for (at, letter) in arguments.char_indices() {
+        match letter {
+            '`' => is_quoted = !is_quoted,
+            _ if is_quoted => {}
+            ':' if depth == 0 => start = at + 1,
+            ',' | '>' if depth == 0 => {
+                parts.push(&arguments[std::mem::replace(&mut start, at + 1)..at])
+            }
+            '<' | '(' => depth += 1,
+            '>' | ')' => depth -= 1,
+            _ => {}
+        }
+    }
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use parquet::schema::parser::parse_message_type;
+
+    use super::*;
+
+    #[test]
+    fn odd_names_and_stale_markers_pad_no_other_leaf() {
+        let members = "optional binary a (STRING); optional int32 b; optional binary c (STRING);";
+        let node = parse_message_type(&format!("message m {{ {members} }}")).unwrap();
+        for (marker, expected) in [
+            ("struct<`x:char(1),>`:string,b:decimal(5,2),c:char(7)>", [None, None, Some(7)]),
+            ("STRUCT<a: CHAR(2) collate UTF8_LCASE, b: char(3)>", [Some(2), None, None]),
+            ("struct<a:varchar(2),b:array<char(2)>,c:char(>", [None; 3]),
+            ("char(4)", [None; 3]),
+        ] {
+            assert_eq!(lengths(&node, marker), expected, "{marker}");
+        }
+    }
+}
