@@ -268,6 +268,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: a Delta table was refused as corrupt once a partition column had been widened](bug-new-widened-partition-column.md)
 - [Workers that shared a store deleted its only copies](bug-new-workers-that-share-a-store.md)
 - [Null-safe keys, and conditions that were taken for keys](null-safe-keys.md)
+- [Spark's CHAR is padded when it is read](char-padding.md)
+- [Variants that each file shreds in its own way](shredded-variants.md)
 
 ## Reviews and costs
 

@@ -31,6 +31,14 @@ def test_a_join_with_no_cluster_ignores_a_configured_one(
     assert lazyjoin.join(scans, parcels, on=on, into=out, how="anti", replace=True).rows == 2
 
 
+def test_nulls_match_in_a_null_safe_key(tmp_path: Path) -> None:
+    table, out = tmp_path / "t.parquet", tmp_path / "out"
+    write(table, pa.table({"k": [1, None, None], "s": ["a", "b", None]}))
+    assert lazyjoin.join(table, table, on=["k <=> k", "s"], into=out).rows == 2
+    with pytest.raises(BadInputError, match="is a condition"):
+        lazyjoin.join(table, table, on="k < k", into=out, replace=True)
+
+
 def test_jobs_and_describe(client: Client) -> None:
     client.join("scans", "parcels", on="id", how="left", into="out", job_id="last")
     assert [(job.table, job.state) for job in client.jobs()] == [

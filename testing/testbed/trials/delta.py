@@ -154,14 +154,11 @@ def rare_types(trial):
     spark, folder = trial.spark, trial.home / "rare"
     columns = """id, parse_json(if(id = 0, NULL, '{"a": ' || id || '}')) AS v, array(parse_json('true')) AS vs, NULL AS nothing"""
     spark.sql(f"CREATE TABLE delta.`{folder}` USING delta AS SELECT {columns} FROM range(5)")
+    spark.sql(f"ALTER TABLE delta.`{folder}` SET TBLPROPERTIES (delta.enableVariantShredding = true)")
+    spark.sql(f"INSERT INTO delta.`{folder}` SELECT {columns} FROM range(5, 500)")
     trial.engine.copy(folder, "rare-copy")
     found, wanted = (spark.sql(f"SELECT id, to_json(v), to_json(vs), nothing IS NULL FROM {it} ORDER BY id").collect() for it in [f"parquet.`{folder}-copy`", f"delta.`{folder}`"])
     assert found == wanted, f"{found} is not {wanted}"
-
-    spark.sql(f"ALTER TABLE delta.`{folder}` SET TBLPROPERTIES (delta.enableVariantShredding = true)")
-    spark.sql(f"INSERT INTO delta.`{folder}` SELECT {columns} FROM range(5, 500)")
-    trial.engine.refuses(folder, "shredded variant")
-    assert trial.engine.read(folder, "--select=id").num_rows == 500
     print("ok      variants and void", flush=True)
 
 

@@ -8,6 +8,7 @@ use super::codec::Decompressor;
 use super::convert::Conversion;
 use super::page::Pages;
 use super::page_spill::PageSpill;
+use super::unshred::ShreddedPlan;
 use super::verified::VerifiedFile;
 use super::{Chunk, FileError, Result, check_row, corrupt};
 use crate::bits::put_varint;
@@ -30,6 +31,15 @@ pub struct LeafPlan {
     pub conversion: Option<Conversion>,
     /// Set if the file lacks the shipped leaf. `stored` is then another leaf of the same struct.
     pub absent: Option<Absent>,
+    /// Set if the shipped leaf is put together from several. `stored` is then the first of those.
+    pub shredded: Option<ShreddedPlan>,
+}
+
+impl LeafPlan {
+    /// The column chunks that are read for it.
+    pub fn chunks(&self) -> std::ops::Range<usize> {
+        self.chunk..self.chunk + self.shredded.as_ref().map_or(1, |it| it.parts.len())
+    }
 }
 
 /// A member of a struct that a file lacks.

@@ -9,6 +9,7 @@
 //!
 //! ```text
 //! reader     a batch of every leaf, row group by row group   deleted, row_group
+//! unshred    a variant's value, from the leaves of its parts  variant_encoding
 //! leaf       one leaf's column, from its levels and values     convert, calendar
 //! page       the pages of one column chunk                     header, plain_pages
 //! values     the decoder for one page's encoding               dictionary, hybrid, delta
@@ -42,7 +43,9 @@ mod remote;
 mod row_group;
 mod source;
 mod statistics;
+mod unshred;
 mod values;
+mod variant_encoding;
 mod verified;
 
 use std::fs::File;
@@ -57,7 +60,7 @@ use parquet::file::metadata::ParquetMetaData;
 
 use crate::ChunkSums;
 use crate::resolved::Shipped;
-use crate::schema::{self, Field, Leaf, LeafMapping, ValueSource};
+use crate::schema::{self, Field, Leaf, LeafMapping, ValueSource, Widening};
 pub(crate) use calendar::{Calendar, Rebase};
 pub use cancellation::cancellable;
 pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read_number};
@@ -76,6 +79,7 @@ use remote::RemoteFile;
 pub use remote::{Prefetched, Remote};
 pub(crate) use row_group::{Chunk, RowGroup};
 pub(crate) use statistics::Statistics;
+use unshred::ShreddedPlan;
 use verified::{LocalFile, VerifiedFile};
 
 /// A footer is read 256 pieces (2 MiB) at a time, each of which is one request if the file is
@@ -245,7 +249,7 @@ impl Input {
     pub fn stored_bytes(&self, groups: &[usize], columns: &[Shipped]) -> Result<StoredBytes> {
         let mut wanted = vec![false; self.footer.file_metadata().schema_descr().num_columns()];
         for column in columns {
-            self.plan(column)?.iter().for_each(|plan| wanted[plan.chunk] = true);
+            self.plan(column)?.iter().for_each(|plan| wanted[plan.chunks()].fill(true));
         }
         let (mut all, mut selected) = (0, 0);
         for &group in groups {
@@ -282,23 +286,41 @@ impl Input {
         let first_chunk =
             first_chunk.ok_or_else(|| corrupt(format!("column `{name}` is empty")))?;
         let normalised = self.fields[position].leaves();
-        let plan = |((LeafMapping { leaf, source }, table), shipped): ((_, Leaf), &Leaf)| {
+        let leaf_plan = |leaf: usize, table: &Leaf, shipped: &Leaf, widening| {
             let (chunk, path) = (first_chunk + leaf, normalised[leaf].path.clone());
             let stored = Leaf { path, ..Leaf::of(descriptor.column(chunk).self_type()) };
-            let (conversion, absent) = match source {
-                ValueSource::Stored(widening) => {
-                    let rebase = self.calendar.rebase(&stored);
-                    let cast = column.cast;
-                    (Conversion::between(&stored, &table, shipped, rebase, widening, cast), None)
-                }
+            let conversion = Option::and_then(widening, |widening| {
+                let rebase = self.calendar.rebase(&stored);
+                Conversion::between(&stored, table, shipped, rebase, widening, column.cast)
+            });
+            let (name, shipped) = (name.to_owned(), shipped.clone());
+            LeafPlan { name, chunk, stored, shipped, conversion, absent: None, shredded: None }
+        };
+        let plan = |((LeafMapping { leaf, source }, table), shipped): ((_, Leaf), &Leaf)| {
+            let plan = |widening| leaf_plan(leaf, &table, shipped, widening);
+            match source {
+                ValueSource::Stored(widening) => plan(Some(widening)),
                 ValueSource::Absent { shared_depth, default } => {
                     let levels = default.as_ref().map_or(0, |it| it.levels);
                     let default = default.and_then(|it| Some(shipped.physical.value(&it.plain?)));
-                    (None, Some(Absent { shared_depth, levels, default }))
+                    LeafPlan {
+                        absent: Some(Absent { shared_depth, levels, default }),
+                        ..plan(None)
+                    }
                 }
-            };
-            let (name, shipped) = (name.to_owned(), shipped.clone());
-            LeafPlan { name, chunk, stored, shipped, conversion, absent }
+                ValueSource::Shredded { shredding, leaves, metadata } => {
+                    let part = |leaf: usize| {
+                        let (mut part, depth) = (normalised[leaf].clone(), shipped.path.len() - 1);
+                        part.path[..depth].copy_from_slice(&shipped.path[..depth]);
+                        Rc::new(leaf_plan(leaf, &part, &part, Some(Widening::None)))
+                    };
+                    let parts = (leaf..leaf + leaves).map(part).collect();
+                    LeafPlan {
+                        shredded: Some(ShreddedPlan { shredding, parts, metadata }),
+                        ..plan(None)
+                    }
+                }
+            }
         };
         let mappings = mappings.into_iter().zip(column.source.leaves());
         Ok(mappings.skip(column.first_leaf).zip(&column.leaves).map(plan).collect())

@@ -7,6 +7,7 @@ use super::codec::Decompressor;
 use super::leaf::{LeafPlan, LeafReader};
 use super::limits::{Holding, check_held};
 use super::page_spill::{PageSpill, PageSpiller};
+use super::unshred::ColumnReader;
 use super::verified::VerifiedFile;
 use super::{DeletedRows, Input, Prefetched, Result, check_row, corrupt};
 use crate::column::{Batch, Kind, SLOT_BYTES, length_of};
@@ -31,7 +32,7 @@ pub(crate) struct Reader {
     /// The row groups that have not been opened yet.
     groups: std::vec::IntoIter<usize>,
     /// One reader for each leaf in the current row group.
-    leaves: Vec<LeafReader>,
+    leaves: Vec<ColumnReader>,
     decompressor: Decompressor,
     page_spill: PageSpill,
     /// A column stops filling when its strings reach `column_bytes`, so the others may hold rows
@@ -72,7 +73,9 @@ impl Reader {
         for column in columns {
             plans.extend(input.plan(column)?.into_iter().map(Rc::new));
         }
-        input.file.expect_readers(plans.len(), page_bytes * 2 / 5);
+        input
+            .file
+            .expect_readers(plans.iter().map(|it| it.chunks().len()).sum(), page_bytes * 2 / 5);
         if let VerifiedFile::Local(file) = &*input.file {
             file.expect_ranges(groups.iter().flat_map(|&it| chunk_ranges(&input, &plans, it)));
         }
@@ -156,7 +159,7 @@ impl Reader {
         // Each column checks its own sizes, but a file can have thousands of columns, so the sums
         // are checked too.
         let mut data_bytes: usize = self.batch.columns.iter().map(|it| it.values.data.len()).sum();
-        let mut page_bytes: usize = self.leaves.iter().map(LeafReader::memory_bytes).sum();
+        let mut page_bytes: usize = self.leaves.iter().map(ColumnReader::memory_bytes).sum();
         let held = |data_bytes: usize, page_bytes: usize| {
             self.input.footer_bytes + data_bytes + page_bytes.saturating_sub(self.page_bytes_max)
         };
@@ -181,7 +184,7 @@ impl Reader {
 
     /// The memory that the reader holds between batches, or may come to hold within this row group.
     pub fn memory_bytes(&self) -> usize {
-        let leaves: usize = self.leaves.iter().map(LeafReader::memory_bytes).sum();
+        let leaves: usize = self.leaves.iter().map(ColumnReader::memory_bytes).sum();
         let file =
             self.input.footer_bytes + self.input.file.memory_bytes() + self.deleted.memory_bytes();
         file + leaves + Decompressor::MEMORY_BYTES + self.batch.memory_bytes()
@@ -189,7 +192,7 @@ impl Reader {
 
     /// The memory that it needs briefly on top of that, while it loads a page.
     pub fn transient_bytes(&self) -> usize {
-        self.leaves.iter().map(LeafReader::transient_bytes).max().unwrap_or(0)
+        self.leaves.iter().map(ColumnReader::transient_bytes).max().unwrap_or(0)
     }
 
     /// Fetches what the first read of a remote file would, and hands it over. A local file has nothing
@@ -210,23 +213,29 @@ impl Reader {
         self.group = group;
         self.prefetch_from(group)?;
         let group = &self.input.row_groups[group];
-        let chunk = |plan: &LeafPlan| {
-            group.chunks.get(plan.chunk).ok_or_else(|| corrupt("a row group lacks a column"))
-        };
-        let sizes = self.plans.iter().map(|plan| Ok(chunk(plan)?.uncompressed_bytes.max(1) as f64));
-        let sizes = sizes.collect::<Result<Vec<_>>>()?;
-        let total: f64 = sizes.iter().sum();
+        let chunk = |at| group.chunks.get(at).ok_or_else(|| corrupt("a row group lacks a column"));
+        let size = |at: usize| Ok(chunk(at)?.uncompressed_bytes.max(1) as f64);
+        let total = self.plans.iter().flat_map(|it| it.chunks()).map(size).sum::<Result<f64>>()?;
         // A little more memory is well spent if no page must then be decompressed twice.
         let page_bytes = match self.page_bytes as f64 {
             usual if total < usual * WHOLE_GROUP_FACTOR_MAX => usual.max(1.01 * total),
             usual => usual,
         };
-        for (plan, size) in self.plans.iter().zip(sizes) {
+        let open = |plan: &Rc<LeafPlan>| {
             // With shares in proportion to size, every column decompresses its pages equally often
             // if memory is short.
-            let share_bytes = ((page_bytes * size / total) as usize).min(crate::row_bytes_max());
-            let (file, page_spill) = (&self.input.file, &self.page_spill);
-            self.leaves.push(LeafReader::new(plan, file, page_spill, chunk(plan)?, share_bytes)?);
+            let share_bytes =
+                ((page_bytes * size(plan.chunk)? / total) as usize).min(crate::row_bytes_max());
+            LeafReader::new(
+                plan,
+                &self.input.file,
+                &self.page_spill,
+                chunk(plan.chunk)?,
+                share_bytes,
+            )
+        };
+        for plan in &self.plans {
+            self.leaves.push(ColumnReader::new(plan, open)?);
         }
         (self.given, self.group_rows) = (0..0, group.rows as usize);
         Ok(true)
@@ -244,6 +253,6 @@ impl Reader {
 /// The byte ranges of the column chunks that `plans` read in one row group.
 fn chunk_ranges(input: &Input, plans: &[Rc<LeafPlan>], group: usize) -> Vec<Range<u64>> {
     let chunks = &input.row_groups[group].chunks;
-    let wanted = plans.iter().filter_map(|plan| chunks.get(plan.chunk));
+    let wanted = plans.iter().flat_map(|plan| plan.chunks()).filter_map(|at| chunks.get(at));
     wanted.map(|chunk| chunk.range(input.file.len())).collect()
 }

@@ -133,6 +133,9 @@ impl Source {
                 (conversion, leaf.path.len(), true)
             }
             ValueSource::Absent { shared_depth, .. } => (None, shared_depth, false),
+            ValueSource::Shredded { .. } => {
+                unreachable!("only the files of a table are unshredded")
+            }
         };
         // In entries, the top-level column always counts as optional.
         let (mut definitions, mut level) = (vec![Some(0)], 1);

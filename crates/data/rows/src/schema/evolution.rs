@@ -21,7 +21,7 @@ pub enum Evolution {
     None,
     /// Some files lack it, or have only nulls of no type in it.
     Added,
-    /// Some files have a narrower type, or lack members of its structs.
+    /// Some files have a narrower type, lack members of its structs, or shred its variants in their own way.
     Widened,
 }
 
@@ -93,7 +93,9 @@ impl Field {
         let mut hints = hint::leaves(&self.hint).into_iter().chain([&self.hint]);
         derived.is_ok_and(|it| hint::unify(&self.in_stored_units(&it[0]), &it[0]).is_some())
             && hints.all(|it| hint::descriptive_metadata(it) == *it.metadata())
-            && self.metadata.type_text().is_none()
+            && (self.metadata.type_text().is_none()
+                || self.metadata.geo.is_none()
+                    && self.metadata.spark.as_ref().is_some_and(|it| it.is_implied_by(&self.node)))
     }
 
     /// Its hint, with each date and time in the unit that its node states, as `derived` has it. A hint
@@ -127,6 +129,7 @@ fn added(field: &Field, others: &Spellings) -> Result<Field, SchemaError> {
 }
 
 fn widened(ours: &Field, theirs: &Field) -> Option<Field> {
+    let (ours, theirs) = (&ours.unshredded(), &theirs.unshredded());
     let node = merge(&ours.node, &theirs.node)?;
     (ours.is_ordinary() && theirs.is_ordinary()).then_some(())?;
     let mut hint = derive_hints(std::slice::from_ref(&node)).ok()?.pop()?;

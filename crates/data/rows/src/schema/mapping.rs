@@ -10,11 +10,12 @@
 
 use arrow_schema::{DataType, Field as Hint, TimeUnit};
 use lazyjoin_model::{PartitionValues, Schema};
-use parquet::basic::{LogicalType, Repetition};
+use parquet::basic::Repetition;
 use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 
 use super::metadata::{Documents, spark};
+use super::variant::{self, Shredding};
 use super::{
     Field, Leaf, SchemaError, Widening, derive_hints, encode, hint, leaf, node, unit_nanos,
 };
@@ -63,6 +64,13 @@ pub enum ValueSource {
     Absent {
         shared_depth: usize,
         default: Option<LeafDefault>,
+    },
+    /// The `value` of a plain variant, which the file shreds. The mapped leaf is the first of the
+    /// variant's `leaves`, and `metadata` is an index into those.
+    Shredded {
+        shredding: Shredding,
+        leaves: usize,
+        metadata: usize,
     },
 }
 
@@ -198,8 +206,8 @@ pub enum Unmappable {
     /// A column has been renamed to another's earlier name.
     #[error("could be either of two columns of the file, by its table's name mapping")]
     TwoMappedNames,
-    #[error("is a shredded variant, which lazyjoin does not support; leave it out with --select")]
-    ShreddedVariant,
+    #[error("has a variant that is not shredded as Parquet specifies; leave it out with --select")]
+    BadShredding,
 }
 
 /// The position of a table's column or member among those of a file.
@@ -259,22 +267,30 @@ fn map_node(
         return Ok(());
     }
     // Spark 4.0 writes a variant as a plain struct.
-    let is_variant = matches!(node::logical_type(table), Some(LogicalType::Variant(_)))
-        && stored.is_group()
-        && node::is_struct(stored);
+    let is_variant = variant::is_variant(table) && stored.is_group() && node::is_struct(stored);
     if !(is_variant || node::are_alike_groups(table, stored)) || stored.get_fields().is_empty() {
         return Err(Unmappable::Unlike);
     }
     let children = stored.get_fields();
-    // The extra member of a shredded variant holds part of its value, and so cannot be left out.
-    if is_variant && children.len() > table.get_fields().len() {
-        return Err(Unmappable::ShreddedVariant);
-    }
     let mut starts = vec![first_leaf];
     for child in children {
         starts.push(starts[starts.len() - 1] + leaf::leaves(child).len());
     }
     for (index, child) in table.get_fields().iter().enumerate() {
+        if is_variant
+            && child.name() == variant::VALUE
+            && variant::is_plain(table)
+            && !variant::is_plain(stored)
+        {
+            let shredding = Shredding::of(stored).ok_or(Unmappable::BadShredding)?;
+            let is_metadata = |it: &TypePtr| it.name() == variant::METADATA && !it.is_optional();
+            let metadata = children.iter().position(is_metadata).ok_or(Unmappable::BadShredding)?;
+            let (metadata, count) =
+                (starts[metadata] - first_leaf, starts[children.len()] - first_leaf);
+            let source = ValueSource::Shredded { shredding, leaves: count, metadata };
+            leaves.push(LeafMapping { leaf: first_leaf, source });
+            continue;
+        }
         let stored_as = stored_as.and_then(|it| it.children.get(index));
         // Two members may have one name. Their files then list them alike, and only their places differ.
         let is_in_place =

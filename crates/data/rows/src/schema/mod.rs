@@ -27,6 +27,7 @@ mod node;
 mod operand;
 mod scalar;
 mod target;
+mod variant;
 mod widening;
 
 use std::collections::{HashMap, HashSet};
@@ -60,6 +61,8 @@ pub use scalar::scalar_text;
 pub(crate) use scalar::{ScalarClass, ScalarType};
 pub use target::LayoutError;
 pub(crate) use target::{PartitionSource, map_result, partition_source};
+pub use variant::plain_variant;
+pub(crate) use variant::{Primitive, Shape, Shredding, Typed};
 pub(crate) use widening::Widening;
 
 /// The footer key under which a [`Schema`] keeps the [`Metadata`] of its columns. Results do not
@@ -348,6 +351,10 @@ fn fields_of_schema(footer: &FileMetaData) -> Result<Vec<Field>, ParquetError> {
     let all: Vec<Metadata> = serde_json::from_str(json.unwrap_or("[]"))
         .map_err(|error| ParquetError::General(error.to_string()))?;
     fields.iter_mut().zip(all).for_each(|(field, metadata)| field.metadata = metadata);
+    // A table that release 0.1 attached may have the shreddings of its files merged like structs.
+    for field in fields.iter_mut().filter(|it| it.evolution() == Evolution::Widened) {
+        *field = field.unshredded();
+    }
     Ok(fields)
 }
 

@@ -9,3 +9,4 @@ mod pipeline;
 mod remote;
 mod reproducible;
 mod types;
+mod variants;

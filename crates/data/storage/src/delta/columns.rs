@@ -11,7 +11,7 @@ use delta_kernel::schema::{DataType, PrimitiveType, StructField, StructType};
 use delta_kernel::table_features::ColumnMappingMode;
 use lazyjoin_model::Schema;
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{DeclaredColumn, StoredAs};
+use lazyjoin_rows::{DeclaredColumn, StoredAs, plain_variant};
 use serde_json::Value;
 
 use super::unsupported;
@@ -128,8 +128,7 @@ fn part(
             (Some(LogicalType::Map), vec![entries])
         }
         DataType::Variant(_) => {
-            let bytes = |name| part(name, &DataType::BINARY, Repetition::REQUIRED, mode);
-            (Some(LogicalType::variant(Some(1))), vec![bytes("value")?, bytes("metadata")?])
+            return Ok(declared(Type::clone(&plain_variant(name, repetition)), Vec::new()));
         }
     };
     group(name, repetition, logical, children)

@@ -1,11 +1,11 @@
 //! Types that only Spark's metadata tells, on tables that Spark wrote. See `spark-types/make.py`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use lazyjoin_testbed::Cluster;
 use serde_json::Value;
 
-use crate::harness::{Shell, copy_folder, spec};
+use crate::harness::{Shell, copy_folder, in_parallel, parquet_files, spec};
 
 fn tables() -> Shell {
     let shell = Shell::empty();
@@ -38,7 +38,7 @@ fn check(shell: &Shell, folder: &str, arguments: &str, expected: &[String]) {
 #[test]
 fn a_char_gives_the_rows_of_spark_in_keys_filters_and_results() {
     let shell = tables();
-    crate::harness::in_parallel(&Vec::from_iter(answers().iter().enumerate()), |(at, answer)| {
+    in_parallel(&Vec::from_iter(answers().iter().enumerate()), |(at, answer)| {
         let (arguments, expected) = answer;
         let rows = &shell.json(&format!("join {arguments} --into out{at}"))["rows"];
         assert_eq!(rows, expected.len(), "{arguments}");
@@ -64,4 +64,74 @@ fn a_char_is_padded_on_a_cluster_and_its_files_are_still_pruned() {
     shell.ok("export out out");
     let (_, expected) = answers().into_iter().find(|it| it.0 == arguments).unwrap();
     check(&shell, "out", arguments, &expected);
+}
+
+/// DuckDB reads each file by itself, and so by that file's own shredding.
+fn each_file(shell: &Shell, folder: &str, columns: &str) -> Vec<Vec<String>> {
+    let select = |it: &PathBuf| format!("SELECT {columns} FROM '{}'", it.display());
+    let selects = Vec::from_iter(parquet_files(&shell.path(folder)).iter().map(select));
+    let mut rows = shell.sql(&selects.join(" UNION ALL "));
+    rows.sort();
+    rows
+}
+
+#[test]
+fn variants_that_spark_shredded_come_through_from_a_folder_and_from_delta() {
+    let shell = tables();
+    let columns = "a, v IS NULL, v::JSON, s.v::JSON, s.n, l::JSON, m::JSON";
+    let expected = each_file(&shell, "variants", columns);
+    assert_eq!(expected.len(), 9);
+    for table in ["variants", "shredded"] {
+        let join = format!("join {table} nested --on a --how left --into out --replace");
+        shell.ok(&format!("{join} --suffixes ,_n --select a,v,s,l,m"));
+        assert_eq!(each_file(&shell, "out", columns), expected, "{table}");
+        let filter = "--left-where `v IS NULL OR s.v IS NULL OR s.n = 4`";
+        assert_eq!(shell.json(&format!("{join} --suffixes ,_n --select a {filter}"))["rows"], 2);
+    }
+}
+
+#[test]
+fn variants_of_every_type_and_size_keep_their_values_whatever_each_file_shreds() {
+    let wide = Vec::from_iter((0..300).map(|n| format!("f{n}: nullif(i % 300, {n})"))).join(", ");
+    let values = [
+        "{x: i, y: 's' || i}",
+        "{x: 'text', z: {deep: [[i], [], NULL], none: NULL}}",
+        "{x: i::DOUBLE / 3, f: 0.5::FLOAT, b: i % 2 = 0, t: -5::TINYINT, s: -300::SMALLINT, n: -i::INTEGER}",
+        "{a: -123.5::DECIMAL(4, 1), b: (i - 9e14)::DECIMAL(18, 3), c: -1e30::DECIMAL(38, 2), u: md5(i::TEXT)::UUID}",
+        "{d: DATE '1500-01-01', far: DATE '300000-01-01', t: TIME '01:02:03.456789', bytes: '\\xFF'::BLOB}",
+        "{us: TIMESTAMP '2027-01-01 01:02:03.4', tz: TIMESTAMPTZ '1960-01-01 01:02:03Z',
+          ns: TIMESTAMP_NS '2027-01-01 01:02:03.456789123'}",
+        "range(i % 3 * 200)",
+        "{long: repeat('é', if(i % 500 = 0, 40000, i % 40))}",
+        "['{\"x\": 1, \"w\": 2}', '{\"x\": \"s\", \"a\": {\"b\": 1}}', '[1, \"s\"]', '7', NULL][i % 5 + 1]::JSON",
+        &format!("{{{wide}}}"),
+    ];
+    let cluster = Cluster::start(spec(2)).unwrap();
+    let shell = Shell::empty().on(&cluster);
+    std::fs::create_dir(shell.path("events")).unwrap();
+    let copy = |(at, value): (usize, &&str)| {
+        let shredding = if at == 8 { ", SHREDDING {v: 'STRUCT(x BIGINT)'}" } else { "" };
+        format!(
+            "COPY (SELECT i AS id, ({value})::VARIANT AS v FROM range({at} * 3000, {at} * 3000 + 3000) t(i))
+             TO 'events/{at}.parquet' (ROW_GROUP_SIZE 2048{shredding});"
+        )
+    };
+    shell.sql(&String::from_iter(values.iter().enumerate().map(copy)));
+    shell.sql("COPY (SELECT range AS id FROM range(30001)) TO 'ids.parquet'");
+    shell.ok("load events events");
+    shell.ok("load ids ids.parquet");
+    shell.ok("join events ids --on id --how right --into out");
+
+    let member = |name| format!("variant_typeof(v.{name})");
+    let types =
+        ["x", "f", "t", "s", "n", "a", "b", "c", "u", "d", "us", "tz", "ns", "bytes"].map(member);
+    let columns = format!("id, md5(v::TEXT), variant_typeof(v), {}", types.join(", "));
+    let expected = each_file(&shell, "events", &columns);
+    for table in ["out", "events"] {
+        shell.ok(&format!("export {table} {table}-copy"));
+        let mut found = each_file(&shell, &format!("{table}-copy"), &columns);
+        found.retain(|row| row[0] != "30000");
+        assert_eq!(found.len(), expected.len());
+        found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+    }
 }

@@ -113,6 +113,15 @@ impl Column {
         self.metadata.get(CHAR_TYPE)?.as_str()
     }
 
+    pub fn data_type(&self) -> &Value {
+        &self.data_type
+    }
+
+    /// Whether Spark would infer this very type for the node.
+    pub fn is_implied_by(&self, node: &Type) -> bool {
+        !self.is_collated() && self.collated_type() == infer(node)
+    }
+
     pub fn interval(&self) -> Option<&str> {
         self.data_type.as_str().filter(|name| name.starts_with("interval"))
     }
