@@ -4,7 +4,7 @@ WORKDIR /src
 COPY . .
 # The context has no .git, so `lazyjoin --version` takes its commit from here.
 ARG LAZYJOIN_COMMIT
-RUN cargo build --release --locked --package lazyjoin && strip target/release/lazyjoin
+RUN cargo build --release --locked --package lazyjoin
 
 FROM debian:bookworm-slim
 # The certificates are for object storage. The Helm chart reads a node's labels with curl and jq.

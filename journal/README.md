@@ -60,6 +60,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 
 ## Using it
 
+- [Packages](packages.md)
 - [Counting matched and unmatched rows](match-counts.md)
 - [Expressions as keys, and struct fields](computed-keys.md)
 - [Reading a table from Python](readers.md)
