@@ -169,7 +169,13 @@ fn help_has_examples_and_completions_know_the_flags() {
 fn the_demo_checks_its_results_and_leaves_nothing() {
     let mut shell = Shell::empty();
     shell.env.push(("TMPDIR".into(), shell.path("").display().to_string()));
-    let output = shell.ok("demo").stdout;
+    let mut demo = shell.spawn("demo");
+    // The demo is several joins on fresh clusters, and each may take as long as any other command.
+    demo.until(|it| it.stdout().contains("Joining"));
+    for joins in 1..=2 {
+        demo.until(|it| it.stdout().matches("rows are right").count() >= joins);
+    }
+    let output = demo.exits(0).stdout;
     for placement in ["--placement even", "--placement lazy"] {
         let is_checked = |line: &str| line.contains(placement) && line.ends_with("rows are right");
         assert!(output.lines().any(is_checked), "{output}");
