@@ -20,6 +20,7 @@ PURE_CRATES = {
     "predicate",
     "protocol",
     "scheduler",
+    "shapes",
     "simulator",
     "stored",
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command};
+use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, ObjectCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings};
 use lazyjoin_model::{Address, ClusterId, Timestamp, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, Question};
@@ -247,11 +247,13 @@ fn carry_out(world: &mut World, at: usize, action: Action) {
             }
         }
         Action::Log(batch) => {
-            if batch
-                .commands
-                .iter()
-                .any(|it| matches!(it, Command::Commit { .. } | Command::Intend { .. }))
-            {
+            if batch.commands.iter().any(|it| {
+                matches!(
+                    it,
+                    Command::Job(JobCommand::Commit { .. })
+                        | Command::Object(ObjectCommand::Intend { .. })
+                )
+            }) {
                 env.reach(Milestone::CommitProposed);
             }
             env.history.leader_acted_at = env.now;

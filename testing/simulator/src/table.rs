@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, JobCommand, ObjectCommand};
 use lazyjoin_model::{Commit, Failure, FileLists, Intent, JobId, SegmentId, Url, Work};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, StorageRequest, StorageResponse};
@@ -79,13 +79,15 @@ pub fn step(env: &mut Environment) {
 /// Notes a command that the quorum has logged at `index`, and checks it against the table.
 pub fn note_logged(command: &Command, index: u64, env: &mut Environment) {
     let (job, version) = match *command {
-        Command::Intend { job, ref intent, .. } => {
+        Command::Object(ObjectCommand::Intend { job, ref intent, .. }) => {
             env.table.intents.insert((job, intent.version), index);
             return;
         }
-        Command::LoseRace { .. } => return env.count("path: a race for a version was lost".into()),
-        Command::Settle { job, commit } => (job, Some(commit.version)),
-        Command::Fail(job, _) => (job, None),
+        Command::Object(ObjectCommand::LoseRace { .. }) => {
+            return env.count("path: a race for a version was lost".into());
+        }
+        Command::Object(ObjectCommand::Settle { job, commit }) => (job, Some(commit.version)),
+        Command::Job(JobCommand::Fail(job, _)) => (job, None),
         _ => return,
     };
     env.table.ended.insert(job);

@@ -1,5 +1,5 @@
-//! The manifests that this release writes. The names of these fields are the format. A field may be
-//! added if it is optional and a reader can do without it; any other change needs a new format.
+//! The manifests that this release writes. The names of these fields are the format. An optional field or
+//! a variant may be added; any other change needs a new format.
 //!
 //! Numbers that can pass 2^53 are hexadecimal strings, as in the names of the stored files, since
 //! many readers of JSON would round them.
@@ -9,6 +9,7 @@ use lazyjoin_model::{
     FileStats, JobId, Location, Object, Origin, PartitionValues, Redundancy, Schema, SegmentId,
     Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
 };
+use lazyjoin_stored::decode_whole;
 use serde::{Deserialize, Serialize};
 
 use crate::{Manifest, ManifestError, damaged};
@@ -39,8 +40,8 @@ pub struct Contents {
     /// The identity and the version of an [`Origin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<[String; 2]>,
-    /// The only part that is serialized from the model's own types, so another release may fail to
-    /// parse it.
+    /// The only part that is serialized from the model's own types, as it is in the quorum's log.
+    /// If a later release has added to it, it is left out, and the table can still be recovered.
     request: serde_json::Value,
     /// Of a join's left and right table.
     input_digests: Option<[String; 2]>,
@@ -227,7 +228,7 @@ impl TryFrom<Contents> for Manifest {
             table: Table { job, schema, files, delete_files, origin },
             workers: workers.into_iter().map(|it| it.map(worker)).collect(),
             redundancy: contents.copies_across.as_deref().and_then(parse_redundancy),
-            request: serde_json::from_value(contents.request).ok(),
+            request: decode_whole(contents.request).ok(),
             input_digests,
         })
     }

@@ -2,8 +2,8 @@
 //! rebuilt when every coordinator's disk is lost.
 //!
 //! The file outlives releases. It is JSON that names its format, and each format has types of its
-//! own here, so that no change to the model can alter it. Every format that was ever written stays
-//! readable, and the files under `tests/` hold this crate to that.
+//! own here, but for the job's request. Every format that was ever written stays readable, and the
+//! files under `tests/` hold this crate and that request to it. See `docs/formats.md`.
 
 mod check;
 mod format_1;
@@ -13,6 +13,7 @@ use lazyjoin_model::{
     Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Redundancy, Sides, Site,
     Table, Timestamp,
 };
+use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,6 +44,9 @@ pub struct Manifest {
 pub enum ManifestError {
     #[error("it is in format {0}, which only a later release can read")]
     Format(u32),
+    /// Its checksum is right, but it has a field or a variant that this release does not know.
+    #[error(transparent)]
+    Later(#[from] StoredError),
     #[error("it is damaged: {0}")]
     Damaged(String),
 }
@@ -98,7 +102,7 @@ impl Manifest {
             Envelope { format: Some(2), xxh3, manifest } => {
                 let intact = manifest.filter(|contents| Some(digest(contents)) == xxh3);
                 let contents = intact.ok_or_else(|| damaged("it fails its checksum"))?;
-                serde_json::from_str::<format_2::Contents>(contents.get())?.try_into()?
+                decode_whole::<format_2::Contents>(contents)?.try_into()?
             }
             Envelope { format: Some(later), .. } => return Err(ManifestError::Format(later)),
         };

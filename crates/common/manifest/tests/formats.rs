@@ -3,6 +3,8 @@
 
 use lazyjoin_manifest::{Manifest, ManifestError};
 use lazyjoin_model::*;
+use lazyjoin_shapes::check_golden;
+use serde_json::Value;
 
 const FORMAT_2: &str = include_str!("format-2.json");
 
@@ -71,4 +73,90 @@ fn deleted_rows_stay_deleted_in_a_recovered_table() {
         Deletes::Vector(DeletionVector { rows: 2, file, file_bytes: 30, offset: 4, bytes: 5 }),
     ];
     assert_eq!(decode(manifest.encode().as_bytes()).unwrap(), manifest);
+}
+
+/// A manifest whose contents have been changed, with the right checksum.
+fn resealed(manifest: &Manifest, from: &str, to: &str) -> Vec<u8> {
+    let text = manifest.encode();
+    let contents = text.split_once(r#""manifest":"#).unwrap().1.strip_suffix('}').unwrap();
+    assert!(contents.contains(from));
+    sealed(&contents.replacen(from, to, 1))
+}
+
+fn sealed(contents: &str) -> Vec<u8> {
+    let xxh3 = xxhash_rust::xxh3::xxh3_64(contents.as_bytes());
+    format!(r#"{{"format":2,"xxh3":"{xxh3:016x}","manifest":{contents}}}"#).into()
+}
+
+#[test]
+fn what_a_later_release_has_added_is_refused_and_is_no_damage() {
+    for (from, to, name) in [
+        (r#""rows":8"#, r#""rows":8,"bucket":3"#, "bucket"),
+        (r#"{"input":"#, r#"{"inherited":"#, "inherited"),
+    ] {
+        let later = resealed(&sample(), from, to);
+        assert!(Manifest::is_intact(&later));
+        let error = decode(&later).unwrap_err();
+        assert!(matches!(error, ManifestError::Later(_)) && error.to_string().contains(name));
+    }
+}
+
+#[test]
+fn a_request_of_a_later_release_is_left_out_rather_than_half_read() {
+    let request = JobRequest::new("j".into(), "t".into(), Default::default(), Work::attach("f"));
+    let manifest = Manifest { request: Some(request), ..sample() };
+    let later = resealed(&manifest, r#""folder":"f""#, r#""folder":"f","from_the_future":true"#);
+    assert_eq!(decode(&later).unwrap(), sample());
+}
+
+/// Reads a manifest, and fails unless writing it again keeps every value that it had.
+fn read_whole(bytes: &[u8]) -> Result<(), String> {
+    let again = decode(bytes).map_err(|it| it.to_string())?.encode();
+    let contents = |it| serde_json::from_slice::<Value>(it).unwrap()["manifest"].take();
+    let [before, after] = [bytes, again.as_bytes()].map(contents);
+    is_kept(&before, &after).then_some(()).ok_or(format!("{before} became {after}"))
+}
+
+/// An object may have gained fields.
+fn is_kept(before: &Value, after: &Value) -> bool {
+    match (before, after) {
+        (Value::Object(before), Value::Object(after)) => {
+            before.iter().all(|(name, old)| after.get(name).is_some_and(|new| is_kept(old, new)))
+        }
+        (Value::Array(before), Value::Array(after)) => {
+            before.len() == after.len() && before.iter().zip(after).all(|it| is_kept(it.0, it.1))
+        }
+        _ => before == after,
+    }
+}
+
+#[test]
+fn every_field_and_variant_of_a_request_has_golden_bytes() {
+    let small = Manifest { table: Table::new(JobId(1), Schema::default(), Vec::new()), ..sample() };
+    let encode = |request: &JobRequest| {
+        Manifest { request: Some(request.clone()), ..small.clone() }.encode().into()
+    };
+    check_golden("tests/golden/requests.txt", encode, read_whole);
+}
+
+#[test]
+fn every_field_and_variant_of_a_table_has_golden_bytes() {
+    let encode = |table: &Table| {
+        let mut table = table.clone();
+        // Only a scan is given delete files of its own.
+        for file in &mut table.files {
+            file.deletes.retain(|it| !matches!(it, Deletes::Files(_)));
+        }
+        // The samples' text is neither a URL nor a `name=value` folder.
+        let table = serde_json::to_string(&table).unwrap();
+        let table = table.replace(r#""url":"text""#, r#""url":"s3://lake/a""#);
+        let table = table.replace(r#""partition_values":"text""#, r#""partition_values":"a=1/""#);
+        let table = serde_json::from_str(&table).unwrap();
+        let (cluster, input_digests) = (Some(ClusterId(7)), Some(Sides::from_fn(|_| Checksum(9))));
+        let manifest = Manifest { table, cluster, input_digests, ..sample() };
+        let bytes = manifest.encode().into_bytes();
+        assert_eq!(decode(&bytes).unwrap(), manifest);
+        bytes
+    };
+    check_golden("tests/golden/tables.txt", encode, read_whole);
 }

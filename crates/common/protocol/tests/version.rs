@@ -1,73 +1,34 @@
 //! Catches a message whose shape changes while the protocol version stays the same. Peers would
 //! misread it, with no error that names a version.
 //!
-//! How far a decoder reads into each of many fixed inputs depends on the shape of its message, and
-//! on none of its names. So adding or removing a variant or a field changes the digest. Swapping
-//! two fields of the same type does not.
+//! The messages between coordinators are private to `lazyjoin-quorum`, which has the same test.
 
-use lazyjoin_catalog::{Batch, Catalog, Command};
-use lazyjoin_protocol::client::{Refusal, Request, Response};
+use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::data::{DataRequest, Piece};
-use lazyjoin_protocol::objects::{CompactionTask, StorageRequest, StorageResponse, TableWrite};
-use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, Order, Question, RetainedWork};
+use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
+use lazyjoin_shapes::digest;
 use lazyjoin_wire::PROTOCOL_VERSION;
-use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
-
-const INPUTS: u64 = 20_000;
-const INPUT_BYTES: u64 = 256;
-
-/// A tag, and then mostly the small numbers that lengths and inner tags are.
-fn input(number: u64) -> Vec<u8> {
-    let byte = |place: u64| {
-        let [kind, value, ..] =
-            xxh3_64(&(number * INPUT_BYTES + place).to_le_bytes()).to_le_bytes();
-        match (place, kind % 16) {
-            (0, _) | (_, 0) => value % 32,
-            (_, 1..=5) => value % 4,
-            _ => 0,
-        }
-    };
-    (0..INPUT_BYTES).map(byte).collect()
-}
-
-fn unread<T: DeserializeOwned>(input: &[u8]) -> Option<usize> {
-    postcard::take_from_bytes::<T>(input).ok().map(|(_, rest)| rest.len())
-}
 
 #[test]
 fn messages_change_only_with_the_protocol_version() {
-    let decoders = [
-        unread::<Request>,
-        unread::<Response>,
-        unread::<Hello>,
-        unread::<HelloReply>,
-        unread::<RetainedWork>,
-        unread::<Order>,
-        unread::<Event>,
-        unread::<DataRequest>,
-        unread::<Piece>,
-        unread::<Batch>,
-        unread::<Catalog>,
-        // Few inputs reach the end of a type that lies deep in a message, so these start there.
-        unread::<Refusal>,
-        unread::<Question>,
-        unread::<Answer>,
-        unread::<StorageRequest>,
-        unread::<StorageResponse>,
-        unread::<TableWrite>,
-        unread::<CompactionTask>,
-        unread::<Command>,
+    let digests = [
+        ("Request", digest::<Request>(), 1643965591),
+        ("Response", digest::<Response>(), 2944341584),
+        ("Hello", digest::<Hello>(), 3152523409),
+        ("HelloReply", digest::<HelloReply>(), 4098992762),
+        ("RetainedWork", digest::<RetainedWork>(), 2996806090),
+        ("Order", digest::<Order>(), 2296047803),
+        ("Event", digest::<Event>(), 1507298988),
+        ("DataRequest", digest::<DataRequest>(), 873626247),
+        ("Piece", digest::<Piece>(), 385637778),
+        // A coordinator refuses a command or a snapshot with a name that it does not know.
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 945587527),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 80942995),
     ];
-    let mut shapes = Xxh3::new();
-    for input in (0..INPUTS).map(input) {
-        for unread in decoders {
-            shapes.update(&unread(&input).map_or(u64::MAX, |bytes| bytes as u64).to_le_bytes());
-        }
-    }
-    assert_eq!(
-        (PROTOCOL_VERSION, shapes.digest()),
-        (14, 9_787_017_227_990_737_262),
-        "raise the version if a message has changed, and then pin both here"
+    let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
+    let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
+    assert!(
+        PROTOCOL_VERSION == 13 && changed.is_empty(),
+        "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }

@@ -63,7 +63,8 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoredError> {
     decode_whole(&mut rmp_serde::Deserializer::new(BufReader::new(reader)))
 }
 
-/// Reads a value of any self-describing encoding, unless it has a name that `T` lacks.
+/// Reads a value of any self-describing encoding, unless it has a name that `T` lacks. The keys of
+/// maps must be text or numbers, so any other map is stored as a list of pairs.
 pub fn decode_whole<'de, T: serde::Deserialize<'de>>(
     deserializer: impl serde::Deserializer<'de>,
 ) -> Result<T, StoredError> {

@@ -6,13 +6,13 @@
 use lazyjoin_model::{
     AttachOptions, JobRequest, JoinRequest, JoinSpec, OutputFormat, Work, WriteOptions,
 };
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A digest of the work and the write's options takes the place of a join's columns and predicates, or
 /// of an attach's options.
 pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
-    let bytes = postcard::to_stdvec(&(&request.work, &request.write)).expect("it is plain data");
-    let digest = format!("(abridged {:032x})", xxh3_128(&bytes));
+    let digest = format!("(abridged {:032x})", xxh3_128(&arguments(request)));
     let work = match &request.work {
         Work::Join(JoinRequest { tables, spec, policy }) => {
             let spec = JoinSpec { select: vec![digest], ..JoinSpec::new(Vec::new(), spec.how) };
@@ -31,4 +31,60 @@ pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
     };
     let write = WriteOptions { format, partition_by: Vec::new(), ..request.write };
     JobRequest { work, write, name: request.name.clone(), into: request.into.clone(), ..*request }
+}
+
+/// Roughly what a request takes to keep. The catalog stores a sum of these, so no release may give
+/// another number for the same request.
+pub(crate) fn request_bytes(request: &JobRequest) -> usize {
+    let JobRequest { name, is_name_generated, token, into, replace, .. } = request;
+    let limits = (request.stall_timeout, request.deadline, request.copies_across);
+    bytes(&(name, is_name_generated, token, into, replace, limits)).len() + arguments(request).len()
+}
+
+/// The work and the write's options. Digests of these bytes are stored, so no release may give other
+/// bytes for the same request. Leave the tuples as they are: append a new field after them, with its
+/// name, and only if it has another value than stored requests get by default.
+fn arguments(request: &JobRequest) -> Vec<u8> {
+    let work = match &request.work {
+        Work::Join(JoinRequest { tables, spec, policy }) => {
+            let JoinSpec { on, how, predicates, suffixes, select, encodings } = spec;
+            bytes(&(0u8, tables, on, how, predicates, suffixes, select, encodings, policy))
+        }
+        Work::Attach { folder, options } => {
+            let AttachOptions {
+                min_copies,
+                min_workers,
+                accepted_inputs,
+                allows_absent,
+                filter,
+                is_listed_by_client,
+                other_side,
+            } = options;
+            let workers = (min_copies, min_workers, accepted_inputs, allows_absent);
+            bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side))
+        }
+        Work::Load { digest } => bytes(&(2u8, digest)),
+    };
+    let WriteOptions { format, mode, partition_by, file_bytes } = &request.write;
+    [work, bytes(&(format, mode, partition_by, file_bytes))].concat()
+}
+
+fn bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("it is plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_stored::{decode, encode, format_4};
+
+    use super::*;
+
+    #[test]
+    fn a_request_of_format_4_keeps_its_digest_and_its_size() {
+        for old in lazyjoin_shapes::samples::<format_4::JobRequest>() {
+            let (old, request) = (&old.value, decode(&encode(&old.value)).unwrap());
+            assert_eq!(arguments(&request), bytes(&(&old.work, &old.write)));
+            assert_eq!(request_bytes(&request), bytes(old).len());
+        }
+    }
 }

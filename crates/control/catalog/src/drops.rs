@@ -18,7 +18,7 @@ pub struct Drops {
     latest: VecDeque<Entry>,
     /// Drops up to this sequence may be missing.
     forgotten_until: u64,
-    /// See [`Command::DropsConfirmed`](crate::Command::DropsConfirmed).
+    /// See [`TableCommand::DropsConfirmed`](crate::TableCommand::DropsConfirmed).
     confirmed_until: u64,
 }
 

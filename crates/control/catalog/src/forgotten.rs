@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 
 use lazyjoin_model::{ForgottenState, JobRequest, NameHash, Outcome};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same, Seq};
 use xxhash_rust::xxh3::xxh3_128;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Forgotten {
     /// The tries at one task are next to each other.
+    #[serde(with = "As::<Seq<(Same, Same)>>")]
     chosen: BTreeMap<NameHash, ForgottenState>,
     /// The latest day of a generated name that was forgotten, such as 20270101.
     generated_until: Option<u32>,

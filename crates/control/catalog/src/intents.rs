@@ -34,7 +34,7 @@ pub struct Writing {
     pub intent: Option<Intent>,
     /// How many earlier intents were for versions that other writers took.
     pub lost_races: u32,
-    /// See [`Command::LoseRace`](crate::Command::LoseRace).
+    /// See [`ObjectCommand::LoseRace`](crate::ObjectCommand::LoseRace).
     pub may_yet_land: bool,
 }
 

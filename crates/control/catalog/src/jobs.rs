@@ -10,7 +10,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::abridged::abridged;
+use crate::abridged::{abridged, request_bytes};
 use crate::forgotten::{Forgotten, as_try, state_of};
 use crate::{Denial, Writing};
 
@@ -338,8 +338,4 @@ impl Jobs {
             self.forgotten.add(&job.request, &outcome);
         }
     }
-}
-
-fn request_bytes(request: &JobRequest) -> usize {
-    postcard::experimental::serialized_size(request).expect("it is plain data")
 }

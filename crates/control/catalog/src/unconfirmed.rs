@@ -1,6 +1,6 @@
 //! What the tables were before the decisions that workers have yet to witness.
 //!
-//! No client hears of a decision until [`Command::Witnessed`](crate::Command::Witnessed) is logged. So
+//! No client hears of a decision until [`QuorumCommand::Witnessed`](crate::QuorumCommand::Witnessed) is logged. So
 //! for as long as that takes, the catalog without those decisions is a true answer to any read.
 
 use std::collections::BTreeMap;

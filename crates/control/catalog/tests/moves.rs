@@ -1,26 +1,22 @@
-//! Snapshots keep the moves of witnesses, and those from before there were any can still be read.
+//! Snapshots keep the moves of witnesses.
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, Command, QuorumCommand, WorkerCommand};
 use lazyjoin_model::*;
 
 #[test]
-fn a_snapshot_has_its_moves_unless_it_ends_before_them() {
+fn a_snapshot_has_its_moves() {
     let enrol = |place| {
         let (address, site) = (Address("m:1".into()), Site { machine: "m".into(), rack: None });
-        Command::Enrol(WorkerRecord {
+        Command::Worker(WorkerCommand::Enrol(WorkerRecord {
             address,
             site,
             incarnation: Incarnation::at(Place(place), 1),
-        })
+        }))
     };
     let mut catalog = Catalog::default();
     catalog.apply(enrol(1)).unwrap();
-    catalog.apply(Command::SetWitnesses(WitnessSets::of([WorkerId(0)]))).unwrap();
-    let bytes = postcard::to_stdvec(&catalog).unwrap();
-    let earlier: Catalog = postcard::from_bytes(bytes.strip_suffix(&[0]).unwrap()).unwrap();
-    assert_eq!(postcard::to_stdvec(&earlier).unwrap(), bytes);
-
+    catalog.apply(QuorumCommand::SetWitnesses(WitnessSets::of([WorkerId(0)]))).unwrap();
     catalog.apply(enrol(2)).unwrap();
-    let read: Catalog = postcard::from_bytes(&postcard::to_stdvec(&catalog).unwrap()).unwrap();
+    let read: Catalog = lazyjoin_stored::decode(&lazyjoin_stored::encode(&catalog)).unwrap();
     assert!(read.moves().contains(&WorkerId(0)));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command, Denial};
+use lazyjoin_catalog::{Catalog, Denial, JobCommand};
 use lazyjoin_model::*;
 
 #[derive(Default)]
@@ -13,17 +13,17 @@ impl Jobs {
         // All ids take the same number of bytes, as random ones do.
         let (job, redundancy) = (JobId(1 << 63 | self.0.sequence()), Redundancy::TwoMachines);
         let request = Box::new(JobRequest { replace: true, ..request });
-        self.0.apply(Command::Submit { job, request, redundancy, plan: None }).map(|()| job)
+        self.0.apply(JobCommand::Submit { job, request, redundancy, plan: None }).map(|()| job)
     }
 
     fn commit(&mut self, request: JobRequest) {
         let table = Table::new(self.start(request).unwrap(), Schema::default(), Vec::new());
-        self.0.apply(Command::Publish { table, summary: Box::default() }).unwrap();
+        self.0.apply(JobCommand::Publish { table, summary: Box::default() }).unwrap();
     }
 
     fn fail(&mut self, request: JobRequest) {
         let job = self.start(request).unwrap();
-        self.0.apply(Command::Fail(job, Failure::Cancelled)).unwrap();
+        self.0.apply(JobCommand::Fail(job, Failure::Cancelled)).unwrap();
     }
 
     /// Commits so many jobs with generated names, each with a request of about that many bytes.
@@ -105,7 +105,7 @@ fn a_repeat_is_recognized_for_10_000_jobs_however_long_their_requests_are() {
     jobs.pass(100, 120_000);
     jobs.fail(join('a', "key"));
     jobs.pass(100, 120_000);
-    jobs.0 = postcard::from_bytes(&postcard::to_stdvec(&jobs.0).unwrap()).unwrap();
+    jobs.0 = lazyjoin_stored::decode(&lazyjoin_stored::encode(&jobs.0)).unwrap();
     jobs.pass(9_899, 2_000);
 
     let (job, outcome) = jobs.0.jobs().named("long").expect("it is among the last 10,000");

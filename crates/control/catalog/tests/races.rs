@@ -3,7 +3,10 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command, Denial, Sealed};
+use lazyjoin_catalog::{
+    Batch, Catalog, Command, Denial, JobCommand, ObjectCommand, QuorumCommand, RecoveryCommand,
+    Sealed, TableCommand,
+};
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
     Commit, Compaction, Failure, FileLists, Intent, JobId, JobRequest, JoinRequest, JoinSpec,
@@ -23,16 +26,21 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         local_hot_sets: None,
         splits: Sides::default(),
     });
-    Command::Submit { job: JobId(job), request, redundancy: Redundancy::TwoMachines, plan }
+    Command::Job(JobCommand::Submit {
+        job: JobId(job),
+        request,
+        redundancy: Redundancy::TwoMachines,
+        plan,
+    })
 }
 
 fn publish(job: u64) -> Command {
     let table = Table::new(JobId(job), Schema::default(), Vec::new());
-    Command::Publish { table, summary: Box::default() }
+    Command::Job(JobCommand::Publish { table, summary: Box::default() })
 }
 
 fn cancel(job: u64) -> Command {
-    Command::Fail(JobId(job), Failure::Cancelled)
+    Command::Job(JobCommand::Fail(JobId(job), Failure::Cancelled))
 }
 
 fn after(commands: impl IntoIterator<Item = Command>) -> Catalog {
@@ -86,7 +94,8 @@ fn a_join_into_its_own_input_does_not_undo_a_commit_that_it_never_read() {
 
 #[test]
 fn a_dropped_table_lives_until_its_last_reader_ends() {
-    let drop = Command::Drop { table: "t".into(), version: JobId(1), token: 1 };
+    let drop =
+        Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(1), token: 1 });
     let readers = [submit(2, "a", false, Some(1)), submit(3, "b", false, Some(1))];
     let made = [submit(1, "t", false, None), publish(1)];
     let mut catalog = after(made.into_iter().chain(readers).chain([drop, cancel(2)]));
@@ -97,7 +106,8 @@ fn a_dropped_table_lives_until_its_last_reader_ends() {
 
 #[test]
 fn a_drop_that_is_sent_again_does_not_remove_a_newer_version() {
-    let drop = || Command::Drop { table: "t".into(), version: JobId(1), token: 1 };
+    let drop =
+        || Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(1), token: 1 });
     let make = |job| [submit(job, "t", false, None), publish(job)];
     let catalog = after(make(1).into_iter().chain([drop()]).chain(make(2)).chain([drop()]));
     assert_eq!(version_of(&catalog, "t"), Some(2));
@@ -110,7 +120,10 @@ fn a_batch_that_is_logged_twice_is_applied_once() {
     assert!(catalog.apply_batch(batch.clone()));
     let once = catalog.clone();
     assert!(catalog.apply_batch(batch));
-    assert!(!catalog.apply_batch(Batch { start: 5, commands: vec![Command::Lead] }));
+    assert!(
+        !catalog
+            .apply_batch(Batch { start: 5, commands: vec![Command::Quorum(QuorumCommand::Lead)] })
+    );
     assert_eq!(catalog, once);
 }
 
@@ -119,7 +132,9 @@ const LISTS: FileLists = FileLists { run: 0, count: 1 };
 /// Job 2 has joined an empty table into object storage, so its ledger is complete.
 fn ready_to_publish() -> Catalog {
     let mut join = submit(2, "s3://lake/out", false, Some(1));
-    let Command::Submit { request, redundancy, .. } = &mut join else { unreachable!() };
+    let Command::Job(JobCommand::Submit { request, redundancy, .. }) = &mut join else {
+        unreachable!()
+    };
     let (tables, spec) = (Sides::default(), JoinSpec::new(Vec::new(), JoinType::Inner));
     request.work = Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy });
     *redundancy = Redundancy::ObjectStore;
@@ -134,25 +149,25 @@ fn ready_to_publish() -> Catalog {
     };
     let (folder, (base, warnings)) = (Url::parse("s3://lake/out").unwrap(), Default::default());
     let output = Output { folder, layout, base, warnings }.into();
-    catalog.apply(Command::Prepare { job: JobId(2), output }).unwrap();
+    catalog.apply(ObjectCommand::Prepare { job: JobId(2), output }).unwrap();
     let compaction = Compaction { run: 0, small_bytes: 0, file_bytes: 1, task_bytes: 1 };
     let sealed = Sealed { compaction, lists: LISTS, summary: Default::default() };
-    let seal = Command::Seal { job: JobId(2), sealed: sealed.into() };
+    let seal = Command::Object(ObjectCommand::Seal { job: JobId(2), sealed: sealed.into() });
     assert!(matches!(catalog.apply(seal.clone()), Err(Denial::Ledger(_))));
     let accept = Entry::Accept(
         Segment { id, cover, stats, input_checksums, matched_rows: Default::default() },
         Vec::new(),
     );
-    catalog.apply(Command::Enter(JobId(2), accept)).unwrap();
+    catalog.apply(JobCommand::Enter(JobId(2), accept)).unwrap();
     assert_eq!(catalog.apply(intend(0)), Err(Denial::WrongStage));
     catalog.apply(seal).unwrap();
-    assert!(catalog.apply(Command::Enter(JobId(2), Entry::Retire(id))).is_err());
+    assert!(catalog.apply(JobCommand::Enter(JobId(2), Entry::Retire(id))).is_err());
     catalog
 }
 
 fn intend(version: u64) -> Command {
     let intent = Intent { version, ..Intent::default() };
-    Command::Intend { job: JobId(2), intent, summary: Box::default() }
+    Command::Object(ObjectCommand::Intend { job: JobId(2), intent, summary: Box::default() })
 }
 
 #[test]
@@ -166,9 +181,9 @@ fn a_cancel_before_the_intent_wins_and_leaves_everything_to_be_deleted() {
 #[test]
 fn a_job_from_an_earlier_epoch_fails_only_once_its_table_has_answered_and_keeps_its_data_files() {
     let mut catalog = ready_to_publish();
-    catalog.apply(Command::BeginEpoch(1)).unwrap();
+    catalog.apply(QuorumCommand::BeginEpoch(1)).unwrap();
     assert_eq!(catalog.apply(cancel(2)), Err(Denial::Irrevocable));
-    catalog.apply(Command::Unpublished(JobId(2))).unwrap();
+    catalog.apply(ObjectCommand::Unpublished(JobId(2))).unwrap();
     catalog.apply(cancel(2)).unwrap();
     let orphans = &catalog.orphans()[0];
     assert!(orphans.published.is_some() && orphans.files_digest.is_none());
@@ -177,12 +192,13 @@ fn a_job_from_an_earlier_epoch_fails_only_once_its_table_has_answered_and_keeps_
 #[test]
 fn after_the_intent_nothing_but_the_tables_log_ends_the_job() {
     let mut catalog = ready_to_publish();
-    let lose_race =
-        |lost_races| Command::LoseRace { job: JobId(2), lost_races, may_yet_land: false };
+    let lose_race = |lost_races| {
+        Command::Object(ObjectCommand::LoseRace { job: JobId(2), lost_races, may_yet_land: false })
+    };
     assert_eq!(catalog.apply(lose_race(0)), Err(Denial::WrongStage));
     for (lost_races, version) in [(0, 4), (1, 5)] {
         catalog.apply(intend(version)).unwrap();
-        let redo = Command::Enter(JobId(2), Entry::Redo { serial_min: 9 });
+        let redo = Command::Job(JobCommand::Enter(JobId(2), Entry::Redo { serial_min: 9 }));
         for command in [cancel(2), intend(9), redo] {
             assert_eq!(catalog.apply(command), Err(Denial::Irrevocable));
         }
@@ -197,14 +213,14 @@ fn after_the_intent_nothing_but_the_tables_log_ends_the_job() {
     assert_eq!(beaten.orphans()[0].published, None);
 
     let commit = Commit { version: 5, ..Commit::default() };
-    catalog.apply(Command::Settle { job: JobId(2), commit }).unwrap();
+    catalog.apply(ObjectCommand::Settle { job: JobId(2), commit }).unwrap();
     let outcome = catalog.jobs().named("job-2").unwrap().1;
     assert!(matches!(outcome, Some(Outcome::Committed(it)) if it.table_version == Some(5)));
     assert_eq!(catalog.orphans()[0].published, Some(LISTS));
 }
 
 fn drop_of(version: u64, token: u64) -> Command {
-    Command::Drop { table: "t".into(), version: JobId(version), token }
+    Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(version), token })
 }
 
 #[test]
@@ -224,22 +240,8 @@ fn a_drop_that_has_been_forgotten_is_not_taken_for_a_replacement() {
 
 #[test]
 fn a_drop_from_before_a_recovery_is_not_taken_for_a_replacement() {
-    assert!(!after([Command::Withdraw(vec![JobId(1)])]).is_undropped("t", JobId(1)));
-}
-
-#[test]
-fn logs_and_snapshots_from_before_drops_had_tokens_are_read() {
-    let old_drop = postcard::from_bytes(&[18, 1, b't', 1]).unwrap();
-    let make = |job, name| [submit(job, name, false, None), publish(job)];
-    let mut catalog = after(make(1, "t").into_iter().chain(make(2, "u")).chain([old_drop]));
-    assert_eq!((version_of(&catalog, "t"), tombstoned(&catalog)), (None, vec![1]));
-
-    let snapshot = postcard::to_stdvec(&catalog).unwrap();
-    let newer_fields = postcard::to_stdvec(&(catalog.drops(), catalog.moves())).unwrap();
-    let old = snapshot.strip_suffix(&newer_fields[..]).unwrap();
-    assert_eq!(postcard::from_bytes::<Catalog>(old).unwrap(), catalog);
-
-    catalog.apply(drop_of(2, 7)).unwrap();
-    let snapshot = postcard::to_stdvec(&catalog).unwrap();
-    assert_eq!(postcard::from_bytes::<Catalog>(&snapshot).unwrap(), catalog);
+    assert!(
+        !after([Command::Recovery(RecoveryCommand::Withdraw(vec![JobId(1)]))])
+            .is_undropped("t", JobId(1))
+    );
 }

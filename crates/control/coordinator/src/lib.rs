@@ -19,14 +19,14 @@ mod term;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command};
+use lazyjoin_catalog::{Batch, Catalog, Command, QuorumCommand, RecoveryCommand};
 use lazyjoin_model::{Address, Build, Membership, Place, WitnessSets, WitnessedPosition};
 pub use lazyjoin_quorum::MemberState;
-use lazyjoin_quorum::{Quorum, StateMachine};
+use lazyjoin_quorum::{Migration, Quorum, StateMachine};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -83,6 +83,11 @@ impl StartError {
     pub fn is_bad_input(&self) -> bool {
         matches!(self, StartError::Quorum(lazyjoin_quorum::StartError::Size { .. }))
     }
+}
+
+/// Reads a [`Config::data`] of an earlier format, so that it can be written in today's.
+pub fn prepare_migration(data: &Path, format: u8) -> std::io::Result<Migration> {
+    Migration::prepare::<Replica>(data, format)
 }
 
 /// A coordinator that has bound its port and opened its log. It serves nothing until
@@ -261,8 +266,10 @@ impl StateMachine for Replica {
 
     fn mark_incomplete(&mut self, epoch: u64) {
         // The operator has chosen to go on, whether or not the old witnesses ever return.
-        let forget_witnesses = Command::SetWitnesses(WitnessSets::default());
-        for command in [Command::RequireRecovery { epoch }, forget_witnesses] {
+        let forget_witnesses = Command::Quorum(QuorumCommand::SetWitnesses(WitnessSets::default()));
+        for command in
+            [Command::Recovery(RecoveryCommand::RequireRecovery { epoch }), forget_witnesses]
+        {
             self.0.apply(command).expect("these commands are never denied");
         }
     }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::QuorumCommand;
 use lazyjoin_model::Membership;
 use lazyjoin_protocol::client::Response;
 use lazyjoin_protocol::session::Order;
@@ -55,7 +55,7 @@ impl Handover {
         let mut joins = running.filter_map(|job| jobs.join(job.id));
         let is_stalled = joins.any(|join| join.stalls.timer.is_stalling(cluster));
         if is_stalled || seekers > cluster.fleet.live().count() {
-            cluster.log.must_apply(Command::HandOver);
+            cluster.log.must_apply(QuorumCommand::HandOver);
             let decided_at = Some(cluster.catalog().sequence());
             *self = Handover { seeking_since: None, decided_at };
         }
@@ -67,7 +67,7 @@ pub fn change_membership(ticket: Ticket, membership: Membership, cluster: &mut C
     let addresses = membership.addresses().cloned().collect();
     if cluster.catalog().membership().map_or(0, |last| last.version) < membership.version {
         cluster.outbox.broadcast(coordinators(&membership));
-        cluster.log.must_apply(Command::ChangeMembership(membership));
+        cluster.log.must_apply(QuorumCommand::ChangeMembership(membership));
     }
     cluster.reply(ticket, Ok(Response::Coordinators(addresses)));
 }

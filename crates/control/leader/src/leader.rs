@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, QuorumCommand, WorkerCommand};
 use lazyjoin_model::{Failure, KeyInfo, Role, SegmentId, WorkerId, WorkerState};
 use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork};
@@ -147,7 +147,7 @@ impl Leader {
     /// Call this first, with the quorum's epoch.
     pub fn begin_in_epoch(&mut self, epoch: u64) {
         if self.cluster.catalog().epoch() != epoch {
-            self.cluster.log.must_apply(Command::BeginEpoch(epoch));
+            self.cluster.log.must_apply(QuorumCommand::BeginEpoch(epoch));
         }
     }
 
@@ -280,7 +280,7 @@ impl Leader {
                 tracing::info!(%worker, address = %self.cluster.address(worker), "a worker has retired");
                 self.hang_up(worker);
                 self.cluster.arrivals.stop_awaiting(worker);
-                self.cluster.log.must_apply(Command::Retire(worker));
+                self.cluster.log.must_apply(WorkerCommand::Retire(worker));
                 self.cluster.outbox.broadcast(members(self.cluster.log.catalog()));
             }
         }

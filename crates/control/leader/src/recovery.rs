@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::{Command, Job, Past, Version};
+use lazyjoin_catalog::{Job, Past, RecoveryCommand, TableCommand, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Failure, InputHistory, Table, Timestamp, WorkerId, fallback_name};
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
@@ -25,7 +25,7 @@ pub fn note_stale_founding(epoch: u64, cluster: &mut Cluster) -> bool {
     let is_news = cluster.catalog().recovery().epoch() < epoch;
     if is_news {
         tracing::error!("the coordinators began on old disks; run `lazyjoin recover`");
-        cluster.log.must_apply(Command::RequireRecovery { epoch });
+        cluster.log.must_apply(RecoveryCommand::RequireRecovery { epoch });
     }
     is_news
 }
@@ -40,14 +40,14 @@ pub fn take_step(
     match step {
         RecoveryStep::Status | RecoveryStep::FormQuorum => return status(keepers, cluster),
         RecoveryStep::Recall(facts) => {
-            cluster.log.must_apply(Command::Recall(facts));
+            cluster.log.must_apply(RecoveryCommand::Recall(facts));
             cluster.outbox.broadcast(revocations(cluster.log.catalog()));
         }
         RecoveryStep::Prepare { workers, dropped } => {
             for (address, site) in workers {
                 sessions.enrol_absent(address, site, cluster);
             }
-            cluster.log.must_apply(Command::Withdraw(dropped));
+            cluster.log.must_apply(RecoveryCommand::Withdraw(dropped));
         }
         RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, cluster)?,
         RecoveryStep::RestoreOneOfSeveral(manifest) => {
@@ -55,11 +55,11 @@ pub fn take_step(
         }
         RecoveryStep::Discard(job) => {
             tracing::info!(%job, "the operator has discarded files that belong to no table");
-            cluster.log.must_apply(Command::Discard(job));
+            cluster.log.must_apply(TableCommand::Discard(job));
         }
         RecoveryStep::Finish { is_complete } => {
             tracing::info!(is_complete, "the catalog has been recovered");
-            cluster.log.must_apply(Command::Recovered { is_complete });
+            cluster.log.must_apply(RecoveryCommand::Recovered { is_complete });
             for worker in cluster.outbox.sessions() {
                 maintenance.take_first_inventory(worker);
             }
@@ -128,7 +128,7 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);
     let version = Box::new(Version { name, order, table, redundancy });
-    let restored = cluster.log.apply(Command::Restore { version, job });
+    let restored = cluster.log.apply(RecoveryCommand::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
 }
 

@@ -20,6 +20,7 @@ use lazyjoin_model::{
     SplitTotals, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same, Seq};
 
 pub use reconcile::Mismatch;
 pub use segment::{Accepted, Segment};
@@ -39,6 +40,7 @@ pub struct Ledger {
     redundancy: Redundancy,
     /// What the first scan of each split found.
     totals: Sides<Vec<Option<SplitTotals>>>,
+    #[serde(with = "As::<Seq<(Same, Same)>>")]
     segments: BTreeMap<SegmentId, Accepted>,
     /// The cells that no accepted segment covers.
     uncovered: Region,

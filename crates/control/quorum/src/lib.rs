@@ -69,3 +69,4 @@ mod store;
 
 pub use error::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError};
 pub use quorum::{Config, MemberState, Quorum, StateMachine};
+pub use store::Migration;

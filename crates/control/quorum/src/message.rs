@@ -193,3 +193,19 @@ impl From<Appended> for AppendResult<Types> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_shapes::digest;
+
+    use super::*;
+
+    #[test]
+    fn messages_change_only_with_the_protocol_version() {
+        assert_eq!(
+            (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
+            (13, 1636373290, 104320781),
+            "raise the version unless no release has spoken it, and then pin these anew"
+        );
+    }
+}

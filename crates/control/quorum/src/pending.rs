@@ -21,7 +21,7 @@ use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
     LogHistory, Touch, choose_bootstrapper, detect_loss, majority, may_lend, more_than_majority,
 };
-use crate::store::{Disk, Stored, encode, replay};
+use crate::store::{Disk, Stored, replay};
 use crate::supervisor::{Supervisor, TICK};
 use crate::{MemberState, StateMachine, clock};
 
@@ -196,7 +196,10 @@ impl<M: StateMachine> LoadedStore<M> {
                 let voters = openraft::Membership::new_with_defaults(vec![voters], []);
                 let last_membership = RaftMembership::new(last_log_id, voters);
                 let meta = SnapshotMeta { last_log_id, last_membership };
-                let bootstrap = Some(Snapshot { meta, snapshot: encode(&self.machine).into() });
+                let bootstrap = Some(Snapshot {
+                    meta,
+                    snapshot: lazyjoin_stored::encode(&self.machine).into(),
+                });
                 let epoch_info = Arc::new(EpochInfo {
                     epoch,
                     bootstrapper: node_id,

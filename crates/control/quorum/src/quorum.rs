@@ -33,7 +33,7 @@ use crate::rules::{
     BootstrapDecision, BootstrapObstacle, LISTEN_MIN, LogPosition, StateLoss, WorkerReport,
     choose_bootstrapper, detect_loss,
 };
-use crate::store::{decode, encode, off_runtime};
+use crate::store::{decode, off_runtime};
 use crate::supervisor::{Supervisor, TICK};
 use crate::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError};
 
@@ -43,7 +43,7 @@ const STEP_DOWN_TIME_MAX: Duration = Duration::from_secs(3);
 const INIT_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The replicated state. `apply` must be deterministic: it may depend on nothing but the state and
-/// the command.
+/// the command. The state and its commands are stored as [`lazyjoin_stored`] encodes them.
 pub trait StateMachine:
     Default + Clone + Serialize + DeserializeOwned + Send + Sync + 'static
 {
@@ -269,7 +269,7 @@ impl<M: StateMachine> Quorum<M> {
         command: M::Command,
     ) -> Result<(M::Outcome, WitnessedPosition), ProposeError> {
         let raft_node = self.leader_of(term).ok_or(ProposeError::NotLeading)?;
-        let proposal = Proposal { term, command: encode(&command).into() };
+        let proposal = Proposal { term, command: lazyjoin_stored::encode(&command).into() };
         let bytes = proposal.command.len();
         if bytes > COMMAND_BYTES_MAX {
             return Err(ProposeError::TooLarge { bytes, bytes_max: COMMAND_BYTES_MAX });

@@ -1,39 +1,76 @@
-//! Keeps a node from using a `--data` folder that an incompatible release has written.
+//! Migrates a `--data` folder of an earlier release, and refuses one of a later release.
 //!
 //! The folder's format version is stamped as the name of an empty file, such as `worker-format-1`.
 //! So it needs no room on a full disk, and has no contents that damage could turn into another
 //! version.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use lazyjoin_stored::FORMAT;
+use lazyjoin_stored::migration::OLDEST_FORMAT;
 
 use crate::outcome::{CliError, CliResult};
 
-/// Raise a version whenever an older program would misread the folder. A coordinator's folder holds
-/// the catalog and the Raft log of its commands, so a change to any type in those counts.
-pub const COORDINATOR: Format = Format {
+const COORDINATOR: Formats = Formats {
     node: "coordinator",
-    version: 4,
+    readable: OLDEST_FORMAT..=FORMAT,
     remedy: "carry the tables over: move every coordinator's --data aside, keep the workers', \
                 start all nodes with this release, and run `lazyjoin recover`",
 };
 /// Its stamp is [`lazyjoin_model::WORKER_STAMP`].
-pub const WORKER: Format =
-    Format { node: "worker", version: 1, remedy: "give this node an empty --data" };
+const WORKER: Formats =
+    Formats { node: "worker", readable: 1..=1, remedy: "give this node an empty --data" };
 
-pub struct Format {
+struct Formats {
     node: &'static str,
-    version: u32,
+    /// The last is the one that this release writes.
+    readable: RangeInclusive<u8>,
     /// What to do with a folder of another format, besides running the release that wrote it.
     remedy: &'static str,
 }
 
-impl Format {
-    /// Refuses a folder of another format, and stamps one that has no stamp. A folder that cannot
-    /// be listed is refused too, because it may have any stamp.
-    pub fn check(&self, data: &Path) -> CliResult<()> {
-        let (Format { node, version, remedy }, prefix) = (self, format!("{}-format-", self.node));
+pub fn open_worker(data: &Path) -> CliResult<()> {
+    WORKER.stamps(data)?;
+    WORKER.stamp(data).ok();
+    Ok(())
+}
+
+pub fn open_coordinator(data: &Path) -> CliResult<()> {
+    match COORDINATOR.stamps(data)?.first() {
+        Some(&earlier) if earlier < FORMAT => migrate(data, earlier).map_err(|error| {
+            CliError::failed(format!(
+                "cannot migrate {} from coordinator format {earlier} to {FORMAT}: {error}",
+                data.display()
+            ))
+        }),
+        _ => {
+            COORDINATOR.stamp(data).ok();
+            Ok(())
+        }
+    }
+}
+
+/// From the new stamp on, the earlier release refuses the folder. Until the old stamp is gone, this one
+/// takes up the migration again.
+fn migrate(data: &Path, earlier: u8) -> io::Result<()> {
+    let migration = lazyjoin_coordinator::prepare_migration(data, earlier)?;
+    COORDINATOR.stamp(data)?;
+    File::open(data)?.sync_all()?;
+    migration.write()?;
+    fs::remove_file(COORDINATOR.stamp_path(data, earlier))?;
+    tracing::info!(from = earlier, to = FORMAT, "migrated --data to this release's format");
+    Ok(())
+}
+
+impl Formats {
+    /// Refuses a folder that has the stamp of any other format. A folder that cannot be listed is
+    /// refused too, because it may have any stamp.
+    fn stamps(&self, data: &Path) -> CliResult<BTreeSet<u8>> {
+        let (Formats { node, readable, remedy }, prefix) = (self, format!("{}-format-", self.node));
         let list = || fs::read_dir(data)?.map(|it| Ok(it?.file_name())).collect();
         let names: Vec<_> = match list() {
             Ok(names) => names,
@@ -45,17 +82,26 @@ impl Format {
                 )));
             }
         };
-        let mut stamps =
-            names.iter().filter_map(|it| it.to_str()?.strip_prefix(&prefix)?.parse().ok());
-        if let Some(other) = stamps.find(|stamp: &u32| stamp != version) {
-            return Err(CliError::bad_input(format!(
-                "{} is in {node} format {other}, and this release reads only format {version}; run \
-                 the release that wrote it, or {remedy}",
-                data.display()
-            )));
-        }
-        let stamp = data.join(format!("{prefix}{version}"));
-        fs::create_dir_all(data).and_then(|()| File::create(stamp)).ok();
-        Ok(())
+        let check = |stamp: u32| {
+            stamp.try_into().ok().filter(|it| readable.contains(it)).ok_or_else(|| {
+                CliError::bad_input(format!(
+                    "{} is in {node} format {stamp}, which this release cannot read, since it writes \
+                     format {}; run the release that wrote it, or {remedy}",
+                    data.display(),
+                    readable.end()
+                ))
+            })
+        };
+        let stamps = names.iter().filter_map(|it| it.to_str()?.strip_prefix(&prefix)?.parse().ok());
+        stamps.map(check).collect()
+    }
+
+    fn stamp(&self, data: &Path) -> io::Result<()> {
+        fs::create_dir_all(data)?;
+        File::create(self.stamp_path(data, *self.readable.end())).map(drop)
+    }
+
+    fn stamp_path(&self, data: &Path, format: u8) -> PathBuf {
+        data.join(format!("{}-format-{format}", self.node))
     }
 }

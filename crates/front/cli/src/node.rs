@@ -50,7 +50,7 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
     let security = cluster.security(Role::Node)?;
     start_logging(&node)?;
     process::keep_files_private();
-    data_format::COORDINATOR.check(&node.data)?;
+    data_format::open_coordinator(&node.data)?;
     let NodeArgs { listen, advertise, data, http, .. } = node;
     if http.is_some() {
         cluster.warn_if_page_is_closed();
@@ -81,7 +81,7 @@ pub fn worker(node: NodeArgs, args: WorkerArgs, cluster: &Cluster) -> CliResult 
     let (coordinators, security) = (cluster.coordinators()?, cluster.security(Role::Node)?);
     start_logging(&node)?;
     process::keep_files_private();
-    data_format::WORKER.check(&node.data)?;
+    data_format::open_worker(&node.data)?;
     let real_input = args.input.as_deref().and_then(real_folder);
     if let Some(input) = args.input.as_ref().filter(|_| real_input.is_none()) {
         tracing::warn!(

@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, Command, JobCommand};
 use lazyjoin_ledger::{Accepted, Confirmation, Entry, Ledger};
 use lazyjoin_model::{
     Failure, Incarnation, JobId, JobRequest, Outcome, Part, Partitioning, Plan, Redundancy, Schema,
@@ -83,9 +83,19 @@ impl State {
         let plan = Plan { inputs, result, partitioning, splits, estimates, local_hot_sets: None };
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [
-            Command::Submit { job: INPUT, request: request("in"), redundancy, plan: None },
-            Command::Publish { table, summary: Box::default() },
-            Command::Submit { job: JOIN, request: request("out"), redundancy, plan: Some(plan) },
+            Command::Job(JobCommand::Submit {
+                job: INPUT,
+                request: request("in"),
+                redundancy,
+                plan: None,
+            }),
+            Command::Job(JobCommand::Publish { table, summary: Box::default() }),
+            Command::Job(JobCommand::Submit {
+                job: JOIN,
+                request: request("out"),
+                redundancy,
+                plan: Some(plan),
+            }),
         ];
         let (confirmations, workers, is_scanned, corrupt, discarded) = Default::default();
         let truth =
@@ -250,15 +260,15 @@ impl State {
                 (it.lately_had, it.enrolled_lately_had) = (it.has, it.has);
                 self.truth.enrolment(worker)
             }
-            Move::Cancel => Command::Fail(JOIN, Failure::Cancelled),
+            Move::Cancel => Command::Job(JobCommand::Fail(JOIN, Failure::Cancelled)),
             Move::Commit(given) => {
                 let given =
                     (0..).zip(given).filter_map(|(worker, it)| Some((WorkerId(worker), it?)));
-                Command::Commit {
+                Command::Job(JobCommand::Commit {
                     job: JOIN,
                     confirmations: given.collect(),
                     summary: Box::default(),
-                }
+                })
             }
             _ => unreachable!("the other moves are entries"),
         };
@@ -321,7 +331,7 @@ impl State {
     }
 
     fn enter(&mut self, entry: Entry) -> bool {
-        self.catalog.apply(Command::Enter(JOIN, entry)).is_ok()
+        self.catalog.apply(JobCommand::Enter(JOIN, entry)).is_ok()
     }
 
     fn is_enrolled(&self, worker: u8) -> bool {

@@ -3,7 +3,7 @@
 //! The join has two partitions and one split on each side. There are three workers, of which the
 //! first two share a machine or, under the rule for racks, a rack.
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, WorkerCommand};
 use lazyjoin_ledger::{Confirmation, Segment};
 use lazyjoin_model::{
     Cover, FileStats, Incarnation, JobId, RowChecksum, SegmentId, Sides, Site, Span, WorkerId,
@@ -108,7 +108,11 @@ impl Truth {
             false => Site { machine: place.expect("every worker has a machine"), rack: None },
         };
         let incarnation = Incarnation(self.workers[worker as usize].incarnation.into());
-        Command::Enrol(WorkerRecord { address: address(worker.into()), site, incarnation })
+        Command::Worker(WorkerCommand::Enrol(WorkerRecord {
+            address: address(worker.into()),
+            site,
+            incarnation,
+        }))
     }
 }
 

@@ -15,7 +15,9 @@ mod results;
 pub mod retirements;
 pub mod shortages;
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{
+    Catalog, Command, JobCommand, ObjectCommand, QuorumCommand, TableCommand, WorkerCommand,
+};
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{DataLoss, JobId, Outcome, ResourceUse, SegmentId, Work, WorkerId};
 
@@ -61,20 +63,21 @@ pub struct Violation {
 pub fn apply_and_check(world: &mut World, command: Command) {
     trace!(world.env, "LOG {}", summarize(&command));
     let ending = match command {
-        Command::Fail(job, _) | Command::Settle { job, .. } => Some(job),
+        Command::Job(JobCommand::Fail(job, _))
+        | Command::Object(ObjectCommand::Settle { job, .. }) => Some(job),
         _ => command.publishes(),
     };
     let ending = ending.and_then(|job| world.quorum.catalog.jobs().running(job)).cloned();
-    if let (Command::Fail(_, failure), Some(job)) = (&command, &ending) {
+    if let (Command::Job(JobCommand::Fail(_, failure)), Some(job)) = (&command, &ending) {
         endings::check_failure(world, job, failure);
     }
-    if let Command::Retire(worker) = command {
+    if let Command::Worker(WorkerCommand::Retire(worker)) = command {
         retirements::check_retirement(world, worker);
     }
-    if let Command::Trim { segment, surplus, .. } = command {
+    if let Command::Table(TableCommand::Trim { segment, surplus, .. }) = command {
         copies::check_trim(world, segment, surplus);
     }
-    if let Command::Submit { request, redundancy, .. } = &command {
+    if let Command::Job(JobCommand::Submit { request, redundancy, .. }) = &command {
         copies::check_rule(world, request, *redundancy);
     }
     if world.quorum.catalog.apply(command.clone()).is_err() {
@@ -83,17 +86,18 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     world.env.history.roster_size = world.quorum.catalog.roster().iter().len();
     record_witnesses(world, &command);
     crate::table::note_logged(&command, world.quorum.index, &mut world.env);
-    if let Command::Submit { job, .. } | Command::Enter(job, Entry::Redo { .. }) = command
+    if let Command::Job(JobCommand::Submit { job, .. })
+    | Command::Job(JobCommand::Enter(job, Entry::Redo { .. })) = command
         && let Some(job) = world.quorum.catalog.jobs().running(job).cloned()
     {
         match command {
-            Command::Submit { .. } => deadline::record_submitted(world, &job),
+            Command::Job(JobCommand::Submit { .. }) => deadline::record_submitted(world, &job),
             _ => deadline::record_redone(world, &job),
         }
     }
     let (catalog, env) = (&world.quorum.catalog, &mut world.env);
     match &command {
-        Command::Submit { job, request, .. } => {
+        Command::Job(JobCommand::Submit { job, request, .. }) => {
             env.history.record_disturbance(env.now);
             if let Work::Join(join) = &request.work {
                 let files = |name: &String| {
@@ -103,7 +107,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
                 env.history.inputs.insert(*job, join.tables.map(files));
             }
         }
-        Command::Enter(job, entry) => {
+        Command::Job(JobCommand::Enter(job, entry)) => {
             env.history.record_entry(*job, entry, catalog, env.now);
             match entry {
                 Entry::Accept(..) => env.reach(Milestone::SegmentAccepted),
@@ -111,17 +115,17 @@ pub fn apply_and_check(world: &mut World, command: Command) {
                 entry => env.count(format!("path: a ledger took {}", variant(entry))),
             }
         }
-        Command::SetRetiring(..) => {
+        Command::Worker(WorkerCommand::SetRetiring(..)) => {
             env.history.has_seen_faults = true;
             env.history.may_have_lost_workers = true;
             env.history.record_disturbance(env.now);
         }
-        Command::Drop { table, version, token } => {
+        Command::Table(TableCommand::Drop { table, version, token }) => {
             env.history.first_drops.entry(*version).or_insert(*token);
             record_version(table, catalog, env)
         }
         // A table is gone for readers from now on, although earlier commits are still unconfirmed.
-        Command::DropsConfirmed(sequence) => {
+        Command::Table(TableCommand::DropsConfirmed(sequence)) => {
             env.count("path: room was made for a manifest".into());
             for versions in env.history.versions.values_mut() {
                 if let Some(at) = versions.iter().rposition(|it| it.confirmed_at.is_some())
@@ -135,7 +139,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
                 }
             }
         }
-        Command::Witnessed(sequence) => {
+        Command::Quorum(QuorumCommand::Witnessed(sequence)) => {
             let versions = env.history.versions.values_mut().flatten();
             for version in versions.filter(|it| it.sequence <= *sequence) {
                 version.confirmed_at.get_or_insert(env.now);
@@ -201,12 +205,14 @@ fn record_version(table: &str, catalog: &Catalog, env: &mut Environment) {
 /// A command as the trace shows it, without its bulky fields.
 fn summarize(command: &Command) -> String {
     match command {
-        Command::Submit { job, request, plan, redundancy } => {
+        Command::Job(JobCommand::Submit { job, request, plan, redundancy }) => {
             let extent = plan.as_ref().map(|plan| plan.extent());
             format!("Submit {job:?} {request:?} {redundancy:?} {extent:?}")
         }
-        Command::Commit { job, confirmations, .. } => format!("Commit {job:?} {confirmations:?}"),
-        Command::Publish { table, .. } => {
+        Command::Job(JobCommand::Commit { job, confirmations, .. }) => {
+            format!("Commit {job:?} {confirmations:?}")
+        }
+        Command::Job(JobCommand::Publish { table, .. }) => {
             let files = table.files.iter().map(|file| (&file.location, &file.holders));
             format!("Publish {:?} {:?}", table.job, Vec::from_iter(files))
         }
@@ -231,10 +237,10 @@ fn record_witnesses(world: &mut World, command: &Command) {
     let (quorum, history) = (&world.quorum, &mut world.env.history);
     let host = |&worker: &WorkerId| host_at(&quorum.catalog.roster()[worker].address);
     match command {
-        Command::SetWitnesses(sets) => {
+        Command::Quorum(QuorumCommand::SetWitnesses(sets)) => {
             drop(history.witness_sets.insert(quorum.index, sets.map(host)))
         }
-        Command::SetRetiring(worker, Some(DataLoss::Accepted)) => {
+        Command::Worker(WorkerCommand::SetRetiring(worker, Some(DataLoss::Accepted))) => {
             history.given_up.insert(host(worker));
         }
         _ => {}

@@ -101,6 +101,7 @@ pub struct Ended {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forgotten {
+    #[serde(with = "As::<Seq<(Same, Same)>>")]
     pub chosen: BTreeMap<NameHash, ForgottenState>,
     pub generated_until: Option<u32>,
 }

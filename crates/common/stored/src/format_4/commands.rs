@@ -7,6 +7,7 @@ pub type Suspect = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub start: u64,
+    #[serde(serialize_with = "by_subject")]
     pub commands: Vec<Command>,
 }
 
@@ -122,3 +123,57 @@ pub enum Command {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Never {}
+
+/// Format 5 groups the commands by subject.
+fn by_subject<S: serde::Serializer>(commands: &[Command], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(commands.iter().map(|it| BTreeMap::from([(it.subject(), it)])))
+}
+
+impl Command {
+    fn subject(&self) -> &'static str {
+        match self {
+            Self::Lead
+            | Self::BeginEpoch(..)
+            | Self::HandOver
+            | Self::ChangeMembership(..)
+            | Self::SetWitnesses(..)
+            | Self::Witnessed(..) => "Quorum",
+            Self::Enrol(..)
+            | Self::Input(..)
+            | Self::SetRetiring(..)
+            | Self::Retire(..)
+            | Self::Suspect(..)
+            | Self::ClearSuspect(..) => "Worker",
+            Self::Submit { .. }
+            | Self::Refuse { .. }
+            | Self::Enter(..)
+            | Self::Commit { .. }
+            | Self::Publish { .. }
+            | Self::Fail(..)
+            | Self::JobHistory { .. } => "Job",
+            Self::ManifestStored(..)
+            | Self::Drop { .. }
+            | Self::DropsConfirmed(..)
+            | Self::DropsRecorded(..)
+            | Self::SetHolder { .. }
+            | Self::Trim { .. }
+            | Self::MayHaveCommitted(..)
+            | Self::Discard(..) => "Table",
+            Self::Prepare { .. }
+            | Self::Seal { .. }
+            | Self::Intend { .. }
+            | Self::LoseRace { .. }
+            | Self::Abandon { .. }
+            | Self::Settle { .. }
+            | Self::Unpublished(..)
+            | Self::OrphansDeleted(..) => "Object",
+            Self::RequireRecovery { .. }
+            | Self::Recall(..)
+            | Self::Withdraw(..)
+            | Self::Restore { .. }
+            | Self::Recovered { .. } => "Recovery",
+            Self::RegisterKey { .. } | Self::RevokeKey(..) => "Key",
+            Self::Unreleased(never) => match *never {},
+        }
+    }
+}

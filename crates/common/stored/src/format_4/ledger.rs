@@ -111,6 +111,7 @@ pub struct Ledger {
     pub extent: Extent,
     pub redundancy: Redundancy,
     pub totals: Sides<Vec<Option<SplitTotals>>>,
+    #[serde(with = "As::<Seq<(Same, Same)>>")]
     pub segments: BTreeMap<SegmentId, Accepted>,
     pub uncovered: Region,
     pub retired: BTreeSet<SegmentId>,

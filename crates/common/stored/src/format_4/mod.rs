@@ -19,6 +19,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same, Seq};
 
 pub use catalog::*;
 pub use cluster::*;

@@ -1,6 +1,6 @@
 //! Answers a request to drop a version of a table. It may be a copy, or one of several.
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::TableCommand;
 use lazyjoin_model::JobId;
 use lazyjoin_protocol::client::{Refusal, Response};
 
@@ -12,7 +12,7 @@ pub fn answer(ticket: Ticket, table: String, version: JobId, token: u64, cluster
             let refusal = Action::Reply(ticket, Err(Refusal::NotReady(reason)).into());
             return cluster.outbox.push(refusal);
         }
-        cluster.log.must_apply(Command::Drop { table: table.clone(), version, token });
+        cluster.log.must_apply(TableCommand::Drop { table: table.clone(), version, token });
     }
     let drops = cluster.catalog().drops();
     let reply = match drops.token_of(version) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, KeyCommand};
 use lazyjoin_model::{Failure, KeyId, KeyInfo};
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::session::Order;
@@ -33,7 +33,7 @@ impl Keys {
     pub fn register(&mut self, key: &KeyInfo, cluster: &mut Cluster) {
         if cluster.catalog().keys().get(key.id).is_none() {
             let now = cluster.timestamp();
-            cluster.log.must_apply(Command::RegisterKey { key: key.clone(), now });
+            cluster.log.must_apply(KeyCommand::RegisterKey { key: key.clone(), now });
             self.warned_at = None;
         }
     }
@@ -70,7 +70,7 @@ impl Keys {
         let record = record.ok_or_else(|| Failure::NoSuchKey(id.to_string()))?;
         if !record.is_revoked {
             tracing::warn!("revoking {}", record.key);
-            cluster.log.must_apply(Command::RevokeKey(id));
+            cluster.log.must_apply(KeyCommand::RevokeKey(id));
             cluster.outbox.broadcast(revocations(cluster.log.catalog()));
         }
         self.list(&[], cluster)

@@ -21,7 +21,7 @@ mod room;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use lazyjoin_catalog::{Batch, Catalog, Command, Denial, Visible};
+use lazyjoin_catalog::{Batch, Catalog, Command, Denial, QuorumCommand, TableCommand, Visible};
 use lazyjoin_model::{Fact, Failure, JobId, WitnessSets, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Refusal;
@@ -36,6 +36,9 @@ use crate::Action;
 use crate::cluster::outbox::{Outbox, Topic};
 
 const BATCH_COMMANDS_MAX: usize = 10_000;
+/// Commands that take no more than this as messages are sure to fit an entry of the log, whose encoding
+/// is usually smaller and never four times as large.
+const UNMEASURED_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 
 /// Applies commands, and follows them until they are durable. Call [`Log::advance`] before the
 /// outbox is emptied.
@@ -110,7 +113,7 @@ impl Log {
         let manifests = catalog.tables().without_manifest().iter().map(|&job| (logged, job));
         let (manifests, changes) = (manifests.collect(), WitnessChanges::new(&catalog));
         let mut log = Log { logged, manifests, changes, is_lasting, catalog, ..Log::default() };
-        log.must_apply(Command::Lead);
+        log.must_apply(QuorumCommand::Lead);
         log
     }
 
@@ -120,8 +123,9 @@ impl Log {
 
     /// Applies a command now, and logs it soon. A denied command is logged too, and every replica
     /// denies it. One that is too large for the log is denied here, and neither applied nor logged.
-    pub fn apply(&mut self, command: Command) -> Result<(), Denial> {
-        let bytes = encoded_bytes(&command);
+    pub fn apply(&mut self, command: impl Into<Command>) -> Result<(), Denial> {
+        let command = command.into();
+        let bytes = logged_bytes(&command);
         if bytes > MESSAGE_BYTES_MAX {
             return Err(Denial::Request(Failure::BadRequest(format!(
                 "its files and columns take {bytes} bytes to record, and the limit is \
@@ -148,7 +152,7 @@ impl Log {
     }
 
     /// Applies a command that the caller knows the catalog to accept.
-    pub fn must_apply(&mut self, command: Command) {
+    pub fn must_apply(&mut self, command: impl Into<Command>) {
         self.apply(command).expect("the catalog was checked beforehand");
     }
 
@@ -268,7 +272,7 @@ impl Log {
     pub fn confirmed(&mut self, outbox: &mut Outbox) {
         if self.changes.stage == Stage::Confirming {
             let next = self.catalog.witnesses().next.clone().expect("a change is under way");
-            self.must_apply(Command::SetWitnesses(WitnessSets::of(next)));
+            self.must_apply(QuorumCommand::SetWitnesses(WitnessSets::of(next)));
             self.changes.stage = Stage::Idle(self.catalog.sequence());
             self.changes.ask_for(Review::Routine);
         }
@@ -317,7 +321,7 @@ impl Log {
         self.change_witnesses(fleet, awaited, outbox);
         if self.logging.is_none() && self.logged < self.due {
             let sizes = self.unlogged.iter().take(BATCH_COMMANDS_MAX).map(|&(_, bytes)| bytes);
-            let fitting = leading_within(sizes, MESSAGE_BYTES_MAX);
+            let fitting = leading_within(sizes, UNMEASURED_BYTES_MAX);
             let first_large = self.unlogged.iter().take(fitting).position(|it| it.0.may_be_large());
             let commands = self.unlogged.drain(..first_large.map_or(fitting, |at| at + 1));
             let batch = Batch { start: self.logged, commands: commands.map(|it| it.0).collect() };
@@ -357,7 +361,7 @@ impl Log {
             Some(Step::Begin(sets)) => {
                 let count = sets.next.as_ref().map(BTreeSet::len);
                 tracing::debug!(count, "the witnesses are changing");
-                self.must_apply(Command::SetWitnesses(sets));
+                self.must_apply(QuorumCommand::SetWitnesses(sets));
                 self.changes.stage = Stage::Witnessing(self.catalog.sequence());
             }
             Some(Step::Retry) if self.witnessed > 0 => self.begin_round(fleet, outbox),
@@ -429,10 +433,10 @@ impl Log {
             self.changes.stage = Stage::Witnessed;
         }
         if witnesses.have_recorded_drops(roster) {
-            self.must_apply(Command::DropsRecorded(self.witnessed));
+            self.must_apply(TableCommand::DropsRecorded(self.witnessed));
         }
         for job in self.round.take().into_iter().flat_map(|round| round.manifests.tables) {
-            self.must_apply(Command::ManifestStored(job));
+            self.must_apply(TableCommand::ManifestStored(job));
         }
         // The round may have covered earlier decisions than the newest.
         let covers_none =
@@ -443,7 +447,7 @@ impl Log {
             }
             // This is logged before any client hears of the commit. A later leader can then serve
             // the table with however few workers are left.
-            self.must_apply(Command::Witnessed(self.witnessed));
+            self.must_apply(QuorumCommand::Witnessed(self.witnessed));
             for held in self.held.iter_mut().filter(|held| held.witnessed_min > previous) {
                 held.logged_min = self.catalog.sequence();
             }
@@ -468,5 +472,15 @@ impl Log {
             facts.extend(self.catalog.keys().facts());
         }
         facts
+    }
+}
+
+/// A command must fit both the log and, since its table or plan is sent to workers, a message.
+fn logged_bytes(command: &Command) -> usize {
+    match encoded_bytes(command) {
+        bytes @ UNMEASURED_BYTES_MAX..=MESSAGE_BYTES_MAX => {
+            bytes.max(lazyjoin_stored::encode(command).len())
+        }
+        bytes => bytes,
     }
 }

@@ -10,7 +10,7 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command, Denial, Visible};
+use lazyjoin_catalog::{Catalog, Command, Denial, JobCommand, ObjectCommand, Visible};
 use lazyjoin_model::{Address, Build, Failure, JobId, Timestamp, Url, WorkerId};
 use lazyjoin_protocol::client::{Refusal, Reply};
 use lazyjoin_scheduler::{Fleet, Step, View};
@@ -167,7 +167,7 @@ impl Cluster {
         let jobs = self.catalog().jobs();
         if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
             tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
-            self.log.must_apply(Command::Fail(job, failure));
+            self.log.must_apply(JobCommand::Fail(job, failure));
         }
     }
 
@@ -176,14 +176,15 @@ impl Cluster {
         if self.catalog().jobs().is_irrevocable(job) {
             lazyjoin_model::abridge(&mut reason);
             tracing::warn!(%job, reason, "a job has ended with its outcome unknown");
-            self.log.must_apply(Command::Abandon { job, reason });
+            self.log.must_apply(ObjectCommand::Abandon { job, reason });
         }
     }
 
     /// Applies a command that commits the job or takes it a stage nearer to that. If the
     /// command is denied because of the request, the job fails instead.
-    pub fn conclude(&mut self, job: JobId, command: Command) {
-        if let Command::Publish { table, .. } = &command
+    pub fn conclude(&mut self, job: JobId, command: impl Into<Command>) {
+        let command = command.into();
+        if let Command::Job(JobCommand::Publish { table, .. }) = &command
             && let Err(failure) = crate::clients::limits::check_totals(&table.files)
         {
             return self.fail(job, failure);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
     Failure, Incarnation, JobId, Location, Policy, Role, Schema, SegmentId, Summary, Table,
     TableFile, WorkerId,
@@ -127,7 +127,7 @@ impl Load {
             let table = Table::new(self.job, table.schema.clone(), files);
             let warnings = Vec::from_iter(evolution_warning(&table));
             let summary = Box::new(Summary { warnings, ..Summary::default() });
-            return cluster.conclude(self.job, Command::Publish { table, summary });
+            return cluster.conclude(self.job, JobCommand::Publish { table, summary });
         };
         if self.timer.has_expired(cluster) {
             let address = cluster.address(awaited);

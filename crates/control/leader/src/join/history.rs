@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Command, Job};
+use lazyjoin_catalog::{Job, JobCommand};
 use lazyjoin_history::{HistoryRecorder, JobHistory, Kind, LinkSnapshot, Snapshot, WorkerSnapshot};
 use lazyjoin_model::{Direction, JobId, Timestamp, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
@@ -133,7 +133,11 @@ pub(crate) fn note_end(job: JobId, cluster: &mut Cluster) {
 }
 
 fn log(job: JobId, name: String, job_history: JobHistory, cluster: &mut Cluster) {
-    cluster.log.must_apply(Command::JobHistory { job, name, job_history: Arc::new(job_history) });
+    cluster.log.must_apply(JobCommand::JobHistory {
+        job,
+        name,
+        job_history: Arc::new(job_history),
+    });
 }
 
 fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: &Cluster) -> Snapshot {

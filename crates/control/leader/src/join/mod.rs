@@ -18,7 +18,7 @@ pub(crate) mod watermark;
 
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Command, Denial};
+use lazyjoin_catalog::{Denial, JobCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{Failure, JobId, JoinType, Policy, SegmentId, Sides, Summary, Work, WorkerId};
@@ -254,7 +254,7 @@ impl Join {
     fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
         let gain = Gain::of(&entry);
         gain.inspect(|&gain| self.metrics.note_entry(gain, self.history.millis(cluster)));
-        cluster.log.apply(Command::Enter(self.job, entry))?;
+        cluster.log.apply(JobCommand::Enter(self.job, entry))?;
         Ok(gain.inspect(|&gain| self.stalls.note_entry(gain, cluster)).is_some())
     }
 
@@ -268,7 +268,7 @@ impl Join {
             (Some(Verdict::Complete), None) => {
                 let (confirmations, summary) =
                     (self.committer.confirmations.clone(), self.summary(cluster));
-                cluster.conclude(job, Command::Commit { job, confirmations, summary });
+                cluster.conclude(job, JobCommand::Commit { job, confirmations, summary });
             }
             (Some(Verdict::Mismatch(mismatch)), _) => self.redo(mismatch, cluster),
             (None, _) => {}
@@ -294,7 +294,7 @@ impl Join {
         tracing::error!(job = %self.job, %mismatch, "the join does not reconcile, and is redone");
         self.history.recorder.note(cluster.timestamp(), Kind::Redone, None, &mismatch.to_string());
         let redo = Entry::Redo { serial_min: REDO_SERIAL_MIN };
-        cluster.log.must_apply(Command::Enter(self.job, redo));
+        cluster.log.must_apply(JobCommand::Enter(self.job, redo));
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule = new_schedule(self.job, self.descriptor.spec.how, self.policy, cluster);
         self.committer = Committer::new(self.job);

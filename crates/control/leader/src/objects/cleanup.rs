@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command, Job, Past};
+use lazyjoin_catalog::{Catalog, Job, ObjectCommand, Past};
 use lazyjoin_model::{FileLists, JobId, OrphanObjects, OutputFormat, Url, WorkerId};
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
@@ -40,7 +40,7 @@ impl OrphanCleanup {
                 || Deletion { sequence, due_at: now + DELAY, request: HedgedRequest::default() };
             let deletion = self.deletions.entry(job).or_insert_with(fresh);
             if now > deletion.due_at + TRYING_MAX {
-                cluster.log.must_apply(Command::OrphansDeleted(job));
+                cluster.log.must_apply(ObjectCommand::OrphansDeleted(job));
             } else if now >= deletion.due_at && cluster.log.is_witnessed(deletion.sequence) {
                 deletion.request.send(Topic::DeleteOrphans(job), cluster, |cluster| {
                     let orphans = cluster.catalog().orphans().iter().find(|it| it.job == job);
@@ -54,7 +54,7 @@ impl OrphanCleanup {
         let orphans = cluster.catalog().orphans().iter().find(|it| it.job == job);
         let Some((orphans, deletion)) = orphans.zip(self.deletions.get_mut(&job)) else { return };
         if deletion.request.receive(worker, answer, &orphans.folder, cluster) != Ok(None) {
-            cluster.log.must_apply(Command::OrphansDeleted(job));
+            cluster.log.must_apply(ObjectCommand::OrphansDeleted(job));
         }
     }
 }

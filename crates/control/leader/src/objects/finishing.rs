@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Command, Sealed, Writing};
+use lazyjoin_catalog::{ObjectCommand, Sealed, Writing};
 use lazyjoin_ledger::Segment;
 use lazyjoin_model::{Bottleneck, Failure, FileLists, JobId, Summary, Url, Work, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
@@ -58,8 +58,10 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Cluster) {
     summary.warnings.extend(warning);
     summary.warnings.extend(writing(job, cluster).output.warnings.clone());
     let lists = FileLists { run, count: file_sizes::slices(&segments, &compaction).len() as u32 };
-    cluster
-        .conclude(job, Command::Seal { job, sealed: Sealed { compaction, lists, summary }.into() });
+    cluster.conclude(
+        job,
+        ObjectCommand::Seal { job, sealed: Sealed { compaction, lists, summary }.into() },
+    );
 }
 
 fn conditions(job: JobId, summary: &Summary, cluster: &Cluster) -> Conditions {
@@ -183,7 +185,7 @@ impl Finishing {
                 let Some((failure, write, request)) = &mut self.loss else { return };
                 match request.receive(worker, answer, &write.table, cluster) {
                     Ok(Some(StorageResponse::Committed(commit))) => {
-                        cluster.log.must_apply(Command::Settle { job, commit })
+                        cluster.log.must_apply(ObjectCommand::Settle { job, commit })
                     }
                     Ok(None) => {}
                     _ => cluster.fail(job, failure.clone()),
@@ -244,7 +246,7 @@ impl Finishing {
         let (job, table) = (self.publication.write.job, self.publication.write.table.clone());
         match response {
             StorageResponse::Committed(commit) => {
-                cluster.log.must_apply(Command::Settle { job, commit })
+                cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
             StorageResponse::Inspected { intent, .. } if self.lost_races >= LOST_RACES_MAX => {
                 let (version, reason) =
@@ -267,7 +269,7 @@ impl Finishing {
                 summary.warnings.extend(self.compacting.warning());
                 summary.warnings.extend(warnings.into_iter().filter(|_| self.lost_races == 0));
                 tracing::info!(%job, %table, intent.version, "a job is bound to publish");
-                cluster.conclude(job, Command::Intend { job, intent, summary });
+                cluster.conclude(job, ObjectCommand::Intend { job, intent, summary });
             }
             _ => {}
         }

@@ -4,7 +4,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::ObjectCommand;
 use lazyjoin_model::{Checksum, JobId, JobRequest, Plan, Sides, Work, WorkerId};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
@@ -50,11 +50,11 @@ impl Preflight {
         }
         match self.request.receive(worker, answer, &self.write.table, cluster) {
             Ok(Some(StorageResponse::Prepared(output))) => {
-                cluster.conclude(job, Command::Prepare { job, output });
+                cluster.conclude(job, ObjectCommand::Prepare { job, output });
                 self.logged_at = Some(cluster.log.to_witness());
             }
             Ok(Some(StorageResponse::Committed(commit))) => {
-                cluster.log.must_apply(Command::Settle { job, commit })
+                cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
             Ok(_) => {}
             Err(failure) => cluster.fail(job, failure),

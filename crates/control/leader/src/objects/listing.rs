@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
     AttachOptions, Failure, FileStats, JobId, Location, Object, Origin, Summary, Table, TableFile,
     Url, WorkerId,
@@ -185,7 +185,7 @@ impl Listing {
                 self.warnings.extend(evolution_warning(&table));
                 let (warnings, table_version) = (self.warnings.clone(), self.version);
                 let summary = Summary { warnings, table_version, ..Summary::default() };
-                cluster.conclude(self.job, Command::Publish { table, summary: summary.into() })
+                cluster.conclude(self.job, JobCommand::Publish { table, summary: summary.into() })
             }
             Err(failure) => cluster.fail(self.job, failure),
         }

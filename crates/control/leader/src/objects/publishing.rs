@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Command, Writing};
+use lazyjoin_catalog::{ObjectCommand, Writing};
 use lazyjoin_model::{Commit, Intent, JobId, Summary, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Phase, Progress};
@@ -98,13 +98,13 @@ impl Publishing {
                 let Summary { files, rows, bytes, .. } = sealed(job, cluster).summary;
                 let commit = Commit { version, files, rows, bytes };
                 note_end(job, cluster);
-                cluster.log.must_apply(Command::Settle { job, commit });
+                cluster.log.must_apply(ObjectCommand::Settle { job, commit });
             }
             Ok(Some(StorageResponse::LostRace { is_reversible })) => {
                 tracing::info!(%job, self.intent.version, "another writer has taken the version");
                 // An answer speaks only for its own request.
                 let may_yet_land = is_reversible && self.requests_sent > 1;
-                cluster.log.must_apply(Command::LoseRace { job, lost_races, may_yet_land });
+                cluster.log.must_apply(ObjectCommand::LoseRace { job, lost_races, may_yet_land });
             }
             // One such answer may come from a worker that met the log while it was being cleaned.
             _ if is_undecided => {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::ObjectCommand;
 use lazyjoin_model::{Failure, JobId, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse, TableWrite};
@@ -46,13 +46,13 @@ impl Rechecking {
         match self.request.receive(worker, answer, &self.write.table, cluster) {
             _ if !self.is_current(cluster) => {}
             Ok(Some(StorageResponse::Committed(commit))) => {
-                cluster.log.must_apply(Command::Settle { job, commit })
+                cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
             // An adapter comes to these failures only after it has looked for the job's commit. The
             // job's later stages meet them again.
             Ok(Some(_))
             | Err(Failure::TableExists(_) | Failure::BadJoin(_) | Failure::IntoTable { .. }) => {
-                cluster.log.must_apply(Command::Unpublished(job))
+                cluster.log.must_apply(ObjectCommand::Unpublished(job))
             }
             Ok(None) | Err(_) => {}
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command, Job};
+use lazyjoin_catalog::{Catalog, Job, ObjectCommand};
 use lazyjoin_model::{JobRequest, Outcome, WorkerId};
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -74,7 +74,7 @@ impl Searches {
         if let Ok(Some(StorageResponse::Committed(commit))) = response
             && unknown(&write.job_name, cluster.catalog()).is_some_and(|it| it.id == write.job)
         {
-            cluster.log.must_apply(Command::Settle { job: write.job, commit });
+            cluster.log.must_apply(ObjectCommand::Settle { job: write.job, commit });
             self.stop(id, cluster);
         }
     }

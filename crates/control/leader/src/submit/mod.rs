@@ -10,7 +10,7 @@ mod resubmission;
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Command, Denial};
+use lazyjoin_catalog::{Denial, JobCommand};
 use lazyjoin_model::{
     Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
 };
@@ -245,7 +245,7 @@ impl Submission {
                 }
                 let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
                 let failure = failure.abridged();
-                cluster.log.must_apply(Command::Refuse { job, request, failure });
+                cluster.log.must_apply(JobCommand::Refuse { job, request, failure });
             }
             let mut response = job_reply(&request.name, jobs, cluster)?;
             if let Response::Job(job) = &mut response {
@@ -301,7 +301,7 @@ impl Submission {
         let plan = self.check(cluster)?.map(|planned| planned.plan);
         let redundancy = self.redundancy(cluster)?;
         let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
-        match cluster.log.apply(Command::Submit { job, request, redundancy, plan }) {
+        match cluster.log.apply(JobCommand::Submit { job, request, redundancy, plan }) {
             Ok(()) => {
                 jobs.add(job, cluster);
                 Ok(())

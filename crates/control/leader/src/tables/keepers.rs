@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command, Version, is_recoverable};
+use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{ClusterId, DataLoss, Direction, JobId, WorkerId, WorkerState};
 use lazyjoin_protocol::packed::PackedText;
@@ -117,7 +117,7 @@ impl Keepers {
         for job in doubtful {
             if self.kept.values().chain(self.damaged.values()).any(|jobs| jobs.contains(&job)) {
                 tracing::warn!(%job, "a failed job has a manifest, so its files are kept");
-                cluster.log.must_apply(Command::MayHaveCommitted(job));
+                cluster.log.must_apply(TableCommand::MayHaveCommitted(job));
             } else if have_all_listed {
                 for (&worker, told) in &mut self.listed {
                     if cluster.outbox.is_in_session(worker) && told.insert(job) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Command, Version};
+use lazyjoin_catalog::{Catalog, TableCommand, Version};
 use lazyjoin_model::{FileStats, JobId, Outcome, SegmentId, TableFile, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question, StoredCopy};
@@ -254,7 +254,9 @@ impl Maintenance {
     fn credit(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
         match self.trimming.is_deleting(worker, segment) {
             true => self.sweep_soon(segment.job, worker, cluster),
-            false => cluster.log.must_apply(Command::SetHolder { segment, worker, holds: true }),
+            false => {
+                cluster.log.must_apply(TableCommand::SetHolder { segment, worker, holds: true })
+            }
         }
     }
 
@@ -267,7 +269,7 @@ impl Maintenance {
         }
         self.found.entry(worker).or_default().remove(&segment);
         self.unshown.entry(worker).or_default().remove(&segment);
-        cluster.log.must_apply(Command::SetHolder { segment, worker, holds: false });
+        cluster.log.must_apply(TableCommand::SetHolder { segment, worker, holds: false });
     }
 
     fn carry_out(&mut self, steps: Vec<Step>, cluster: &mut Cluster) {

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::TableCommand;
 use lazyjoin_model::{FileStats, JobId, SegmentId, TableFile, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
@@ -152,7 +152,7 @@ impl Trim {
                 return false;
             }
             Stage::Verifying => {
-                cluster.log.must_apply(Command::Trim { segment, surplus, retained });
+                cluster.log.must_apply(TableCommand::Trim { segment, surplus, retained });
                 self.stage = Stage::Logged(cluster.catalog().sequence());
             }
             Stage::Logged(_) if !is_safe => return false,

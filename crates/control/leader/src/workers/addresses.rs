@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::WorkerCommand;
 use lazyjoin_model::{Incarnation, InputChange, WorkerId};
 use lazyjoin_protocol::session::{Hello, HelloReply, Question};
 
@@ -65,7 +65,7 @@ impl Addresses {
     pub fn assign(&mut self, worker: WorkerId, input_path: Option<String>, cluster: &mut Cluster) {
         let refused = cluster.catalog().inputs().refused();
         if let Some(path) = input_path.clone().filter(|path| refused.contains_key(path)) {
-            cluster.log.must_apply(Command::Input(InputChange::Resolved { path }));
+            cluster.log.must_apply(WorkerCommand::Input(InputChange::Resolved { path }));
         }
         self.owners.insert(worker, Owner { input_path, rivals: BTreeMap::new() });
     }
@@ -92,7 +92,7 @@ impl Addresses {
                 && !cluster.catalog().inputs().refused().contains_key(path)
         };
         if let Some(path) = path.filter(is_unseen) {
-            cluster.log.must_apply(Command::Input(InputChange::Refused { path, address }));
+            cluster.log.must_apply(WorkerCommand::Input(InputChange::Refused { path, address }));
         }
     }
 }

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_catalog::{Command, Version};
+use lazyjoin_catalog::{Version, WorkerCommand};
 use lazyjoin_model::{
     Address, DataLoss, Failure, JobId, RecoveryState, SegmentId, TableFile, WorkerId, WorkerState,
 };
@@ -89,7 +89,7 @@ impl Departures {
             }
             if !is_repeated {
                 tracing::info!(%worker, %address, is_retiring = losses.is_some(), "a retirement");
-                cluster.log.must_apply(Command::SetRetiring(worker, losses));
+                cluster.log.must_apply(WorkerCommand::SetRetiring(worker, losses));
             }
             cluster.fleet.set_retiring(worker, losses.is_some());
             self.forget_ended(cluster);
@@ -145,7 +145,7 @@ impl Departures {
         let staying = cluster.catalog().roster().staying().map(|(worker, _)| worker);
         let down = staying.filter(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
         for worker in Vec::from_iter(down) {
-            cluster.log.must_apply(Command::SetRetiring(worker, Some(DataLoss::Refused)));
+            cluster.log.must_apply(WorkerCommand::SetRetiring(worker, Some(DataLoss::Refused)));
             cluster.fleet.set_retiring(worker, true);
         }
     }

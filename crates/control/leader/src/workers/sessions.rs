@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, WorkerCommand};
 use lazyjoin_model::{Address, Incarnation, Site, WorkerId, WorkerRecord};
 use lazyjoin_protocol::session::{Capacity, Hello, HelloReply, Order};
 
@@ -49,7 +49,7 @@ impl Sessions {
             (roster.id_for(&hello.address), roster.find(&hello.address).is_none());
         if roster.get(worker) != Some(&record) {
             tracing::info!(%worker, address = %record.address, "a worker has started");
-            cluster.log.must_apply(Command::Enrol(record));
+            cluster.log.must_apply(WorkerCommand::Enrol(record));
         }
         if is_new {
             cluster.arrivals.note_enrolment(cluster.fleet.now());
@@ -65,7 +65,7 @@ impl Sessions {
         if roster.find(&address).is_none() && roster.retired(&address).is_none() {
             self.newcomers.push(roster.id_for(&address));
             let record = WorkerRecord { address, site, incarnation: Incarnation(0) };
-            cluster.log.must_apply(Command::Enrol(record));
+            cluster.log.must_apply(WorkerCommand::Enrol(record));
         }
     }
 
@@ -83,7 +83,7 @@ impl Sessions {
         self.announce_newcomers(cluster);
         // A hosted worker retires because it was down. One that means to leave asks again.
         if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
-            cluster.log.must_apply(Command::SetRetiring(worker, None));
+            cluster.log.must_apply(WorkerCommand::SetRetiring(worker, None));
         }
         let Cluster { log, fleet, outbox, .. } = cluster;
         let catalog = log.catalog();

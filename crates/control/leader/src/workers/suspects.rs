@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Command, Suspect};
+use lazyjoin_catalog::{Suspect, WorkerCommand};
 use lazyjoin_model::{JobId, Location, SplitId, WorkerId};
 use lazyjoin_protocol::objects::StorageRequest;
 use lazyjoin_protocol::session::{Answer, Event, JobEvent, JobOrder, Order, Question, Scan};
@@ -84,7 +84,7 @@ impl ReadsInFlight {
         };
         let suspect = self.end(worker, read).filter(|_| is_whole);
         if let Some(suspect) = suspect.filter(|&it| cluster.catalog().is_suspect(it)) {
-            cluster.log.must_apply(Command::ClearSuspect(suspect));
+            cluster.log.must_apply(WorkerCommand::ClearSuspect(suspect));
         }
     }
 
@@ -111,7 +111,7 @@ fn suspect_all(reads: &BTreeMap<Read, Suspect>, cluster: &mut Cluster) {
     let new = reads.values().copied().filter(|&it| !cluster.catalog().is_suspect(it));
     let new = Vec::from_iter(new);
     if !new.is_empty() {
-        cluster.log.must_apply(Command::Suspect(new));
+        cluster.log.must_apply(WorkerCommand::Suspect(new));
     }
 }
 

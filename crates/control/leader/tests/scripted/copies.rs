@@ -1,6 +1,6 @@
 //! When a copy counts: one that a listing has shown, and those that must outlive a retiring worker.
 
-use lazyjoin_catalog::{Catalog, Command};
+use lazyjoin_catalog::{Catalog, Command, JobCommand, TableCommand, WorkerCommand};
 use lazyjoin_leader::{Input, Ticket};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::*;
@@ -53,7 +53,7 @@ fn retires(script: &mut Script) -> bool {
         script.answer_all(verifies, SOUND);
         settle(script);
     }
-    script.commands().any(|it| matches!(it, Command::Retire(_)))
+    script.commands().any(|it| matches!(it, Command::Worker(WorkerCommand::Retire(_))))
 }
 
 #[test]
@@ -64,7 +64,9 @@ fn a_copy_that_a_listing_shows_counts_only_once_it_is_confirmed() {
         script.answer(2, |it| *it == Question::Inventory(None), listing);
         script.feed(is_lost.then_some(Input::Event(WorkerId(2), Event::Lost(segment))));
         script.answer(2, confirms, answer);
-        script.commands().any(|it| matches!(it, Command::SetHolder { holds: true, .. }))
+        script
+            .commands()
+            .any(|it| matches!(it, Command::Table(TableCommand::SetHolder { holds: true, .. })))
     };
     assert!(is_credited(false, SOUND));
     assert!(!is_credited(true, SOUND));
@@ -81,7 +83,9 @@ fn a_repair_whose_file_is_lost_before_it_is_reported_is_made_again() {
         script.feed(is_lost.then_some(Input::Event(target, Event::Lost(segment))));
         script.feed([Input::Event(target, Event::Copied(segment, Ok(())))]);
         settle(&mut script);
-        let credits = |it: &Command| matches!(it, Command::SetHolder { holds: true, .. });
+        let credits = |it: &Command| {
+            matches!(it, Command::Table(TableCommand::SetHolder { holds: true, .. }))
+        };
         assert_eq!(script.commands().any(credits), !is_lost);
     }
 }
@@ -109,7 +113,7 @@ fn a_retirement_that_has_had_to_wait_verifies_the_copies_again() {
     script.feed([ask(Request::Cancel("other".into()))]);
     (0..2).for_each(|_| settle(&mut script));
     assert!(script.asked_of(verifies).is_some());
-    assert!(!script.commands().any(|it| matches!(it, Command::Retire(_))));
+    assert!(!script.commands().any(|it| matches!(it, Command::Worker(WorkerCommand::Retire(_)))));
     assert!(retires(&mut script));
 }
 
@@ -127,7 +131,7 @@ fn a_retirement_ends_though_the_manifests_take_long_to_read_every_time() {
             Answer::Manifests(vec![segment.job], Vec::new()),
         );
         wait(&mut script);
-        script.commands().any(|it| matches!(it, Command::Retire(_)))
+        script.commands().any(|it| matches!(it, Command::Worker(WorkerCommand::Retire(_))))
     });
     assert!(has_retired);
 }
@@ -193,7 +197,7 @@ fn committing() -> [Script; 2] {
 }
 
 fn has_failed(script: &Script) -> bool {
-    script.commands().any(|it| matches!(it, Command::Fail(..)))
+    script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
 }
 
 #[test]
@@ -265,7 +269,13 @@ fn a_request_to_retire_that_is_sent_again_is_logged_once() {
         let request = Request::Retire(Address("m0:1".into()), Some(DataLoss::Refused));
         assert!(script.reply_to(request).is_ok());
     }
-    assert_eq!(script.commands().filter(|it| matches!(it, Command::SetRetiring(..))).count(), 1);
+    assert_eq!(
+        script
+            .commands()
+            .filter(|it| matches!(it, Command::Worker(WorkerCommand::SetRetiring(..))))
+            .count(),
+        1
+    );
 }
 
 #[test]
@@ -288,13 +298,14 @@ fn a_table_that_commits_while_every_worker_is_retiring_is_not_confirmed_without_
     let retire = |script: &mut Script, worker, losses| {
         script.feed([ask(Request::Retire(Address(format!("m{worker}:1")), losses))]);
     };
-    let is_confirmed =
-        |script: &Script| script.commands().any(|it| matches!(it, Command::ManifestStored(_)));
+    let is_confirmed = |script: &Script| {
+        script.commands().any(|it| matches!(it, Command::Table(TableCommand::ManifestStored(_))))
+    };
     let (mut script, _) = uploaded();
     (0..2).for_each(|worker| retire(&mut script, worker, Some(DataLoss::Refused)));
     script.answer_all(confirms, SOUND);
     script.witness_and_confirm();
-    assert!(script.commands().any(|it| matches!(it, Command::Publish { .. })));
+    assert!(script.commands().any(|it| matches!(it, Command::Job(JobCommand::Publish { .. }))));
     assert!(script.asked_of(keeps).is_some());
     script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
 
@@ -319,7 +330,7 @@ fn a_load_waits_for_a_new_copy_that_advances_unless_that_keeps_breaking() {
             let beat = Heartbeat { progress, ..Heartbeat::default() };
             script.feed([Input::Event(WorkerId(1), Event::Heartbeat(beat))]);
         }
-        script.commands().any(|it| matches!(it, Command::Fail(..)))
+        script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
     };
     assert!(!fails(|second| second));
     assert!(fails(|second| second % 5));

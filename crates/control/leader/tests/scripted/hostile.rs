@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::{Input, Mode, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
@@ -40,7 +40,7 @@ fn join() -> Work {
 
 fn failure(script: &Script) -> String {
     let mut failures = script.commands().filter_map(|command| match command {
-        Command::Fail(_, failure) => Some(failure.to_string()),
+        Command::Job(JobCommand::Fail(_, failure)) => Some(failure.to_string()),
         _ => None,
     });
     failures.next().expect("the job has failed")
@@ -66,12 +66,14 @@ fn attach_beside_a_slow_worker(min_copies: Option<u32>, is_hung: bool) -> Script
 
 #[test]
 fn an_attach_waits_for_an_input_that_answers_and_leaves_out_a_hung_one_only_if_it_has_copies() {
-    let has_ended = |it: &Command| matches!(it, Command::Fail(..) | Command::Publish { .. });
+    let has_ended = |it: &Command| {
+        matches!(it, Command::Job(JobCommand::Fail(..)) | Command::Job(JobCommand::Publish { .. }))
+    };
     assert!(!attach_beside_a_slow_worker(None, false).commands().any(has_ended));
     let failure = failure(&attach_beside_a_slow_worker(None, true));
     assert!(failure.contains("m1:1 gets no answer from its --input"), "{failure}");
     let copied = attach_beside_a_slow_worker(Some(2), true);
-    assert!(copied.commands().any(|it| matches!(it, Command::Publish { .. })));
+    assert!(copied.commands().any(|it| matches!(it, Command::Job(JobCommand::Publish { .. }))));
 }
 
 #[test]
@@ -85,7 +87,9 @@ fn the_leader_works_on_while_a_join_is_analyzed_and_plans_it_for_the_table_as_it
     attach(&mut script, "second", one_file(schema()));
     script.feed([Input::Analyzed(held.run().into()), Input::Tick]);
     let submitted = Vec::from_iter(script.commands().filter_map(|command| match command {
-        Command::Submit { job, plan, .. } => Some((*job, plan.as_ref().map(|it| it.inputs.left))),
+        Command::Job(JobCommand::Submit { job, plan, .. }) => {
+            Some((*job, plan.as_ref().map(|it| it.inputs.left)))
+        }
         _ => None,
     }));
     assert!(matches!(submitted[..], [_, (second, None), (_, Some(input))] if input == second));
@@ -118,7 +122,7 @@ fn a_job_whose_options_are_huge_is_not_accepted() {
     let mut script = Script::with_two_workers();
     let options = AttachOptions { filter: Some("x".repeat(5 << 20)), ..AttachOptions::default() };
     script.feed([submit("t", Work::Attach { folder: "s3://lake/t".into(), options })]);
-    assert!(!script.commands().any(|it| matches!(it, Command::Submit { .. })));
+    assert!(!script.commands().any(|it| matches!(it, Command::Job(JobCommand::Submit { .. }))));
 }
 
 #[test]
@@ -145,7 +149,7 @@ fn an_attach_goes_on_for_as_long_as_a_worker_reads_and_no_longer() {
             });
             script.feed(beats.into_iter().chain([Input::Tick]));
         }
-        script.commands().any(|it| matches!(it, Command::Fail(..)))
+        script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
     };
     assert!(!has_failed_after(&mut script, |beat| beat));
     assert!(has_failed_after(&mut script, |_| 200));
@@ -195,7 +199,9 @@ fn many_large_schemas_are_unified_a_few_at_each_tick() {
     let (stats, paths) = (FileStats::default(), (0..8).map(|at| (at, format!("t/{at}"))));
     let published = |script: &Script| {
         script.commands().find_map(|command| match command {
-            Command::Publish { table, .. } => lazyjoin_rows::columns(&table.schema).ok(),
+            Command::Job(JobCommand::Publish { table, .. }) => {
+                lazyjoin_rows::columns(&table.schema).ok()
+            }
             _ => None,
         })
     };

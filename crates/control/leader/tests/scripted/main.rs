@@ -12,7 +12,7 @@ mod witnesses;
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Command};
+use lazyjoin_catalog::{Batch, Command, JobCommand, TableCommand};
 use lazyjoin_leader::{Input, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::{JobState, Request, Response};
@@ -59,7 +59,7 @@ fn a_load_does_not_count_a_copy_that_was_lost_after_its_holder_confirmed_it() {
         script.answer(0, confirms, Answer::MissingCopies(vec![]));
         script.feed(loses.then_some(Input::Event(WorkerId(0), Event::Lost(segment))));
         script.answer(1, confirms, Answer::MissingCopies(vec![]));
-        script.commands().any(|command| matches!(command, Command::Publish { .. }))
+        script.commands().any(|command| matches!(command, Command::Job(JobCommand::Publish { .. })))
     };
     assert!(is_published(false));
     assert!(!is_published(true));
@@ -73,7 +73,11 @@ fn a_load_whose_client_is_silent_also_names_the_workers_that_it_lacks() {
     script.now += Duration::from_secs(100);
     script.feed([Input::Tick]);
     let says_why = |it: &Failure| it.to_string().contains("its copies also lack");
-    assert!(script.commands().any(|it| matches!(it, Command::Fail(_, why) if says_why(why))));
+    assert!(
+        script
+            .commands()
+            .any(|it| matches!(it, Command::Job(JobCommand::Fail(_, why)) if says_why(why)))
+    );
 }
 
 #[test]
@@ -85,7 +89,9 @@ fn only_the_client_that_uploads_keeps_a_load_alive() {
             script.now += Duration::from_secs(10);
             script.feed([Input::Request(Ticket(ticket), role, poll.clone()), Input::Tick]);
         }
-        script.commands().any(|it| matches!(it, Command::Fail(_, Failure::Stuck { .. })))
+        script
+            .commands()
+            .any(|it| matches!(it, Command::Job(JobCommand::Fail(_, Failure::Stuck { .. }))))
     };
     let uploading = Request::Uploading { name: "t".into(), wait: Duration::ZERO };
     let asking = Request::Job { name: "t".into(), wait: Duration::ZERO };
@@ -131,8 +137,9 @@ fn a_listed_manifest_of_a_job_that_outlasted_an_epoch_is_stored_again() {
         let failure = Answer::Failed { file: None, fault: lazyjoin_protocol::Fault::DiskFull };
         (0..2).for_each(|worker| script.answer(worker, keeps, failure.clone()));
         script.witness_and_confirm();
-        let is_stored =
-            |it: &Script| it.commands().any(|it| matches!(it, Command::ManifestStored(_)));
+        let is_stored = |it: &Script| {
+            it.commands().any(|it| matches!(it, Command::Table(TableCommand::ManifestStored(_))))
+        };
         assert_eq!(is_stored(&script), !is_carried_over);
 
         for _ in 0..4 {
@@ -209,7 +216,11 @@ fn commands_that_may_be_large_never_share_an_entry_of_the_log() {
     script
         .feed(["a", "b", "c"].map(|name| submit(name, Work::Load { digest: Default::default() })));
     let submits = |batch: &Batch| {
-        batch.commands.iter().filter(|it| matches!(it, Command::Submit { .. })).count()
+        batch
+            .commands
+            .iter()
+            .filter(|it| matches!(it, Command::Job(JobCommand::Submit { .. })))
+            .count()
     };
     assert_eq!(Vec::from_iter(script.logged.iter().map(submits).filter(|&it| it > 0)), [1, 1, 1]);
 }
@@ -218,7 +229,11 @@ fn commands_that_may_be_large_never_share_an_entry_of_the_log() {
 fn dropping_a_table_that_does_not_exist_logs_nothing() {
     let mut script = Script::with_two_workers();
     script.feed([ask(Request::Drop { table: "t".repeat(1 << 20), version: JobId(1), token: 1 })]);
-    assert!(!script.commands().any(|command| matches!(command, Command::Drop { .. })));
+    assert!(
+        !script
+            .commands()
+            .any(|command| matches!(command, Command::Table(TableCommand::Drop { .. })))
+    );
 }
 
 #[test]
@@ -236,7 +251,11 @@ fn a_listing_too_long_for_the_log_fails_its_attach() {
         let described = Described { schemas: vec![Schema::default()], files, ..Default::default() };
         script.answer(worker, describes, Answer::Described(described));
     }
-    assert!(script.commands().any(|it| matches!(it, Command::Fail(_, Failure::TooManyFiles(130)))));
+    assert!(
+        script
+            .commands()
+            .any(|it| matches!(it, Command::Job(JobCommand::Fail(_, Failure::TooManyFiles(130)))))
+    );
 }
 
 #[test]

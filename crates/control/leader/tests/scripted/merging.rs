@@ -1,6 +1,6 @@
 //! The merging of a result's small files is optional, so the job commits whatever becomes of it.
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::{Answer, Question, RetainedWork};
@@ -31,7 +31,10 @@ impl Script {
     fn spoil_merges(&mut self, spoil: impl Fn(&mut Script, u32)) -> usize {
         let mut spoiled = 0;
         while self.asked_of(only_lists).is_none() {
-            assert!(!self.commands().any(|it| matches!(it, Command::Fail(..))), "after {spoiled}");
+            assert!(
+                !self.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..)))),
+                "after {spoiled}"
+            );
             if let Some(worker) = self.asked_of(merges) {
                 spoil(self, worker);
                 spoiled += 1;
@@ -100,6 +103,6 @@ fn a_job_whose_files_cannot_even_be_listed_still_fails_after_one_stall_timeout()
         script.answer_all(compacts, failed(&Fault::StorageUnavailable("down".into())));
         script.read_slowly(2, 1);
     }
-    let is_named = |it: &_| matches!(it, Command::Fail(_, why) if why.to_string().contains("down"));
+    let is_named = |it: &_| matches!(it, Command::Job(JobCommand::Fail(_, why)) if why.to_string().contains("down"));
     assert!(script.commands().any(is_named));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, JobCommand, ObjectCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::*;
@@ -136,8 +136,9 @@ impl Script {
 
     /// An answer that this version is free, and that every segment accepted so far is there.
     pub fn inspected(&self, version: u64) -> Answer {
-        let accepted =
-            self.commands().filter(|it| matches!(it, Command::Enter(_, Entry::Accept(..))));
+        let accepted = self
+            .commands()
+            .filter(|it| matches!(it, Command::Job(JobCommand::Enter(_, Entry::Accept(..)))));
         Answer::Storage(StorageResponse::Inspected {
             intent: Intent { version, ..Intent::default() },
             totals: Commit { rows: STATS.rows * accepted.count() as u64, ..Commit::default() },
@@ -172,7 +173,7 @@ impl Script {
 
     pub fn intended(&self) -> Option<&Summary> {
         self.commands().find_map(|command| match command {
-            Command::Intend { summary, .. } => Some(&**summary),
+            Command::Object(ObjectCommand::Intend { summary, .. }) => Some(&**summary),
             _ => None,
         })
     }
@@ -187,7 +188,11 @@ fn a_sealed_ledger_is_not_redone_for_a_scan_that_is_reported_late() {
     let held = RetainedJob { job: script.last_job(), pass, scanned, tasks: Vec::new() };
     script.connect(1 - inspector, RetainedWork { jobs: vec![held] });
     script.answer(inspector, inspects, script.inspected(0));
-    assert!(!script.commands().any(|it| matches!(it, Command::Enter(_, Entry::Redo { .. }))));
+    assert!(
+        !script
+            .commands()
+            .any(|it| matches!(it, Command::Job(JobCommand::Enter(_, Entry::Redo { .. }))))
+    );
     assert!(script.intended().is_some());
 }
 
@@ -200,7 +205,11 @@ fn files_with_other_rows_than_the_ledger_are_not_published() {
     };
     totals.rows += 1;
     script.answer(inspector, inspects, answer);
-    assert!(script.commands().any(|it| matches!(it, Command::Fail(_, Failure::Mismatch(_)))));
+    assert!(
+        script
+            .commands()
+            .any(|it| matches!(it, Command::Job(JobCommand::Fail(_, Failure::Mismatch(_)))))
+    );
     assert!(script.intended().is_none());
 }
 
@@ -230,7 +239,8 @@ fn a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it() {
             script.feed([Input::Tick]);
             script.witness_and_confirm();
         }
-        let failures = script.commands().filter(|it| matches!(it, Command::Fail(..)));
+        let failures =
+            script.commands().filter(|it| matches!(it, Command::Job(JobCommand::Fail(..))));
         assert_eq!(failures.count(), expected_failures);
     }
 }
@@ -254,7 +264,7 @@ fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever(
             }
             let fault = Fault::StorageUnavailable(reason.into());
             script.answer_all(inspects, Answer::Failed { file: None, fault });
-            script.commands().any(|it| matches!(it, Command::Fail(..)))
+            script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
         };
         (1..30).find(has_failed_after).expect("it never fails")
     };
@@ -331,7 +341,9 @@ fn a_job_that_lost_its_race_fails_only_if_no_write_of_it_can_still_land() {
 
 fn request_of_join(script: &Script) -> JobRequest {
     let request = script.commands().find_map(|command| match command {
-        Command::Submit { request, .. } if request.name == "join" => Some(*request.clone()),
+        Command::Job(JobCommand::Submit { request, .. }) if request.name == "join" => {
+            Some(*request.clone())
+        }
         _ => None,
     });
     request.unwrap()
@@ -433,7 +445,7 @@ fn a_logged_refusal_does_not_quote_a_long_request_whole() {
     join.spec.select = vec!["x".repeat(1_000_000)];
     script.reply_to(Request::SubmitForGood(request.into())).unwrap();
     let logged = script.commands().find_map(|command| match command {
-        Command::Refuse { failure, .. } => Some(failure.to_string().len()),
+        Command::Job(JobCommand::Refuse { failure, .. }) => Some(failure.to_string().len()),
         _ => None,
     });
     assert!(logged.unwrap() < 10_000, "{logged:?}");
@@ -457,6 +469,12 @@ fn repeats_that_race_with_each_other_a_cancel_and_a_failover_settle_a_job_once()
     let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
     script.answer_all(finds, Answer::Storage(StorageResponse::Committed(commit)));
     script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
-    assert_eq!(script.commands().filter(|it| matches!(it, Command::Settle { .. })).count(), 1);
+    assert_eq!(
+        script
+            .commands()
+            .filter(|it| matches!(it, Command::Object(ObjectCommand::Settle { .. })))
+            .count(),
+        1
+    );
     assert!(matches!(script.ending(), Some((Outcome::Committed(_), false))));
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command};
+use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::{Reply, Request};
@@ -221,7 +221,7 @@ impl Script {
 
     pub fn last_job(&self) -> JobId {
         let jobs = self.commands().filter_map(|command| match command {
-            Command::Submit { job, .. } => Some(*job),
+            Command::Job(JobCommand::Submit { job, .. }) => Some(*job),
             _ => None,
         });
         jobs.last().expect("a job was submitted")

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question};
@@ -20,7 +20,7 @@ fn fails_while_queued(advancing_questions: &[u64]) -> bool {
         let beats = [0, 1].map(|it| Input::Event(WorkerId(it), Event::Heartbeat(beat.clone())));
         script.feed(beats.into_iter().chain([Input::Tick]));
     }
-    script.commands().any(|it| matches!(it, Command::Fail(..)))
+    script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
 }
 
 #[test]

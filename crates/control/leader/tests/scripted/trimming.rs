@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{Command, TableCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_model::{SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question, RetainedWork};
@@ -24,7 +24,7 @@ pub fn wait(script: &mut Script) {
 }
 
 fn is_logged(script: &Script) -> bool {
-    script.commands().any(|command| matches!(command, Command::Trim { .. }))
+    script.commands().any(|command| matches!(command, Command::Table(TableCommand::Trim { .. })))
 }
 
 /// Worker 2 has the third copy, worker 0 has read its own, and worker 1 has been asked to.

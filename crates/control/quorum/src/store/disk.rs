@@ -70,7 +70,7 @@ pub(crate) enum Change {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Head {
+pub(super) struct Head {
     epoch_info: EpochInfo,
     meta: SnapshotMeta,
     slot: bool,

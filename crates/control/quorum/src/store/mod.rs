@@ -5,6 +5,7 @@
 
 mod disk;
 mod log;
+mod migration;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use std::io;
 
 pub(crate) use disk::{Disk, Stored};
 pub(crate) use log::Log;
+pub use migration::Migration;
 pub(crate) use state::{AppliedState, replay};
 pub(crate) use writer::{Writer, WriterThread};
 
@@ -35,6 +37,7 @@ pub(crate) async fn off_runtime<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await?
 }
 
+/// For messages, and for the records around the state and the commands, whose shapes a test pins.
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the type serialises to postcard")
 }

@@ -11,7 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 
 use super::disk::Change;
-use super::{Stored, Writer, decode, encode, off_runtime, weight_bytes};
+use super::{Stored, Writer, encode, off_runtime, weight_bytes};
 use crate::StateMachine;
 use crate::raft::{Entry, LogId, RaftMembership, Snapshot, SnapshotMeta, Types};
 
@@ -75,7 +75,7 @@ impl<M: StateMachine> AppliedState<M> {
     async fn restore(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
         let shared = self.0.clone();
         off_runtime(move || {
-            let restored = decode(&snapshot)?;
+            let restored = lazyjoin_stored::decode(&snapshot)?;
             let mut machine = shared.machine.write();
             *machine = restored;
             *shared.applied.lock() =
@@ -122,7 +122,7 @@ impl<M: StateMachine> Shared<M> {
 
 /// The machine as it would be if all of the stored log were committed.
 pub(crate) fn replay<M: StateMachine>(stored: &Stored) -> io::Result<M> {
-    let mut machine: M = decode(&stored.snapshot.snapshot)?;
+    let mut machine: M = lazyjoin_stored::decode(&stored.snapshot.snapshot)?;
     for entry in &stored.entries {
         if let Some(command) = command_in::<M>(entry)? {
             machine.apply(command);
@@ -135,7 +135,7 @@ pub(crate) fn replay<M: StateMachine>(stored: &Stored) -> io::Result<M> {
 fn command_in<M: StateMachine>(entry: &Entry) -> io::Result<Option<M::Command>> {
     match &entry.payload {
         EntryPayload::Normal(proposal) if proposal.term == entry.log_id.leader_id.term => {
-            decode(&proposal.command).map(Some)
+            Ok(Some(lazyjoin_stored::decode(&proposal.command)?))
         }
         _ => Ok(None),
     }
@@ -192,7 +192,7 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for AppliedState<M> {
                 applied.bytes_since_snapshot = 0;
                 (copy, applied.meta.clone())
             };
-            Ok(Snapshot { meta, snapshot: encode(&copy).into() })
+            Ok(Snapshot { meta, snapshot: lazyjoin_stored::encode(&copy).into() })
         })
         .await?;
         self.save(&snapshot).await?;

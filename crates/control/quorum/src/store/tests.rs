@@ -47,14 +47,14 @@ async fn enter(folder: &Path, epoch: u64) -> (WriterThread, Log, AppliedState<Te
 }
 
 fn entry(index: u64, proposed_in: u64, text: &str) -> Entry {
-    let proposal = Proposal { term: proposed_in, command: encode(&text).into() };
+    let proposal = Proposal { term: proposed_in, command: lazyjoin_stored::encode(&text).into() };
     Entry { log_id: LogId::new_term_index(1, index), payload: EntryPayload::Normal(proposal) }
 }
 
 async fn install(state: &mut AppliedState<Text>, index: u64, text: &str) {
     let last_log_id = Some(LogId::new_term_index(1, index));
     let meta = SnapshotMeta { last_log_id, ..Default::default() };
-    state.install_snapshot(&meta, encode(&text).into()).await.unwrap();
+    state.install_snapshot(&meta, lazyjoin_stored::encode(&text).into()).await.unwrap();
 }
 
 fn stored_text(folder: &Path) -> Option<String> {
@@ -116,7 +116,7 @@ async fn a_bootstrap_snapshot_replaces_the_old_epoch_only_with_the_first_entry()
     let folder = folder_holding("old").await;
     let meta =
         SnapshotMeta { last_log_id: Some(LogId::new_term_index(1, 0)), ..Default::default() };
-    let bootstrap = Snapshot { meta, snapshot: encode(&"new").into() };
+    let bootstrap = Snapshot { meta, snapshot: lazyjoin_stored::encode(&"new").into() };
     for (is_elected, expected) in [(false, "old!"), (true, "new?")] {
         let (thread, mut log, _) = enter(folder.path(), 2).await;
         log.begin_with(&bootstrap);
@@ -157,4 +157,15 @@ async fn a_store_in_use_is_refused_and_left_alone() {
     assert!(Disk::open(folder.path()).is_err());
     drop(owner);
     assert_eq!(stored_text(folder.path()).unwrap(), "mine!");
+}
+
+/// These are in postcard, and partly openraft's own types, so a new version of that can change them.
+#[test]
+fn the_records_around_the_state_keep_their_shapes() {
+    use lazyjoin_shapes::digest;
+    assert_eq!(
+        [digest::<disk::Head>(), digest::<Entry>(), digest::<lazyjoin_model::Membership>()],
+        [2999380125, 2228507898, 146700727],
+        "unless only a name has changed, users' stores need a migration; see docs/formats.md"
+    );
 }

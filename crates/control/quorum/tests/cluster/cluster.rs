@@ -16,6 +16,8 @@ use lazyjoin_quorum::{
     Config, ConfirmLeadershipError, InitError, MemberState, ProposeError, Quorum, StateMachine,
 };
 use lazyjoin_wire::{Listener, Security};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use redb::{DatabaseError, ReadOnlyDatabase};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -42,6 +44,13 @@ pub enum Write {
     Value(u64),
     Roster(Vec<Address>),
     Blob(u64, Bytes),
+}
+
+/// Bytes that take their full size in the log, where anything regular would be compressed.
+pub fn noise(seed: u64, bytes: usize) -> Bytes {
+    let mut noise = vec![0; bytes];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut noise);
+    noise.into()
 }
 
 impl StateMachine for TestState {

@@ -2,10 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use lazyjoin_quorum::{ConfirmLeadershipError, ProposeError};
 
-use crate::cluster::{Cluster, Write};
+use crate::cluster::{Cluster, Write, noise};
 
 #[test]
 fn a_proposal_counts_only_in_its_own_term_and_on_the_leader() {
@@ -144,7 +143,7 @@ fn the_disk_stays_bounded_and_a_follower_catches_up_from_a_snapshot() {
     let [leader, absent] = cluster.roles();
     cluster.kill(absent);
     for write in 0..WRITES {
-        cluster.write(Write::Blob(write % 4, Bytes::from(vec![write as u8; BLOB_BYTES])));
+        cluster.write(Write::Blob(write % 4, noise(write, BLOB_BYTES)));
     }
     let store_bytes = cluster.store(leader).metadata().unwrap().len();
     assert!(store_bytes < WRITES * BLOB_BYTES as u64 / 3, "{store_bytes} bytes");

@@ -5,13 +5,12 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
 use lazyjoin_model::Address;
 use lazyjoin_quorum::{Config, Quorum};
 use lazyjoin_wire::{Listener, Security};
 use rlimit::{INFINITY, Resource};
 
-use crate::cluster::{Cluster, Write, listen};
+use crate::cluster::{Cluster, Write, listen, noise};
 
 const MEMBER: usize = 2;
 const PEERS_VARIABLE: &str = "QUORUM_PEERS";
@@ -107,7 +106,7 @@ fn sigkill_amid_writes_never_damages_the_store() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
-                cluster.write(Write::Blob(0, Bytes::from(vec![1; 300_000])));
+                cluster.write(Write::Blob(0, noise(1, 300_000)));
             }
         });
         let kills = scope.spawn(|| {

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Backup, Cluster, Write};
+use crate::cluster::{Backup, Cluster, Write, noise};
 
 fn stays_leaderless(cluster: &Cluster) {
     let is_catching_up = |member| {
@@ -466,7 +466,7 @@ fn strand_the_best_log(cluster: &mut Cluster) -> [usize; 2] {
     let [lender, bridge, dead, a, b] = cluster.roles();
     [a, b].into_iter().for_each(|member| cluster.kill(member));
     for number in 0..4 {
-        cluster.write(Write::Blob(number, vec![number as u8; 3 << 20].into()));
+        cluster.write(Write::Blob(number, noise(number, 3 << 20)));
     }
     cluster.recovers();
     [lender, bridge, dead].into_iter().for_each(|member| cluster.kill(member));
@@ -485,7 +485,7 @@ fn a_coordinator_with_an_empty_disk_bootstraps_from_a_large_borrowed_log() {
     let [_, bridge] = strand_the_best_log(&mut cluster);
     cluster.recovers();
     let blobs = cluster.quorum(bridge).read(|state| state.blobs.clone());
-    assert!((0..4).all(|number| blobs[&number] == vec![number as u8; 3 << 20]));
+    assert!((0..4).all(|number| blobs[&number] == noise(number, 3 << 20)));
 }
 
 /// The others hear no majority, so only the restarted one can tell them that their epoch is over.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Command, is_recoverable};
+use lazyjoin_catalog::{Catalog, TableCommand, is_recoverable};
 use lazyjoin_model::{JobId, Outcome, WorkerId};
 use lazyjoin_protocol::session::{Answer, Order};
 use lazyjoin_scheduler::Fleet;
@@ -62,7 +62,7 @@ impl Log {
         let has_ended = |it: &mut Witnesses| it.are_enough(context) && it.shortfall(context) == 0;
         if let Some(round) = self.room.round.take_if(has_ended) {
             self.room.witnessed = round.sequence;
-            self.must_apply(Command::DropsConfirmed(round.sequence));
+            self.must_apply(TableCommand::DropsConfirmed(round.sequence));
         }
         self.room.round.iter_mut().for_each(|round| round.retry(now, outbox));
 

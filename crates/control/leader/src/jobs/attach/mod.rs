@@ -8,7 +8,7 @@ mod schemas;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_catalog::Command;
+use lazyjoin_catalog::{JobCommand, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
     Summary, TableFile, WorkerId, WorkerState,
@@ -145,12 +145,12 @@ impl Attach {
         }));
         for (path, address) in cluster.catalog().inputs().refused().clone() {
             if self.options.accepted_inputs.contains(&address) {
-                cluster.log.must_apply(Command::Input(InputChange::Resolved { path }));
+                cluster.log.must_apply(WorkerCommand::Input(InputChange::Resolved { path }));
             }
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
         let summary = Summary { warnings, files_by_copies: counts.collect(), ..Summary::default() };
-        cluster.conclude(self.job, Command::Publish { table, summary: summary.into() });
+        cluster.conclude(self.job, JobCommand::Publish { table, summary: summary.into() });
     }
 
     /// Checks what a worker saw against the history of its input.
@@ -235,6 +235,6 @@ pub(crate) fn note_input_state(worker: WorkerId, state: &InputState, cluster: &m
 
 pub(crate) fn set_history(worker: WorkerId, history: InputHistory, cluster: &mut Cluster) {
     if cluster.catalog().inputs().history(worker) != history {
-        cluster.log.must_apply(Command::Input(InputChange::History(worker, history)));
+        cluster.log.must_apply(WorkerCommand::Input(InputChange::History(worker, history)));
     }
 }

@@ -1,0 +1,150 @@
+//! A job from its submission to its end, if it publishes on the workers or fails.
+
+use std::sync::Arc;
+
+use lazyjoin_history::JobHistory;
+use lazyjoin_ledger::{Confirmations, Entry};
+use lazyjoin_model::{
+    CommitOrder, Failure, JobId, JobRequest, Outcome, Plan, Redundancy, Sides, Summary, Table,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Subject, Witnessing};
+use crate::{Catalog, Denial, Job, Version, intents, is_recoverable, with_totals};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobCommand {
+    /// Starts a job. A join comes with its plan.
+    Submit { job: JobId, request: Box<JobRequest>, redundancy: Redundancy, plan: Option<Plan> },
+    /// Records a job that could not start as failed, unless its name is known.
+    Refuse { job: JobId, request: Box<JobRequest>, failure: Failure },
+    /// Makes an entry in a join's ledger.
+    Enter(JobId, Entry),
+    /// Publishes a join's manifest, if its ledger yields one.
+    Commit { job: JobId, confirmations: Confirmations, summary: Box<Summary> },
+    /// Publishes the files of a load or an attach.
+    Publish { table: Table, summary: Box<Summary> },
+    /// Ends a job. If its past is known, this is also the tombstone of whatever it has stored.
+    Fail(JobId, Failure),
+    /// The history of a join so far, for the next leader and for people.
+    JobHistory { job: JobId, name: String, job_history: Arc<JobHistory> },
+}
+
+impl Subject for JobCommand {
+    fn witnessing(&self) -> Witnessing {
+        match self {
+            Self::Commit { .. } | Self::Publish { .. } => Witnessing::Commit,
+            Self::Refuse { .. } | Self::Fail(..) => Witnessing::Needed,
+            Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } => {
+                Witnessing::NotNeeded
+            }
+        }
+    }
+
+    fn may_be_large(&self) -> bool {
+        matches!(
+            self,
+            Self::Submit { .. } | Self::Refuse { .. } | Self::Publish { .. } | Self::Fail(..)
+        )
+    }
+
+    fn can_wait(&self) -> bool {
+        matches!(self, Self::Enter(..))
+    }
+
+    fn publishes(&self) -> Option<JobId> {
+        match self {
+            Self::Commit { job, .. } => Some(*job),
+            Self::Publish { table, .. } => Some(table.job),
+            _ => None,
+        }
+    }
+}
+
+impl Catalog {
+    pub(crate) fn apply_to_jobs(&mut self, command: JobCommand) -> Result<(), Denial> {
+        use JobCommand::*;
+        match command {
+            Submit { job, request, redundancy, plan } => {
+                self.submit(job, *request, redundancy, plan)?
+            }
+            Refuse { job, request, failure } => {
+                self.jobs
+                    .refuse(Job::new(job, *request, Redundancy::TwoMachines, None), failure)?;
+                self.tombstone_unused();
+                self.note_failure(job);
+            }
+            Enter(job, entry) => self.enter(job, entry)?,
+            Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
+            Publish { table, summary } => self.publish(table, *summary)?,
+            Fail(job, failure) => {
+                self.jobs.revocable(job)?;
+                self.end(job, intents::failed(self.jobs.writing(job), failure));
+                self.note_failure(job);
+            }
+            JobHistory { job, name, job_history } => {
+                self.history_store.write(job, name, job_history)
+            }
+        }
+        Ok(())
+    }
+
+    fn submit(
+        &mut self,
+        job: JobId,
+        request: JobRequest,
+        redundancy: Redundancy,
+        plan: Option<Plan>,
+    ) -> Result<(), Denial> {
+        self.check_target(&request)?;
+        let digest = |input: JobId| match self.tables.version(input) {
+            Some(version) => Ok(version.table.digest()),
+            None => Err(Failure::NoSuchTable(input.to_string())),
+        };
+        let digests =
+            plan.as_ref().map(|plan| Sides::try_from_fn(|side| digest(plan.inputs[side])));
+        let input_digests = digests.transpose()?;
+        let job = Job::new(job, request, redundancy, input_digests);
+        Ok(self.jobs.start(job, plan)?)
+    }
+
+    fn enter(&mut self, job: JobId, entry: Entry) -> Result<(), Denial> {
+        let join = self.jobs.revocable(job)?.join.as_mut().filter(|join| !join.is_sealed());
+        let join = join.ok_or(Denial::NotRunning)?;
+        Ok(join.ledger.enter(entry, &self.roster)?)
+    }
+
+    fn commit(
+        &mut self,
+        job: JobId,
+        confirmations: &Confirmations,
+        summary: Summary,
+    ) -> Result<(), Denial> {
+        let join = self.jobs.join(job).ok_or(Denial::NotRunning)?;
+        let files = join.ledger.manifest(confirmations, &self.roster)?;
+        self.publish(Table::new(job, join.plan.result.clone(), files), summary)
+    }
+
+    /// Makes a job's table appear, whole, and ends the job.
+    fn publish(&mut self, table: Table, summary: Summary) -> Result<(), Denial> {
+        let id = table.job;
+        let job = self.jobs.running(id).ok_or(Denial::NotRunning)?;
+        job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
+        self.check_target(&job.request)?;
+        let name = job.request.into.clone();
+        let read = job.join.iter().flat_map(|it| [it.plan.inputs.left, it.plan.inputs.right]);
+        if self.tables.has_replaced_any(&name, read) {
+            return Err(Failure::InputReplaced(name).into());
+        }
+        let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
+        let version = Version::new(name, order, table, job.redundancy, &self.roster)?;
+        let summary = with_totals(summary, &version.table.files, version.redundancy);
+        let is_recorded = is_recoverable(&version.name);
+        self.note_change(&version.name, Some(id));
+        if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {
+            self.note_drop(replaced);
+        }
+        self.end(id, Outcome::Committed(summary));
+        Ok(())
+    }
+}

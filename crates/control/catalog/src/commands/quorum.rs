@@ -1,0 +1,67 @@
+//! Terms, epochs and coordinators, and the workers that witness the log.
+
+use lazyjoin_model::{Membership, WitnessSets, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::{Subject, Witnessing};
+use crate::Catalog;
+use crate::unconfirmed::Unconfirmed;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QuorumCommand {
+    /// Opens a term. Witnessing it covers whatever earlier leaders left unwitnessed.
+    Lead,
+    /// The quorum has been formed again, and may have gone back. See [`Past`](crate::Past).
+    BeginEpoch(u64),
+    /// The leader is about to transfer the lead to a coordinator that more workers can reach. Each
+    /// running job allows only a few of these.
+    HandOver,
+    /// Records the set of coordinators, unless a newer one is on record.
+    ChangeMembership(Membership),
+    /// Begins or ends a change of the witnesses.
+    SetWitnesses(WitnessSets<WorkerId>),
+    /// Enough workers have witnessed the log up to this sequence.
+    Witnessed(u64),
+}
+
+impl Subject for QuorumCommand {
+    fn witnessing(&self) -> Witnessing {
+        match self {
+            Self::ChangeMembership(_) => Witnessing::Decision,
+            Self::Lead | Self::BeginEpoch(_) => Witnessing::Needed,
+            // The leader has the beginning of a change witnessed, but no reply depends on that.
+            Self::SetWitnesses(_) => Witnessing::NotNeeded,
+            Self::HandOver | Self::Witnessed(_) => Witnessing::NotNeeded,
+        }
+    }
+}
+
+impl Catalog {
+    pub(crate) fn apply_to_quorum(&mut self, command: QuorumCommand) {
+        use QuorumCommand::*;
+        match command {
+            Lead => {}
+            BeginEpoch(epoch) => {
+                // A new epoch may have lost a `Witnessed`.
+                self.unconfirmed = Unconfirmed::unknown();
+                self.epoch = epoch;
+                self.jobs.carry_over();
+            }
+            HandOver => self.jobs.count_handover(),
+            ChangeMembership(membership) => {
+                if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {
+                    self.membership = Some(membership);
+                }
+            }
+            SetWitnesses(witnesses) => {
+                self.moves.follow(&witnesses);
+                self.witnesses = witnesses;
+            }
+            Witnessed(sequence) => {
+                self.unconfirmed.confirm(sequence);
+                self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
+                self.unwitnessed_commit.take_if(|commit| *commit <= sequence);
+            }
+        }
+    }
+}

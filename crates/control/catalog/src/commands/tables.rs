@@ -1,0 +1,114 @@
+//! Published tables: their manifests, their copies and their deletion.
+
+use lazyjoin_ledger::Rejection;
+use lazyjoin_model::{JobId, SegmentId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::{Subject, Witnessing};
+use crate::{Catalog, Denial, is_recoverable};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TableCommand {
+    /// The keepers of this table have stored its manifest, or have failed to and will be replaced.
+    ManifestStored(JobId),
+    /// Drops a table, but only if the name still refers to this version. The first token to come for a
+    /// version is [remembered](crate::Drops).
+    Drop { table: String, version: JobId, token: u64 },
+    /// Enough workers have witnessed the drops up to this sequence. They take effect ahead of earlier
+    /// commits, whose manifests wait for the room that they make.
+    DropsConfirmed(u64),
+    /// A majority of the workers has a record of every drop and replacement up to this sequence.
+    DropsRecorded(u64),
+    /// Notes that a copy of a published segment was made, found or lost.
+    SetHolder { segment: SegmentId, worker: WorkerId, holds: bool },
+    /// The tombstone of one worker's copy of a published segment. It is denied unless the
+    /// `retained` holders, which have just verified their copies, are enough without it.
+    Trim { segment: SegmentId, surplus: WorkerId, retained: [WorkerId; 2] },
+    /// A worker has a manifest of this job, which has a doubtful tombstone. Its files are kept.
+    MayHaveCommitted(JobId),
+    /// The operator's word that the files of this job, which belong to no table, may be deleted.
+    Discard(JobId),
+}
+
+impl Subject for TableCommand {
+    fn witnessing(&self) -> Witnessing {
+        match self {
+            Self::Drop { .. } => Witnessing::Decision,
+            Self::Trim { .. } | Self::Discard(_) => Witnessing::Needed,
+            Self::ManifestStored(_)
+            | Self::DropsConfirmed(_)
+            | Self::DropsRecorded(_)
+            | Self::SetHolder { .. }
+            | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
+        }
+    }
+
+    fn can_wait(&self) -> bool {
+        matches!(self, Self::SetHolder { .. } | Self::ManifestStored(_) | Self::DropsRecorded(_))
+    }
+}
+
+impl Catalog {
+    pub(crate) fn apply_to_tables(&mut self, command: TableCommand) -> Result<(), Denial> {
+        use TableCommand::*;
+        match command {
+            ManifestStored(job) => self.tables.note_manifest_stored(job),
+            Drop { table, version, token } => {
+                self.drops.note(version, token, self.sequence);
+                self.drop_table(&table, version);
+            }
+            DropsConfirmed(sequence) => {
+                self.drops.confirm_until(sequence);
+                self.unconfirmed.remove_versions(|it| self.drops.is_confirmed_early(it));
+            }
+            DropsRecorded(sequence) => self.recovery.note_drops_recorded(sequence),
+            SetHolder { segment, worker, holds } => self.set_holder(segment, worker, holds),
+            Trim { segment, surplus, retained } => self.trim(segment, surplus, retained)?,
+            MayHaveCommitted(job) => self.tables.forget_doubtful(job),
+            Discard(job) => self.discard(job),
+        }
+        Ok(())
+    }
+
+    fn drop_table(&mut self, name: &str, version: JobId) {
+        self.note_change(name, None);
+        if self.tables.remove_name(name, version) && is_recoverable(name) {
+            self.note_drop(version);
+        }
+        self.tombstone_unused();
+    }
+
+    /// Only a job that is on record as dropped is sure to be garbage. Any other may be a table that
+    /// this catalog has lost, so its tombstone is doubtful.
+    fn discard(&mut self, job: JobId) {
+        let is_in_use = self.tables.version(job).is_some() || self.jobs.running(job).is_some();
+        let is_buried = self.tables.tombstones().any(|it| it == job);
+        let is_dropped = self.recovery.dropped().any(|it| it == job);
+        if is_in_use || is_buried || self.jobs.is_reading(job) || self.needs_recovery() {
+            return;
+        }
+        match is_dropped {
+            true => self.tables.add_tombstone(job),
+            false => self.tables.add_doubtful_tombstone(job),
+        }
+    }
+
+    fn set_holder(&mut self, segment: SegmentId, worker: WorkerId, holds: bool) {
+        if self.roster.get(worker).is_some() {
+            self.tables.set_holder(segment, worker, holds);
+        }
+    }
+
+    fn trim(
+        &mut self,
+        segment: SegmentId,
+        surplus: WorkerId,
+        retained: [WorkerId; 2],
+    ) -> Result<(), Rejection> {
+        if !self.are_enough_holders(segment, retained) || retained.contains(&surplus) {
+            return Err(Rejection::TooFewCopies(segment));
+        }
+        self.set_holder(segment, surplus, false);
+        Ok(())
+    }
+}
