@@ -33,3 +33,9 @@ So the seeds from 900,000,000 let no run fit in memory, and fill the disks of al
 - In three, a replica crossed a slow link for minutes. The oracle did not count that as progress, and now does, once for each replica. The scheduler also moves a replica off a slow link if it can.
 - In two, a holder whose disk errors had ended was backed off for longer than the stall timeout had left. Such a holder no longer counts while the join stands still.
 - In one, the only worker that could reach the file was a holder that had lost its own copy. It can now be given the replica.
+
+| Seeds | Before | After |
+|---|---|---|
+| 12,666 of the seven older families, from 37,000,000 in each | 2 failed | the same 2, both late retirements (537001765 and 837001144) |
+| with full disks, from 947,000,000, under the new oracle | 396 of 1,000 failed | 0 of 6,000 |
+| the 12,000 above, from 937,000,000 | not run | 0 |

@@ -15,7 +15,7 @@ A task of a compaction must write its list of files. Merging is only a way to ma
 | asks one task not to merge | it has been begun eight times, or merging has taken as long as the join and at least a minute |
 | gives up all merging | no worker remains, or the job has stood still for half of its stall timeout |
 
-So a worker wastes at most four tasks for each that it ends, or two if its disk is full.
+So a worker wastes at most four tasks for each that it ends, or two if its disk is full. The case above now commits after six failed merges.
 
 The small pieces of a partitioned task are blocks in a pack, and must be rewritten in any case. A task that does not merge takes them in rounds, and halves a round whenever the disk is full, down to one piece. The join has already had room for that piece's whole segment.
 
