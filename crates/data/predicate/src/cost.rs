@@ -1,16 +1,18 @@
 //! Upper bounds on the memory for evaluating an expression, which are computed when it is bound.
 //!
 //! Only text can grow, and no function returns more text than a constant times what it is given. So
-//! the memory for a row is a fixed amount plus some number of copies of the row's own text.
+//! the memory for a row is a fixed amount plus some number of copies of the row's own text. A row
+//! for which that comes to more than a batch's memory gets a closer estimate, its [`TextNeed`].
 
 use std::iter::Sum;
 use std::ops::{Add, Range};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef};
+use arrow_buffer::BooleanBuffer;
 use arrow_schema::DataType;
 
-use crate::bind::{Expr, Node};
+use crate::bind::{Bound, Expr, Node};
 use crate::functions::Function;
 use crate::syntax::Op;
 use crate::{PredicateError, Result};
@@ -45,11 +47,10 @@ pub struct Cost {
 
 impl Cost {
     pub fn of(node: &Node, data_type: &DataType) -> Cost {
-        let is_text = matches!(data_type, DataType::Utf8 | DataType::Binary);
-        let fixed = |bytes| Footprint { fixed_bytes: bytes, copies: 0 };
         let (op, operands) = match node {
             Node::Column(_) => {
-                let value = Footprint { fixed_bytes: VALUE_BYTES, copies: is_text.into() };
+                let value =
+                    Footprint { fixed_bytes: VALUE_BYTES, copies: is_text(data_type).into() };
                 return Cost { value, peak: fixed(VALUE_BYTES) };
             }
             Node::Literal(literal) => {
@@ -59,14 +60,7 @@ impl Cost {
             Node::InList(subject, _) => (&Op::In, std::slice::from_ref(&**subject)),
             Node::Call(op, operands) => (op, &operands[..]),
         };
-        let values = operands.iter().map(|it| it.cost.value);
-        let value = match op {
-            _ if !is_text => fixed(VALUE_BYTES),
-            Op::Cast { .. } => fixed(CAST_TEXT_BYTES) + values.sum(),
-            Op::Function(Function::Pad(length)) => fixed(*length) + values.sum(),
-            Op::Case | Op::Coalesce => values.fold(Footprint::default(), Footprint::max),
-            _ => values.sum(),
-        };
+        let value = value_of(op, data_type, operands.iter().map(|it| it.cost.value));
         let peaks = operands.iter().map(|it| it.cost.peak);
         let is_computed = |it: &&Expr| !matches!(it.node, Node::Literal(_));
         let held = match op {
@@ -79,6 +73,65 @@ impl Cost {
             _ => peaks.sum(),
         };
         Cost { value, peak: held + value }
+    }
+}
+
+/// The text that an expression builds from one row, not counting the row's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TextNeed {
+    /// The length of its result.
+    pub value_bytes: usize,
+    /// The most that it holds at one time.
+    pub peak_bytes: usize,
+}
+
+impl TextNeed {
+    /// The most that any of the `wanted` rows needs, of those that may not fit in `memory_bytes`.
+    /// It fails at a row that no memory would be enough for.
+    pub(crate) fn of_long_rows(
+        bound: &Bound,
+        operands: &[ArrayRef],
+        wanted: &BooleanBuffer,
+        memory_bytes: usize,
+    ) -> Result<TextNeed> {
+        let (peak, mut most) = (bound.root.cost.peak, TextNeed::default());
+        let may_not_fit =
+            |own_bytes: usize| peak.fixed_bytes + peak.copies * own_bytes > memory_bytes;
+        if !may_not_fit(operands.iter().map(|it| it.get_buffer_memory_size()).sum()) {
+            return Ok(most);
+        }
+        for row in wanted.set_indices() {
+            if may_not_fit(operands.iter().map(|values| text_bytes(values, row)).sum()) {
+                peak.rows_within(memory_bytes, operands, row..row + 1)?;
+                let lengths = Vec::from_iter(operands.iter().map(|it| cased_bytes(it, row)));
+                let need = TextNeed::of(&bound.root, &lengths);
+                most.value_bytes = most.value_bytes.max(need.value_bytes);
+                most.peak_bytes = most.peak_bytes.max(need.peak_bytes);
+            }
+        }
+        Ok(most)
+    }
+
+    fn of(expr: &Expr, lengths: &[usize]) -> TextNeed {
+        let (op, operands) = match &expr.node {
+            Node::Column(at) => return TextNeed { value_bytes: lengths[*at], peak_bytes: 0 },
+            Node::Literal(literal) => {
+                let bytes = text_bytes(literal, 0);
+                return TextNeed { value_bytes: bytes, peak_bytes: bytes };
+            }
+            Node::InList(subject, _) => (&Op::In, std::slice::from_ref(&**subject)),
+            Node::Call(op, operands) => (op, &operands[..]),
+        };
+        // The value of each operand is held while the later ones, and then the result, are computed.
+        let (mut held_bytes, mut peak_bytes, mut values) = (0, 0, Vec::new());
+        for operand in operands {
+            let need = TextNeed::of(operand, lengths);
+            peak_bytes = peak_bytes.max(held_bytes + need.peak_bytes);
+            held_bytes += need.value_bytes.min(need.peak_bytes);
+            values.push(fixed(need.value_bytes));
+        }
+        let value_bytes = value_of(op, &expr.data_type, values.into_iter()).fixed_bytes;
+        TextNeed { value_bytes, peak_bytes: peak_bytes.max(held_bytes + value_bytes) }
     }
 }
 
@@ -138,6 +191,32 @@ impl Sum for Footprint {
     fn sum<I: Iterator<Item = Footprint>>(parts: I) -> Footprint {
         parts.fold(Footprint::default(), Footprint::add)
     }
+}
+
+/// The memory for the result of a call, from that of its operands' `values`.
+fn value_of(op: &Op, data_type: &DataType, values: impl Iterator<Item = Footprint>) -> Footprint {
+    match op {
+        _ if !is_text(data_type) => fixed(VALUE_BYTES),
+        Op::Cast { .. } => fixed(CAST_TEXT_BYTES) + values.sum(),
+        Op::Function(Function::Pad(length)) => fixed(*length) + values.sum(),
+        Op::Case | Op::Coalesce => values.fold(Footprint::default(), Footprint::max),
+        _ => values.sum(),
+    }
+}
+
+fn fixed(bytes: usize) -> Footprint {
+    Footprint { fixed_bytes: bytes, copies: 0 }
+}
+
+fn is_text(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Utf8 | DataType::Binary)
+}
+
+/// The length of a text in whichever case is longer. Some letters take two bytes in one case, and
+/// three in the other.
+fn cased_bytes(values: &ArrayRef, row: usize) -> usize {
+    let can_grow = values.as_string_opt::<i32>().is_some_and(|it| !it.value(row).is_ascii());
+    text_bytes(values, row) + usize::from(can_grow) * text_bytes(values, row) / 2
 }
 
 fn text_bytes(values: &ArrayRef, row: usize) -> usize {

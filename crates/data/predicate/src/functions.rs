@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow_arith::temporal::DatePart;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Float32Type, Float64Type, Int64Type};
-use arrow_array::{ArrayRef, Int64Array, StringArray};
+use arrow_array::{Array, ArrayRef, Int64Array, StringArray};
+use arrow_buffer::OffsetBuffer;
 use arrow_schema::{ArrowError, DataType};
 use arrow_string::concat_elements::concat_elements_dyn;
 use arrow_string::like;
@@ -84,9 +85,6 @@ impl Function {
     pub fn apply(self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let first = &arguments[0];
         let strings = || first.as_string::<i32>().iter();
-        let map_text = |change: &dyn Fn(&str) -> String| -> ArrayRef {
-            Arc::new(StringArray::from_iter(strings().map(|it| it.map(change))))
-        };
         Ok(match self {
             Function::Abs => numeric(first, f64::abs, |units, _| units.abs())?,
             Function::Floor => whole(first, f64::floor, |units, one| units.div_euclid(one))?,
@@ -94,14 +92,16 @@ impl Function {
             Function::Round => whole(first, f64::round, |units, one| {
                 units.saturating_add(units.signum() * (one / 2)) / one
             })?,
-            Function::Lower => map_text(&|it| match it.is_ascii() {
-                true => it.to_ascii_lowercase(),
-                false => it.chars().map(text::lower).collect(),
-            }),
-            Function::Upper => map_text(&|it| it.chars().map(text::upper).collect()),
-            Function::Trim => map_text(&|it| it.trim_matches(text::is_space).to_owned()),
+            Function::Lower => map_case(first.as_string(), u8::to_ascii_lowercase, text::lower),
+            Function::Upper => map_case(first.as_string(), u8::to_ascii_uppercase, text::upper),
+            Function::Trim => {
+                let trimmed = strings().map(|it| Some(it?.trim_matches(text::is_space)));
+                Arc::new(StringArray::from_iter(trimmed))
+            }
             Function::Pad(length) => {
-                map_text(&|it| it.to_owned() + &" ".repeat(text::padding(it.as_bytes(), length)))
+                let pad =
+                    |it: &str| [it, &" ".repeat(text::padding(it.as_bytes(), length))].concat();
+                Arc::new(StringArray::from_iter(strings().map(|it| it.map(pad))))
             }
             Function::Length => {
                 let lengths = strings().map(|it| Some(it?.chars().count() as i64));
@@ -123,6 +123,28 @@ impl Function {
             Function::Contains => Arc::new(like::contains(first, &arguments[1])?),
         })
     }
+}
+
+/// Writes straight into the result, so that a long text is not held once more.
+fn map_case(
+    texts: &StringArray,
+    of_ascii: impl Fn(&u8) -> u8,
+    of_any: impl Fn(char) -> char,
+) -> ArrayRef {
+    let offsets = texts.value_offsets();
+    let mut bytes = Vec::with_capacity((offsets[texts.len()] - offsets[0]) as usize);
+    let offsets = OffsetBuffer::from_lengths(texts.iter().map(|text| {
+        let (text, start) = (text.unwrap_or_default(), bytes.len());
+        if text.is_ascii() {
+            bytes.extend(text.as_bytes().iter().map(&of_ascii));
+        } else {
+            for letter in text.chars().map(&of_any) {
+                bytes.extend_from_slice(letter.encode_utf8(&mut [0; 4]).as_bytes());
+            }
+        }
+        bytes.len() - start
+    }));
+    Arc::new(StringArray::new(offsets, bytes.into(), texts.nulls().cloned()))
 }
 
 /// Whether a call of this name depends on when or where it is made.

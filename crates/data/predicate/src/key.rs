@@ -13,7 +13,7 @@ use arrow_select::filter::filter;
 use crate::bind::{self, Bound, Expr, Node};
 use crate::functions::Function::{Contains, EndsWith, StartsWith};
 use crate::syntax::Op;
-use crate::{Columns, PredicateError, Result, Syntax, types};
+use crate::{Columns, PredicateError, Result, Syntax, TextNeed, types};
 
 /// One side of a computed key, whose names and types have been checked against its table.
 #[derive(Clone, Debug)]
@@ -83,6 +83,16 @@ impl KeyExpression {
     /// As [`Predicate::operand_paths`](crate::Predicate::operand_paths).
     pub fn operand_paths(&self) -> impl Iterator<Item = (usize, &[usize])> {
         self.0.operand_paths()
+    }
+
+    /// As [`Predicate::text_need`](crate::Predicate::text_need), for the `wanted` rows.
+    pub fn text_need(
+        &self,
+        operands: &[ArrayRef],
+        wanted: &BooleanBuffer,
+        memory_bytes: usize,
+    ) -> Result<TextNeed> {
+        TextNeed::of_long_rows(&self.0, operands, wanted, memory_bytes)
     }
 
     /// Passes the keys of the `wanted` rows to `sink`, in order, in as many pieces as `memory_bytes`

@@ -42,6 +42,7 @@ use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use arrow_schema::{ArrowError, DataType};
 
 use bind::Bound;
+pub use cost::TextNeed;
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use prune::Bounds;
@@ -131,6 +132,16 @@ impl Predicate {
     /// About how many operations it takes to evaluate one row, or to call [`Predicate::may_hold`].
     pub fn weight(&self) -> usize {
         self.0.weight
+    }
+
+    /// What [`Predicate::evaluate`] would build from the rows that do not fit in `memory_bytes`.
+    pub fn text_need(
+        &self,
+        operands: &[ArrayRef],
+        rows: usize,
+        memory_bytes: usize,
+    ) -> Result<TextNeed> {
+        TextNeed::of_long_rows(&self.0, operands, &BooleanBuffer::new_set(rows), memory_bytes)
     }
 
     /// Returns a bit for each row, which is set if the predicate is true, and clear if it is false

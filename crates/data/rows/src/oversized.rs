@@ -17,7 +17,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use crate::column::ROW_BYTES_MAX;
 
 /// How many copies of a row may be in memory at once, counting the row that it is joined to.
-const COPIES: usize = 4;
+pub const COPIES: usize = 4;
 /// Merges have a lock of their own, and hold two more copies.
 const COPIES_IN_PROCESS: usize = COPIES + 2;
 
@@ -162,9 +162,10 @@ pub fn exclude_merges() -> Option<MutexGuard<'static, ()>> {
     MERGES_GUARD.with_borrow(Option::is_none).then(|| lock_fairly(&MERGES))
 }
 
-/// As [`load`], for something of which there will be only one copy, such as a footer.
-pub fn hold(bytes: usize) {
-    take_turn_for(bytes / COPIES);
+/// As [`load`], for something of which there will be only one copy, such as a footer. Returns whether
+/// it is oversized.
+pub fn hold(bytes: usize) -> bool {
+    take_turn_for(bytes / COPIES)
 }
 
 /// As [`hold`], for what a call keeps for each of its columns. No budget counts that, so it takes the
@@ -203,6 +204,12 @@ pub fn row_bytes_max() -> usize {
 /// The longest row of an input.
 pub fn input_row_bytes_max() -> usize {
     (ROW_BYTES_ALWAYS_ALLOWED + oversized_reserve() / COPIES_IN_PROCESS).min(oversized_bytes_max())
+}
+
+/// The `--memory` from which [`input_row_bytes_max`] is at least `row_bytes`, if there is one.
+pub fn memory_for_row(row_bytes: usize) -> Option<usize> {
+    let reserve = COPIES_IN_PROCESS * row_bytes.saturating_sub(ROW_BYTES_ALWAYS_ALLOWED);
+    (row_bytes <= ROW_BYTES_MAX).then_some(WORKER_MEMORY_BYTES_MIN + RESERVE_DIVISOR * reserve)
 }
 
 /// The most that the reader of one file may hold beyond its budget: the footer, the pages that cannot

@@ -4,6 +4,7 @@
 //! begins.
 
 mod delete_files;
+mod long_texts;
 mod rewrite;
 mod route;
 mod sample;

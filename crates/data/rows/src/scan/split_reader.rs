@@ -12,6 +12,7 @@ use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
 use lazyjoin_model::PartitionValues;
 
+use super::long_texts::{self, Needs};
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
     Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
@@ -169,17 +170,26 @@ impl<'a> SplitReader<'a> {
                 Some(condition) => {
                     let operands =
                         operand_arrays(&condition.operands, &self.operands, batch, rows)?;
+                    let need = condition.predicate.text_need(&operands, rows, memory_bytes)?;
+                    // Which rows pass is not known, so the advice allows for the keys of all.
+                    let all = || key_needs(&self.outputs, batch, &BooleanBuffer::new_set(rows));
+                    let _turn = long_texts::admit(need.peak_bytes, memory_bytes, all)?;
                     condition.predicate.evaluate(&operands, rows, memory_bytes, self.cancelled)?
                 }
                 None => BooleanBuffer::new_set(rows),
             };
             let passing: Vec<_> = mask.set_indices().collect();
             let mut sums = [(); 2].map(|()| vec![0; if adds { passing.len() } else { 0 }]);
+            let needs = || key_needs(&self.outputs, batch, &mask);
             for (source, column) in self.outputs.iter().zip(&mut self.output.columns) {
                 match source {
                     OutputSource::Read(source) => source.append(batch, &passing, column),
                     OutputSource::Computed(key, sources) => {
                         let operands = operand_arrays(&key.operands, sources, batch, rows)?;
+                        // `append` reports a row that fails whatever the memory.
+                        let need = key.expression.text_need(&operands, &mask, memory_bytes);
+                        let peak_bytes = need.map_or(0, |it| it.peak_bytes);
+                        let _turn = long_texts::admit(peak_bytes, memory_bytes, needs)?;
                         key.append(&operands, &mask, memory_bytes, self.cancelled, column)?;
                     }
                 }
@@ -190,7 +200,8 @@ impl<'a> SplitReader<'a> {
                     let row_bytes = &mut sums[usize::from(is_key)];
                     let words = &column.values.words[gathered..];
                     row_bytes.iter_mut().zip(words).for_each(|(sum, &it)| *sum += length_of(it));
-                    check_row(row_bytes.iter().copied().max().unwrap_or(0))?;
+                    let checked = check_row(row_bytes.iter().copied().max().unwrap_or(0));
+                    checked.map_err(|error| if is_key { needs().refusal() } else { error })?;
                 }
             }
             self.count.read += rows as u64;
@@ -228,6 +239,16 @@ impl<'a> SplitReader<'a> {
         let evaluation_bytes = usize::from(evaluates) * EVALUATION_BATCHES * self.batch_bytes;
         self.reader.transient_bytes().max(evaluation_bytes)
     }
+}
+
+/// What the computed keys of the `wanted` rows need together.
+fn key_needs(outputs: &[OutputSource], batch: &Batch, wanted: &BooleanBuffer) -> Needs {
+    let need = |source: &OutputSource| {
+        let OutputSource::Computed(key, sources) = source else { return None };
+        let operands = operand_arrays(&key.operands, sources, batch, wanted.len()).ok()?;
+        key.expression.text_need(&operands, wanted, 0).ok()
+    };
+    Needs::of_keys(outputs.iter().filter_map(need))
 }
 
 /// The bytes that constants and keys add to each row, and how many copies of its text the keys hold.

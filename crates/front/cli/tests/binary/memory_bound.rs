@@ -348,13 +348,45 @@ fn the_columns_that_a_file_lacks_count_towards_its_batches() {
     assert_within_memory(&cluster);
 }
 
+/// Joins a table of rows with this text to itself, on workers of so much memory. Returns the memory
+/// that a refusal advises.
+fn join_on_text(text: &str, options: &str, memory_mib: u64) -> Option<u64> {
+    let (cluster, shell) = cluster_from(ClusterSpec { memory_bytes: memory_mib << 20, ..spec(2) });
+    for file in 0..3 {
+        let texts: ArrayRef = Arc::new(StringArray::from(vec![text; 2]));
+        let keys = numbers(2 * file..2 * file + 2);
+        samples::write(&shell.path(&format!("t/{file}.parquet")), [("k", keys), ("v", texts)]);
+    }
+    shell.ok("load t t");
+    let outcome = shell.spawn(&format!("join t t --into out {options} --json")).wait();
+    assert_within_memory(&cluster);
+    if outcome.code == Some(0) {
+        assert_eq!(outcome.json().unwrap()["rows"], 6);
+        return None;
+    }
+    assert_eq!(outcome.code, Some(2), "{outcome:?}");
+    let advice = outcome.stderr.split_once("needs --memory ").expect(&outcome.stderr).1;
+    Some(advice.split_once("MiB").unwrap().0.parse().unwrap())
+}
+
+const COPYING_FILTER: &str = "--on k --suffixes a,b --left-where `lower(v || v) <> 'a'`";
+
 #[test]
 fn a_filter_that_copies_the_longest_row_stays_within_memory() {
-    let (cluster, shell) = small_cluster(2, 1024 * MIB);
-    put(&cluster, vec![Arc::new(StringArray::from(vec!["a".repeat(8_700_000)]))], plain());
-    shell.ok("attach l l --min-copies 1");
-    shell.ok("attach r r --min-copies 1");
-    let join = "join l r --on k --into out --left-where `lower(c0 || c0) <> 'a'`";
-    assert_eq!(shell.json(join)["rows"], 1);
-    lazyjoin_testbed::known_issue("Long texts", "took", || assert_within_memory(&cluster));
+    assert_eq!(join_on_text(&"a".repeat(8_700_000), COPYING_FILTER, 16), None);
+}
+
+/// This letter is half as long again in lower case.
+#[test]
+fn a_filter_that_builds_too_much_text_is_refused_with_a_memory_that_is_enough() {
+    let text = "Ⱥ".repeat(4_350_000);
+    let advised = join_on_text(&text, COPYING_FILTER, 16).expect("it is refused");
+    assert_eq!(join_on_text(&text, COPYING_FILTER, advised), None);
+}
+
+#[test]
+fn a_key_that_builds_too_much_text_is_refused_with_a_memory_that_is_enough() {
+    let (text, key) = ("a".repeat(8_700_000), "--how semi --on `lower(v || v) = lower(v || v)`");
+    let advised = join_on_text(&text, key, 16).expect("it is refused");
+    assert_eq!(join_on_text(&text, key, advised), None);
 }
