@@ -36,7 +36,7 @@ def write_tables(home):
 
 def lazyjoin(env, line, code=0, words=""):
     outcome = subprocess.run([BINARY, *line.split()], env=os.environ | env, capture_output=True, text=True, timeout=900)
-    assert code in (None, outcome.returncode) and words in outcome.stderr, f"`{line}` gave {outcome.returncode}: {outcome.stderr}"
+    assert code in (None, outcome.returncode) and words in outcome.stderr + outcome.stdout, f"`{line}` gave {outcome.returncode}: {outcome.stderr}"
     return outcome.returncode
 
 
@@ -75,6 +75,14 @@ def check_reading(store, home, client):
         with tempfile.TemporaryDirectory() as folder:
             lazyjoin(client, f"export joined {folder}/out")
             assert_same(duckdb.sql(f"FROM '{folder}/out/*.parquet'").to_arrow_table(), query)
+    if store.url.startswith("hdfs://"):
+        # Both the name node and lazyjoin list a level in pages of about a thousand.
+        for number in range(1100):
+            store.put(f"long/{number}.{'parquet' if number % 100 == 99 else 'txt'}", (home / "parcels.parquet").read_bytes())
+        lazyjoin(client, f"attach long {store.url}/long/*.parquet", words="11 files")
+        store.put("emptied/_delta_log/gone", b"x")
+        store.delete("emptied/_delta_log/gone")
+        lazyjoin(client, f"attach emptied {store.url}/emptied", 2, "it has no version")
     lazyjoin(client, f"attach absent {store.url}/in/absent", 2, "no Parquet")
 
 

@@ -10,16 +10,17 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{ICEBERG_PREFIX, Object, StoreKind, Url, is_named_parquet};
 use lazyjoin_protocol::Fault;
-use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Attribute, Error, GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    UpdateVersion,
 };
 use tokio::runtime::Handle;
 
 use crate::Result;
 use crate::fault::{fault, is_below_a_file, is_denial};
 use crate::steps::{hold_fetched, step};
+use crate::stores::levels::Levels;
 use crate::stores::{self, Environment};
 use crate::turns::Turns;
 
@@ -38,7 +39,7 @@ pub struct Buckets {
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
-    pages: Option<Arc<dyn PaginatedListStore>>,
+    pub(crate) levels: Levels,
     root: Url,
     pub(crate) environment: Arc<Environment>,
 }
@@ -84,8 +85,8 @@ impl Buckets {
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let stores::Client { store, pages } = stores::connect(&root, &self.environment)?;
-        let bucket = Bucket { store, pages, root, environment: self.environment.clone() };
+        let stores::Client { store, levels } = stores::connect(&root, &self.environment)?;
+        let bucket = Bucket { store, levels, root, environment: self.environment.clone() };
         Ok(slot.insert(bucket).clone())
     }
 }
@@ -234,24 +235,12 @@ impl Bucket {
         }))
     }
 
-    /// One page of what is directly in a folder. A folder may be named on several pages.
-    pub(crate) async fn level(
+    /// The pages of what is directly in a folder. A folder may be named on several of them.
+    pub(crate) fn level(
         &self,
         folder: &Url,
-        page_token: Option<String>,
-    ) -> Result<PaginatedListResult> {
-        let folder = path(folder)?;
-        let page = match &self.pages {
-            Some(pages) => {
-                let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
-                let delimiter = Some("/".into());
-                let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
-                pages.list_paginated(prefix.as_deref(), options).await
-            }
-            None => (self.store.list_with_delimiter(Some(&folder)).await)
-                .map(|result| PaginatedListResult { result, page_token: None }),
-        };
-        page.inspect(|_| step()).map_err(fault)
+    ) -> Result<impl Stream<Item = Result<ListResult>> + use<>> {
+        Ok(self.levels.list(path(folder)?).inspect_ok(|_| step()).map_err(fault))
     }
 
     /// Whether an object is one of the empty ones that tools make as a flag, or to stand for a folder.
@@ -310,19 +299,4 @@ fn read_fault(error: Error) -> Fault {
 
 pub(crate) fn path(url: &Url) -> Result<Path> {
     Path::parse(url.key()).map_err(|error| Fault::StorageRefused(error.to_string()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Connecting makes no request.
-    #[tokio::test]
-    async fn a_level_of_hdfs_is_listed_a_page_at_a_time() {
-        let bucket = Buckets::new(&[]).of(&Url::parse("hdfs://127.0.0.1:1/t").unwrap()).unwrap();
-        let has_pages = bucket.pages.is_some();
-        lazyjoin_testbed::known_issue("C8", "held whole", || {
-            assert!(has_pages, "it is held whole")
-        });
-    }
 }

@@ -117,16 +117,19 @@ impl Bucket {
         glob: &Glob,
         found: &mut Candidates<'_>,
     ) -> Result<()> {
-        // Each folder has the token of its next page.
+        // Each folder has the rest of its pages, once its listing has begun.
         let (mut unvisited, mut met) = (vec![(base.clone(), None)], BTreeSet::new());
         let test = |url: &Url| match url.relative_to(base).filter(|it| is_visible(it)) {
             Some(relative) => glob.test(relative),
             None => GlobMatch::None,
         };
-        while let Some((folder, token)) = unvisited.pop() {
-            let page = self.level(&folder, token).await?;
-            let (level, token) = (page.result, page.page_token.filter(|it| !it.is_empty()));
-            unvisited.extend(token.map(|it| (folder.clone(), Some(it))));
+        while let Some((folder, pages)) = unvisited.pop() {
+            let mut pages = match pages {
+                Some(pages) => pages,
+                None => Box::pin(self.level(&folder)?),
+            };
+            let Some(level) = pages.try_next().await? else { continue };
+            unvisited.push((folder.clone(), Some(pages)));
             for inner in level.common_prefixes {
                 let name = inner.filename().unwrap_or_default();
                 let inner = folder.join(name);

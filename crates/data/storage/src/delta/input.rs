@@ -225,17 +225,13 @@ impl Bucket {
             return Ok(Some((name.clone(), latest)));
         }
         // Only a file system can have an empty folder. Its files are still not a plain table's.
-        if matches!(name.store(), StoreKind::Hdfs | StoreKind::SharedFolder) {
-            let level = self.store.list_with_delimiter(Some(&path(name)?)).await;
-            let folders = match level {
-                Err(error) if is_below_a_file(&error) => Vec::new(),
-                // A link or an odd name can cause that. The search for its files would find a log.
-                Err(_) if name.store() == StoreKind::SharedFolder => Vec::new(),
-                level => level.map_err(fault)?.common_prefixes,
-            };
-            if folders.iter().any(|it| it.filename() == Some(DELTA_LOG_FOLDER)) {
-                return Err(unreadable("it has no version"));
+        match self.levels.has_folder(&path(&name.join(DELTA_LOG_FOLDER))?).await {
+            Ok(true) => return Err(unreadable("it has no version")),
+            // In a shared folder a link can cause that, and the search for its files would find a log.
+            Err(error) if !is_below_a_file(&error) && name.store() != StoreKind::SharedFolder => {
+                return Err(fault(error));
             }
+            _ => {}
         }
         let Some((table, version)) = split_version(name.as_str()) else { return Ok(None) };
         let Ok(table) = Url::parse(table) else { return Ok(None) };

@@ -101,21 +101,8 @@ pub(super) async fn describe(buckets: &Buckets, location: &str) -> Result<Manife
     .await
 }
 
-/// Yields each manifest with its entries, in order. The entries have all that they inherit from the
-/// list.
-pub(super) fn read_each<'a>(
-    buckets: &'a Buckets,
-    metadata: &'a Metadata,
-    manifests: Vec<ManifestFile>,
-    columns: &'a ColumnTypes,
-) -> impl Stream<Item = Result<(ManifestFile, Vec<ManifestEntry>)>> + Send + 'a {
-    open_each(buckets, metadata, manifests, columns).and_then(|opened| async {
-        let manifest = opened.manifest.clone();
-        Ok((manifest, opened.batches().try_concat().await?))
-    })
-}
-
-/// As [`read_each`], but yields a long manifest in parts. They count only if the stream ends well.
+/// Yields each manifest with its entries, in order, and a long one in parts. The entries have all that
+/// they inherit from the list. They count only if the stream ends well.
 pub(super) fn read_in_parts<'a>(
     buckets: &'a Buckets,
     metadata: &'a Metadata,

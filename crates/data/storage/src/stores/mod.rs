@@ -15,6 +15,7 @@
 mod aws_profile;
 mod azure;
 mod gcs;
+pub(crate) mod levels;
 mod pages;
 mod s3;
 mod sending;
@@ -25,13 +26,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hdfs_native_object_store::HdfsObjectStoreBuilder;
+use hdfs_native::ClientBuilder;
+use hdfs_native_object_store::HdfsObjectStore;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 use object_store::list::PaginatedListStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
 
+use self::levels::Levels;
 use self::shared_folders::SharedFolders;
 use crate::Result;
 
@@ -54,18 +57,13 @@ pub(crate) struct Environment {
 
 pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
-    /// The same client, if it can list one level a page at a time.
-    pub pages: Option<Arc<dyn PaginatedListStore>>,
+    pub levels: Levels,
 }
 
 impl Client {
-    fn plain(store: impl ObjectStore) -> Client {
-        Client { store: Arc::new(store), pages: None }
-    }
-
     fn paged(store: impl ObjectStore + PaginatedListStore) -> Client {
         let store = Arc::new(store);
-        Client { store: store.clone(), pages: Some(store) }
+        Client { store: store.clone(), levels: Levels::Objects(store) }
     }
 }
 
@@ -106,12 +104,19 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
             // The client reads `HADOOP_CONF_DIR`, `HADOOP_USER_NAME` and the Kerberos cache itself.
             let _context = runtime.as_ref().map(Handle::enter);
             let builder = match url.bucket() {
-                "" => HdfsObjectStoreBuilder::new(),
-                name_node => HdfsObjectStoreBuilder::new().with_url(format!("hdfs://{name_node}")),
+                "" => ClientBuilder::new(),
+                name_node => ClientBuilder::new().with_url(format!("hdfs://{name_node}")),
             };
-            Client::plain(builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?)
+            let client = builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?;
+            Client {
+                store: Arc::new(HdfsObjectStore::new(client.clone())),
+                levels: Levels::Hdfs(client),
+            }
         }
-        StoreKind::SharedFolder => Client::plain(SharedFolders::new(shared)),
+        StoreKind::SharedFolder => {
+            let folders = SharedFolders::new(shared);
+            Client { store: Arc::new(folders.clone()), levels: Levels::Shared(folders) }
+        }
     })
 }
 
@@ -139,6 +144,6 @@ fn settings<Key: std::str::FromStr>(
     own.filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value.clone())))
 }
 
-fn misconfigured(what_to_check: &str) -> impl Fn(object_store::Error) -> Fault {
+fn misconfigured<E: std::fmt::Display>(what_to_check: &str) -> impl Fn(E) -> Fault {
     move |error| Fault::StorageRefused(format!("{error}; check {what_to_check}"))
 }

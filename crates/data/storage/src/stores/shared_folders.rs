@@ -136,6 +136,10 @@ impl SharedFolders {
         SharedFolders { allowed: allowed.into(), files: LocalFileSystem::new() }
     }
 
+    pub(super) async fn has_folder(&self, folder: &Path) -> Result<bool> {
+        self.at(folder, is_folder).await
+    }
+
     pub async fn sync_upwards(&self, folder: &Path) -> Result<()> {
         self.at(folder, |real| sync_upwards(&real)).await
     }

@@ -1,12 +1,13 @@
 //! Makes the commit that would add a job's files to the table as it is now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
 use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use iceberg::spec::{
-    FormatVersion, MAIN_BRANCH, ManifestContentType, Schema, SnapshotRetention, TableMetadata,
+    FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, Schema,
+    SnapshotRetention, TableMetadata,
 };
 use lazyjoin_model::{DataFile, Failure, Intent, Output, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
@@ -26,6 +27,9 @@ use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
 use crate::output::{Found, Receipt, fingerprint, totals};
 use crate::{Buckets, Result};
+
+/// A long manifest is written again as several, each of so many of the parts in which it is read.
+const PARTS_PER_MANIFEST: usize = 4;
 
 /// Each total in a snapshot's summary, with what adds to it and what takes from it.
 const TOTALS: [[&str; 3]; 6] = [
@@ -204,8 +208,8 @@ async fn carry_over(
     }
     writer.manifests.extend(manifests.extract_if(.., |it| !replaced.may_be_in(it, metadata)));
     let columns = manifest::all_columns(metadata);
-    let mut manifests = pin!(manifest::read_each(buckets, metadata, manifests, &columns));
-    while let Some((manifest, entries)) = manifests.try_next().await? {
+    let read = |manifests| manifest::read_in_parts(buckets, metadata, manifests, &columns);
+    let sort = async |manifest: &ManifestFile, entries: Vec<ManifestEntry>| {
         let (spec, mut removed, mut kept) =
             (metadata.spec(manifest.partition_spec_id)?, Vec::new(), Vec::new());
         for entry in entries.into_iter().filter(|it| it.is_alive()) {
@@ -226,15 +230,30 @@ async fn carry_over(
                 _ => kept.push(entry),
             }
         }
-        if removed.is_empty() {
-            writer.manifests.push(manifest);
-            continue;
+        Ok([removed, kept])
+    };
+    // A manifest may not fit in memory, so one that has a file to remove is read a second time.
+    let (mut parts, mut changed) = (pin!(read(manifests.clone())), HashSet::new());
+    while let Some((manifest, entries)) = parts.try_next().await? {
+        if !sort(&manifest, entries).await?[0].is_empty() {
+            changed.insert(manifest.manifest_path);
         }
+    }
+    writer.manifests.extend(manifests.extract_if(.., |it| !changed.contains(&it.manifest_path)));
+    for manifest in manifests {
+        let spec = metadata.spec(manifest.partition_spec_id)?;
         let fits = |schema: &&Schema| spec.partition_type(schema).is_ok();
         let schema = metadata.schemas().into_iter().map(|it| &**it).find(fits);
         let schema = schema
             .ok_or_else(|| unreadable("no schema has the columns of an old partition spec"))?;
-        writer.rewrite(schema, spec, manifest.content, [removed, kept]).await?;
+        let mut groups = pin!(read(vec![manifest.clone()]).try_chunks(PARTS_PER_MANIFEST));
+        while let Some(parts) = groups.try_next().await.map_err(|error| error.1)? {
+            let entries = parts.into_iter().flat_map(|(_, entries)| entries).collect();
+            let sorted = sort(&manifest, entries).await?;
+            if sorted.iter().any(|it| !it.is_empty()) {
+                writer.rewrite(schema, spec, manifest.content, sorted).await?;
+            }
+        }
     }
     Ok(())
 }
