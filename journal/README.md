@@ -38,6 +38,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)
 - [The bound is on private memory, and how its peak is measured](private-memory.md)
+- [Wide joins, long texts and long lists within the bound on memory](memory-of-open-joins.md)
 
 ## Faults
 

@@ -50,6 +50,8 @@ An independent review then had checkpoints [read by our own reader](bug-new-meta
 
 ## What is still open
 
+These have [since been taken up](memory-of-open-joins.md#long-lists).
+
 These still grow on a worker, outside its budget. Two tests are expected to fail for them, `the_memory_of_scanned_splits_has_a_bound` and `a_level_of_hdfs_is_listed_a_page_at_a_time`.
 
 - About 80 bytes for each scanned file, and 16 or more for each file of the join. A worker that greets a new leader also builds the list of its scans whole, at about 150 bytes each. Less would need another protocol,

@@ -36,6 +36,8 @@ A row that passes the row limit only with its partition values, or whose compute
 
 ## What is still open
 
+This has [since been fixed](memory-of-open-joins.md#long-texts).
+
 An expression may build four times a row's own text, and 8 MiB more, which the row limit does not allow for. `lower(v || v)` on a text of 8.7 MB took a worker of 16 MiB to 99 MiB, in a build for tests.
 No fix was tried, since that limit is meant to be the same on every worker, whatever its memory. It is the known issue "Long texts", and `a_filter_that_copies_the_longest_row_stays_within_memory` is expected to fail.
 

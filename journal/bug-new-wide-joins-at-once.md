@@ -1,6 +1,6 @@
 # Several wide joins at once take a small worker past its memory
 
-This bug has no number, and is open. It is the known issue "Wide joins".
+This bug has no number, and has [since been fixed](memory-of-open-joins.md). It was the known issue "Wide joins".
 
 ## How it showed
 

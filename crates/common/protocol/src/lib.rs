@@ -14,6 +14,7 @@ pub mod data;
 mod fault;
 pub mod forecast;
 pub mod objects;
+pub mod open_join;
 pub mod overview;
 pub mod packed;
 pub mod parts;

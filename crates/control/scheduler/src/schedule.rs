@@ -370,6 +370,7 @@ impl Schedule {
             Fault::Missing | Fault::Changed if matches!(location, Location::Object(_)) => {
                 out.push(Step::Fail(Failure::ObjectChanged(file)));
             }
+            Fault::FailsJob(failure) => out.push(Step::Fail(*failure)),
             Fault::Unfit(reason) => out.push(Step::Fail(Failure::UnfitValue { file, reason })),
             Fault::Predicate(reason) => {
                 out.push(Step::Fail(Failure::BadRow { side: split.side, file, reason }));
@@ -475,6 +476,7 @@ impl Schedule {
                     self.assigner.assign_all(&mut self.join, view, out);
                 }
             }
+            Fault::FailsJob(failure) => out.push(Step::Fail(*failure)),
             Fault::Unreadable(reason) => out.push(Step::Fail(Failure::BadJoin(reason))),
             _ => self.join.back_off(worker, fault, view, out),
         }

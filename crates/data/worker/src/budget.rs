@@ -8,6 +8,7 @@
 //! | buffers       | a quota                     | transfers go on in small pieces     |
 //! | runs          | a quota, and then scratch   | the scan fails with `ScratchFull`   |
 //! | run indexes   | a part of the runs' memory  | the same                            |
+//! | open joins    | the same, and a limit each  | the join waits, or is refused       |
 //! | wanted splits | a count over all open tasks | the worker asks for no more tasks   |
 //! | blocks        | a quota, and then scratch   | the task fails with `ScratchFull`   |
 //! | oversized     | one thread at a time        | the file is refused                 |
@@ -18,7 +19,8 @@
 //! sets both how few the spilled runs are and how far ahead each can be read. So the other shares
 //! stop growing once they have what they can use.
 
-use lazyjoin_model::{KIB, MIB};
+use lazyjoin_model::{Failure, KIB, MIB};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Capacity;
 use lazyjoin_rows::{Merge, oversized_reserve_for, partition_bytes_max};
 
@@ -42,6 +44,9 @@ const INDEX_EXCESS_BYTES_MAX: u64 = 10 * MIB;
 /// What an open task takes to keep track of one split, and how many fit in the 64 MiB.
 const WANTED_SPLIT_BYTES: u64 = 20;
 const WANTED_SPLITS_MIN: u64 = 200_000;
+/// A list that must be whole in memory may take this much of the 64 MiB, and this part of `--memory`.
+const LIST_BYTES_MIN: u64 = 48 * MIB;
+const LIST_DIVISOR: u64 = 16;
 /// Each batch reads a granule or more of every run, however little of it the batch wants.
 const MERGE_BYTES_PER_RUN: u64 = 4 * KIB;
 /// Smaller tasks would cost more in pulls and in synced files than their spilling does.
@@ -74,6 +79,8 @@ pub struct Budget {
     pub sums_bytes: u64,
     /// Over all open tasks. It takes many tasks to fill a link during the scan.
     pub wanted_splits_max: u64,
+    /// For the records of one join's splits.
+    pub list_bytes_max: u64,
     /// How many connections readers may have, and how many clients may.
     pub outsiders_max: u64,
     /// For the rows that this worker has scanned, and for those that it has received.
@@ -117,10 +124,20 @@ impl Budget {
             buffer_bytes,
             sums_bytes,
             wanted_splits_max: WANTED_SPLITS_MIN + needs_bytes / WANTED_SPLIT_BYTES,
+            list_bytes_max: LIST_BYTES_MIN + memory_bytes / LIST_DIVISOR,
             outsiders_max: (memory_bytes / MEMORY_BYTES_PER_OUTSIDER).max(OUTSIDERS_MIN),
             runs: Space { memory_bytes: rest / 3 * 2, scratch_bytes: scratch_bytes / 4 * 3 },
             blocks: Space { memory_bytes: rest / 3, scratch_bytes: scratch_bytes / 4 },
         }
+    }
+
+    /// Refuses a list of `bytes` that is too long. The advice is enough for one of `full_bytes`.
+    pub fn check_list(&self, what: &str, bytes: u64, full_bytes: u64) -> Result<(), Fault> {
+        if bytes <= self.list_bytes_max {
+            return Ok(());
+        }
+        let memory_mib = (full_bytes.saturating_sub(LIST_BYTES_MIN) * LIST_DIVISOR).div_ceil(MIB);
+        Err(Failure::BadJoin(format!("{what} needs --memory {memory_mib}MiB")).into())
     }
 
     pub fn index_bytes_max(&self) -> u64 {

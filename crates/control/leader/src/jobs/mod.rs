@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Unlogged --> Attach, Listing or Load
-//!    |-------> Join                                (it waits while four others run)
+//!    |-------> Join                                (it waits while four others run, or see `heavy`)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
 //!
@@ -11,6 +11,7 @@
 
 mod answering;
 pub mod attach;
+mod heavy;
 mod load;
 pub mod stall_timer;
 
@@ -23,6 +24,7 @@ use lazyjoin_protocol::{Fault, NO_ROOM};
 
 use self::answering::Answering;
 use self::attach::Attach;
+use self::heavy::is_heavy;
 use self::load::Load;
 use self::stall_timer::StallTimer;
 use crate::Cluster;
@@ -286,13 +288,20 @@ impl Jobs {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer))
             }
-            Work::Join(_) if joins >= JOINS_MAX => return None,
+            Work::Join(_) if joins >= JOINS_MAX || self.lacks_memory(job, cluster) => return None,
             Work::Join(join) => Runner::Join(Join::start(job, join.policy, timer, cluster).into()),
             Work::Attach { folder, options } => {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
             }
             Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster)),
         })
+    }
+
+    /// Workers also resolve a result's columns in order to merge its files.
+    fn lacks_memory(&self, job: JobId, cluster: &Cluster) -> bool {
+        let is_open = |runner: &Runner| matches!(runner, Runner::Join(_) | Runner::Finishing(_));
+        is_heavy(job, cluster)
+            && self.runners.iter().any(|(&other, it)| is_open(it) && is_heavy(other, cluster))
     }
 
     /// Gives the scratch space to one join at a time, the oldest first, when each needs all of it.

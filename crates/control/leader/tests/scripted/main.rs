@@ -1,6 +1,7 @@
 //! Tests of the leader alone, in which each test plays the quorum and the workers.
 
 mod copies;
+mod heavy_joins;
 mod hostile;
 mod merging;
 mod objects;

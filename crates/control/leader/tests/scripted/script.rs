@@ -34,6 +34,10 @@ pub struct Script {
     pub deleted: BTreeSet<JobId>,
     /// The workers that were sent the earlier records.
     pub reminded: Vec<WorkerId>,
+    /// The joins that workers were ordered to open.
+    pub opened: BTreeSet<JobId>,
+    /// What the workers that connect from now on say of themselves.
+    pub task_bytes_max: u64,
     /// Whether the leader waits for [`Input::Confirmed`].
     is_confirming: bool,
 }
@@ -80,6 +84,8 @@ impl Script {
             trimmed,
             deleted,
             reminded: Vec::new(),
+            opened: BTreeSet::new(),
+            task_bytes_max: GIB,
         };
         script.feed([]);
         (0..2).for_each(|worker| script.connect(worker, RetainedWork::default()));
@@ -106,7 +112,7 @@ impl Script {
                 join_memory_bytes: GIB,
                 run_bytes_max: GIB,
                 block_bytes_max: GIB,
-                task_bytes_max: GIB,
+                task_bytes_max: self.task_bytes_max,
                 scans: 1,
             },
         };
@@ -136,6 +142,7 @@ impl Script {
                 Action::Order(worker, Order::Trim(..)) => self.trimmed.push(worker),
                 Action::Order(worker, Order::EarlierRecords(_)) => self.reminded.push(worker),
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
+                Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

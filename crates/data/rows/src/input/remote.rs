@@ -192,6 +192,8 @@ impl CachedRange {
         }
         bytes.truncate(within(range.end) - start);
         bytes.drain(..within(range.start) - start);
+        // Each column keeps what it has read, and in a wide file that may be far less than a piece.
+        bytes.shrink_to_fit();
         Ok(bytes)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use lazyjoin_model::Span;
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::open_join::{SPLIT_BYTES, columns_bytes};
 use lazyjoin_protocol::session::{Computation, JobDescriptor, JobOrder, RetainedJob};
 use lazyjoin_rows::{ResolvedJoin, ResolvedLayout};
 use tokio::task::Id;
@@ -12,8 +13,11 @@ use tokio::task::Id;
 use super::context::Context;
 use super::scans::Scans;
 use super::spawner::JobDone;
+use super::split_limit::{self, splits};
 use super::tasks::Tasks;
+use crate::node::Node;
 use crate::objects::{DeleteCache, Destination};
+use crate::quota::Reservation;
 use crate::traffic::Counters;
 
 pub struct Job {
@@ -30,13 +34,19 @@ pub struct JobInfo {
     pub destination: Option<Destination>,
     pub counters: Counters,
     pub delete_cache: Arc<DeleteCache>,
+    _memory: Reservation,
 }
 
 impl JobInfo {
     /// Parses and binds the join's expressions, which may take long.
-    pub fn resolve(descriptor: Arc<JobDescriptor>) -> JobInfo {
+    pub fn resolve(descriptor: Arc<JobDescriptor>, node: &Node) -> JobInfo {
         let columns = descriptor.output.as_ref().map(|output| &output.layout.schema);
-        let resolved = crate::compute::resolve(&descriptor.schemas, &descriptor.spec, columns);
+        let JobDescriptor { schemas, spec, extent, .. } = &*descriptor;
+        let columns_bytes =
+            columns_bytes([&schemas.left, &schemas.right].into_iter().chain(columns));
+        let _memory = node.runs.open_joins.charge(columns_bytes + splits(*extent) * SPLIT_BYTES);
+        let resolved = split_limit::check(&node.budget, *extent, 0)
+            .and_then(|()| crate::compute::resolve(schemas, spec, columns));
         let destination = descriptor.output.as_ref().filter(|_| resolved.is_ok()).map(|output| {
             let layout = ResolvedLayout::with_encodings(&output.layout, descriptor.spec.encodings);
             let layout = layout.map_err(|error| Fault::Unreadable(error.to_string()))?;
@@ -47,7 +57,7 @@ impl JobInfo {
             Err(fault) => (Err(fault), None),
         };
         let (counters, delete_cache) = Default::default();
-        JobInfo { descriptor, resolved, destination, counters, delete_cache }
+        JobInfo { descriptor, resolved, destination, counters, delete_cache, _memory }
     }
 }
 
@@ -90,8 +100,11 @@ impl Job {
         }
     }
 
-    /// What a new leader needs to know in order to carry on with the job.
-    pub fn retained_work(&self) -> RetainedJob {
+    /// What a new leader needs to know in order to carry on with the job. Scans that are too many to
+    /// list are forgotten, and that leader has them done again.
+    pub fn retain_work(&mut self, context: &Context) -> RetainedJob {
+        let extent = self.info.descriptor.extent;
+        self.scans.truncate(split_limit::retained_max(&context.node.budget, extent));
         RetainedJob {
             job: self.info.descriptor.job,
             pass: self.scans.pass,

@@ -20,6 +20,7 @@ mod job;
 mod outbox;
 mod scans;
 mod spawner;
+mod split_limit;
 mod tasks;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -161,7 +162,7 @@ impl Dispatcher {
                 (self.context.me, self.clock.last_from_leader) = (Some(me), None);
                 self.context.pulling.begin_session(me);
                 let unsent = self.context.outbox.connect(events);
-                let jobs = self.jobs.values().map(Job::retained_work).collect();
+                let jobs = self.jobs.values_mut().map(|it| it.retain_work(&self.context)).collect();
                 retained_work.send(RetainedWork { jobs }).ok();
                 self.context.outbox.send(Event::InputHistory(self.context.node.mount.history()));
                 self.handle_notice(Notice::InputChanged);
@@ -238,7 +239,8 @@ impl Dispatcher {
                 self.open_pulling(&descriptor)
             }
             Order::Open(descriptor) => {
-                let resolved = self.resolver.run(|| Box::new(JobInfo::resolve(descriptor)));
+                let resolved =
+                    self.resolver.run(move || Box::new(JobInfo::resolve(descriptor, &node)));
                 self.resolving = Some(context.spawner.spawn(resolved, Done::Resolved));
             }
             Order::Job(id, order) => {
@@ -292,7 +294,12 @@ impl Dispatcher {
 
     /// A new leader opens every running job again, which keeps the job's state.
     fn open_pulling(&mut self, descriptor: &JobDescriptor) {
-        self.context.pulling.open(descriptor.job, descriptor.extent, descriptor.spec.how);
+        // A join that is refused for its splits gets no routes to them.
+        let mut extent = descriptor.extent;
+        if split_limit::check(&self.context.node.budget, extent, 0).is_err() {
+            extent.splits = Default::default();
+        }
+        self.context.pulling.open(descriptor.job, extent, descriptor.spec.how);
         self.context.pulling.set_racks(descriptor.job, &descriptor.racks);
     }
 

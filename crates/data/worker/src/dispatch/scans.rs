@@ -11,6 +11,7 @@ use tokio::task::Id;
 use super::context::Context;
 use super::job::JobInfo;
 use super::spawner::{Done, JobDone, Spawned};
+use super::split_limit;
 use crate::compute::{ScanOutcome, ScanWork, Steps};
 use crate::runs::{Served, SplitRuns};
 use crate::waits::InputWatch;
@@ -79,7 +80,9 @@ impl Scans {
         }
         self.running.remove(&split);
         let (job, pass) = (info.descriptor.job, self.pass);
-        match outcome.and_then(|done| Ok((done, info.resolved.clone()?))) {
+        let scanned = self.finished.count() + 1;
+        let fits = split_limit::check(&context.node.budget, info.descriptor.extent, scanned);
+        match fits.and(outcome).and_then(|done| Ok((done, info.resolved.clone()?))) {
             Ok(((report, runs), resolved)) => {
                 let (scan, keys_only) = (context.next_serial(), report.keys_only);
                 let runs = SplitRuns { scan, resolved, pass, keys_only, runs: runs.into() };
@@ -96,6 +99,11 @@ impl Scans {
     pub fn forget(&mut self, split: SplitId) {
         self.running.remove(&split);
         self.finished.remove(split);
+    }
+
+    /// Forgets the finished scans beyond so many.
+    pub fn truncate(&mut self, count_max: u64) {
+        self.finished.truncate(count_max);
     }
 
     /// The next leader is told only of finished scans, and hands out the others afresh.

@@ -50,6 +50,8 @@ pub struct Runs {
     memory_bytes: u64,
     /// Indexes cannot be spilled, so the other two get what these leave.
     indexes: Quota,
+    /// Nor can the columns of open joins, and the records of their splits.
+    pub open_joins: Quota,
     write_buffer: WriteBuffer,
     read_ahead: ReadAhead,
     scratch: Scratch,
@@ -95,6 +97,7 @@ impl Runs {
         Runs {
             memory_bytes: budget.runs.memory_bytes,
             indexes: Quota::new(budget.index_bytes_max()),
+            open_joins: Quota::new(u64::MAX),
             write_buffer: WriteBuffer::default(),
             read_ahead: ReadAhead::default(),
             scratch: Scratch::new("runs", budget.runs.scratch_bytes, disk),
@@ -149,9 +152,10 @@ impl Runs {
         Arc::strong_count(&self.scans) - 1
     }
 
-    /// What the indexes leave. If they outgrow their share, they use the slack beyond `--memory`.
+    /// What the indexes and the open joins leave. If they outgrow their share, they use the slack beyond `--memory`.
     fn memory_for_rows(&self) -> u64 {
-        self.memory_bytes.saturating_sub(self.indexes.used_bytes()).max(self.memory_bytes / 2)
+        let fixed_bytes = self.indexes.used_bytes() + self.open_joins.used_bytes();
+        self.memory_bytes.saturating_sub(fixed_bytes).max(self.memory_bytes / 2)
     }
 
     fn write_buffer_bytes_max(&self) -> u64 {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use lazyjoin_model::{JobId, Side, Span, SplitId};
+use lazyjoin_protocol::open_join::SCANNED_SPLIT_BYTES;
 use lazyjoin_protocol::session::Scanned;
 use lazyjoin_rows::ResolvedJoin;
 
@@ -13,6 +14,7 @@ use super::read_ahead::SpilledRun;
 use super::write_buffer::RunPlace;
 use super::{RunSlot, Runs, SplitRuns};
 use crate::pool::lock;
+use crate::quota::Reservation;
 
 /// Splits with neighbouring indexes are kept together.
 const PAGE_SPLITS: u32 = 64;
@@ -51,6 +53,7 @@ pub struct Served {
     reports: BTreeMap<Page, Vec<u8>>,
     /// The warm splits that may yet become cold, the oldest first.
     cooling: VecDeque<SplitId>,
+    memory: Reservation,
 }
 
 fn page(split: SplitId) -> Page {
@@ -112,13 +115,19 @@ impl Splits {
 
 impl Served {
     pub fn new(runs: Arc<Runs>, job: JobId) -> Served {
-        Served { runs, job, reports: BTreeMap::new(), cooling: VecDeque::new() }
+        let memory = runs.open_joins.charge(0);
+        Served { runs, job, reports: BTreeMap::new(), cooling: VecDeque::new(), memory }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.memory.bytes() as u64 / SCANNED_SPLIT_BYTES
     }
 
     pub fn add(&mut self, report: &Scanned, mut runs: SplitRuns) {
         let (job, split) = (self.job, report.split);
         runs.runs.shrink_to_fit();
         append(self.reports.entry(page(split)).or_default(), report);
+        self.memory.resize((self.count() + 1) * SCANNED_SPLIT_BYTES);
         self.cooling.push_back(split);
         let mut served = lock(&self.runs.served);
         assert!(served.get(job, split).is_none(), "{split} of job {job} is served twice");
@@ -139,8 +148,22 @@ impl Served {
             let reports = self.reports.entry(page(split)).or_default();
             let all = decode(&std::mem::take(reports));
             all.iter().filter(|it| it.split != split).for_each(|it| append(reports, it));
-            let _runs = lock(&self.runs.served).remove(self.job, split);
+            self.unserve(split);
         }
+    }
+
+    /// Removes the last splits, until there are at most `count_max`.
+    pub fn truncate(&mut self, count_max: u64) {
+        while self.count() > count_max
+            && let Some((_, page)) = self.reports.pop_last()
+        {
+            decode(&page).into_iter().for_each(|it| self.unserve(it.split));
+        }
+    }
+
+    fn unserve(&mut self, split: SplitId) {
+        self.memory.resize((self.count() - 1) * SCANNED_SPLIT_BYTES);
+        let _runs = lock(&self.runs.served).remove(self.job, split);
     }
 
     /// The number of the scan whose runs are served.
@@ -153,12 +176,6 @@ impl Served {
         decode(self.reports.get(&page(split))?).into_iter().find(|it| it.split == split)
     }
 
-    /// The least that the splits take, which is what they would if all were cold.
-    #[cfg(test)]
-    pub fn memory_bytes_min(&self) -> usize {
-        self.reports.values().map(|page| page.len() + decode(page).len() * size_of::<Cold>()).sum()
-    }
-
     pub fn reports(&self) -> impl Iterator<Item = Scanned> {
         self.reports.values().flat_map(|page| decode(page))
     }
@@ -166,9 +183,7 @@ impl Served {
 
 impl Drop for Served {
     fn drop(&mut self) {
-        for report in self.reports() {
-            let _runs = lock(&self.runs.served).remove(self.job, report.split);
-        }
+        self.truncate(0);
     }
 }
 

@@ -213,19 +213,23 @@ fn report(index: u32) -> Scanned {
 }
 
 #[test]
-fn the_memory_of_scanned_splits_has_a_bound() {
-    let [few, many] = [250, 1000].map(|splits| {
-        let mut sender = Sender::new(budget(MIB / 4, GIB), 8, 10);
-        sender.scan(splits).unwrap();
-        let mut served = Served::new(sender.runs.clone(), JobId(1));
-        for (index, runs) in sender.splits.drain(..) {
-            served.add(&report(index), Arc::into_inner(runs).unwrap());
-        }
-        served.memory_bytes_min()
-    });
-    lazyjoin_testbed::known_issue("C8", "it grows", || {
-        assert!(many <= 2 * few, "it grows from {few} to {many} bytes");
-    });
+fn scanned_splits_take_memory_from_the_runs_until_they_are_forgotten() {
+    let mut sender = Sender::new(budget(MIB / 4, GIB), 8, 10);
+    sender.scan(1000).unwrap();
+    let (runs, id) = (sender.runs.clone(), |index| SplitId { side: Side::Left, index });
+    let (mut served, rows_bytes) = (Served::new(runs.clone(), JobId(1)), runs.memory_for_rows());
+    for (index, runs) in sender.splits.drain(..) {
+        served.add(&report(index), Arc::into_inner(runs).unwrap());
+    }
+    assert_eq!(runs.memory_for_rows(), (rows_bytes - 80_000).max(MIB / 8));
+    served.remove(id(7));
+    served.truncate(300);
+    let kept = Vec::from_iter(served.reports().map(|it| it.split.index));
+    assert_eq!(kept, Vec::from_iter((0..256).filter(|&index| index != 7)));
+    assert!((0..1000).all(|index| served.scan(id(index)).is_some() == kept.contains(&index)));
+    assert_eq!(served.count(), 255);
+    drop(served);
+    assert_eq!(runs.open_joins.used_bytes(), 0);
 }
 
 #[test]

@@ -162,6 +162,64 @@ publish(table, "t")
 }
 
 #[test]
+fn an_iceberg_manifest_that_is_larger_than_the_memory_is_written_again_within_it() {
+    let code = r#"
+import random
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+rows = pa.table({"id": [1], "v": ["new"]})
+pq.write_table(rows, "new.parquet")
+table = catalog.create_table("n.t", rows.schema, location=f"file://{here}/t")
+table.update_spec().add_identity("id").commit()
+with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+    for n in range(6000):
+        append.append_data_file(DataFile.from_args(
+            content=DataFileContent.DATA, file_path=f"file://{here}/{n}-{'d' * 10000}{random.randbytes(200).hex()}.parquet",
+            file_format=FileFormat.PARQUET, partition=Record(n % 100), record_count=1, file_size_in_bytes=9))
+publish(table, "t/metadata/v1")
+for name in os.listdir("t/metadata"):
+    if name.endswith(".metadata.json") and name != "v1.metadata.json":
+        os.remove(f"t/metadata/{name}")
+open("t/metadata/version-hint.text", "w").write("1")
+"#;
+    let (cluster, shell, url) = after_python(&format!("{ICEBERG_TABLES}{code}"));
+    let inputs = format!("{url}/new.parquet {url}/ids.parquet --on id");
+    shell.ok(&format!("join {inputs} --into {url}/t --format iceberg --replace-partitions"));
+    assert_within_memory(&cluster);
+    let check = r#"
+import os
+from pyiceberg.table import StaticTable
+table = StaticTable.from_metadata(f"{os.getcwd()}/t/metadata/v2.metadata.json")
+entries = [it for manifest in table.current_snapshot().manifests(table.io) for it in manifest.fetch_manifest_entry(table.io)]
+old = [it for it in entries if "ddd" * 100 in it.data_file.file_path]
+numbers = sorted(int(os.path.basename(it.data_file.file_path).split("-")[0]) for it in old)
+assert numbers == [n for n in range(6000) if n % 100 != 1], len(numbers)
+assert {it.sequence_number for it in old} == {1} and len(entries) == len(old) + 1
+assert table.current_snapshot().summary["deleted-data-files"] == "60"
+"#;
+    S3::start().unwrap().run_python(&shell.path(""), check).unwrap();
+}
+
+/// Whether a folder is a Delta table is found without listing it whole.
+#[test]
+fn a_shared_folder_with_megabytes_of_names_is_attached_within_memory() {
+    let code = r#"
+import os, pyarrow as pa, pyarrow.parquet as pq
+folder = "/".join(["d" * 250] * 3)
+os.makedirs(folder)
+pq.write_table(pa.table({"id": [1]}), f"{folder}/0.parquet")
+for source in "ab":
+    open(source, "w").close()
+    for n in range(50_000):
+        os.link(source, f"{folder}/.{source * 230}{n}.crc")
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let folder = vec!["d".repeat(250); 3].join("/");
+    assert_eq!(shell.json(&format!("attach t {url}/{folder}"))["rows"], 1);
+    assert_within_memory(&cluster);
+}
+
+#[test]
 fn iceberg_metadata_that_would_not_fit_is_refused() {
     let code = r#"
 import json
@@ -370,7 +428,28 @@ for n in range(3):
         let joins = [0, 1, 2].map(|n| shell.spawn(&format!("{join} --into {url}/t{n}")));
         joins.into_iter().for_each(|it| drop(it.exits(0)));
     }
-    lazyjoin_testbed::known_issue("Wide joins", " took ", || assert_within_memory(&cluster));
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn many_of_the_widest_joins_at_once_stay_within_memory() {
+    let code = r#"
+import pyarrow as pa, pyarrow.parquet as pq
+wide = pa.table({f"c{n}": [1, 2, 3] for n in range(3500)})
+pq.write_table(wide, "widest.parquet")
+pq.write_table(wide.select(range(1700)), "wide.parquet")
+pq.write_table(wide.select(["c0"]), "keys.parquet")
+"#;
+    let (cluster, shell, url) = after_python(code);
+    let join = |n| match n % 3 {
+        0 => format!("{url}/widest.parquet {url}/keys.parquet --into t{n}"),
+        1 => format!("{url}/wide.parquet {url}/keys.parquet --into {url}/t{n} --format delta"),
+        _ => format!("{url}/wide.parquet {url}/keys.parquet --into {url}/t{n} --format iceberg"),
+    };
+    let joins =
+        Vec::from_iter((0..18).map(|n| shell.spawn(&format!("join {} --on c0 --json", join(n)))));
+    joins.into_iter().for_each(|it| assert_eq!(it.exits(0).json().unwrap()["rows"], 3));
+    assert_within_memory(&cluster);
 }
 
 #[test]

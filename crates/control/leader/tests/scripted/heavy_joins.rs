@@ -1,0 +1,64 @@
+//! Joins whose columns take much of a worker's memory run one at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lazyjoin_leader::Input;
+use lazyjoin_model::*;
+use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
+
+use crate::script::{Script, ask, schema_of, submit};
+
+fn attach(script: &mut Script, table: &str, columns: usize) {
+    let columns = String::from_iter((0..columns).map(|it| format!("optional int64 c{it};")));
+    let stats = FileStats { rows: 1, bytes: 100, ..FileStats::default() };
+    let files = vec![DescribedFile { path: format!("{table}/0.parquet"), stats, schema_index: 0 }];
+    let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
+    script.feed([submit(table, Work::attach(table))]);
+    script.answer_all(|it| matches!(it, Question::Describe { .. }), Answer::Described(described));
+}
+
+fn join(script: &mut Script, name: &str, table: &str) -> JobId {
+    let spec = JoinSpec::new(vec![Sides::from_fn(|_| "c0".into())], JoinType::Semi);
+    let tables = Sides::from_fn(|_| table.into());
+    script.feed([submit(name, Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy }))]);
+    settle(script);
+    script.last_job()
+}
+
+/// Lets the time for a plan's samples pass.
+fn settle(script: &mut Script) {
+    script.read_slowly(2, 2);
+    script.witness_and_confirm();
+    script.now += Duration::from_millis(100);
+    script.feed([Input::Tick]);
+}
+
+/// Returns the script, two wide joins and then a narrow one.
+fn joining(task_bytes_max: u64) -> (Script, [JobId; 3]) {
+    let mut script = Script::with_two_workers();
+    script.task_bytes_max = task_bytes_max;
+    script.feed([0, 1].map(|it| Input::SessionEnded(WorkerId(it))));
+    (0..2).for_each(|worker| script.connect(worker, Default::default()));
+    attach(&mut script, "wide", 2000);
+    attach(&mut script, "narrow", 20);
+    let joins = [("a", "wide"), ("b", "wide"), ("c", "narrow")];
+    let jobs = joins.map(|(name, table)| join(&mut script, name, table));
+    (script, jobs)
+}
+
+#[test]
+fn on_small_workers_a_wide_join_waits_for_another_and_a_narrow_one_does_not() {
+    let (mut script, [first, second, narrow]) = joining(4 * MIB);
+    assert_eq!(script.opened, BTreeSet::from([first, narrow]));
+    script.feed([ask(Request::Cancel("a".into()))]);
+    settle(&mut script);
+    assert_eq!(script.opened, BTreeSet::from([first, second, narrow]));
+}
+
+#[test]
+fn on_large_workers_wide_joins_run_together() {
+    let (script, jobs) = joining(GIB);
+    assert_eq!(script.opened, BTreeSet::from(jobs));
+}
