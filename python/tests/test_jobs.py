@@ -164,5 +164,5 @@ def test_a_partitioned_delta_table_is_created_and_changed(cluster: Cluster, clie
         ("add", "0"),
         ("add", "1"),
     ]
-    assert write("scan = 2", append=True) == [("add", "2")]
+    assert write("scan = 2", append=True, sole_writer=True) == [("add", "2")]
     assert write("scan = 1", replace_partitions=True) == [("add", "1"), ("remove", "1")]

@@ -108,6 +108,7 @@ class Client:
         if table in LAKE_TABLES:
             left, right, how = self.source("scans"), self.source("parcels"), rng.choice(HOWS[:4])  # These kinds give the same columns.
             words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", self.load.lake.url(table), "--format", kind, "--how", how]
+            words += ["--sole-writer"] * (kind == "iceberg" and not self.load.settings.get("s3"))
             return ["join", *words], {"table": table, "left": left, "right": right, "how": how}
         if command == "join":
             left, right = inputs or rng.sample([self.source(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)

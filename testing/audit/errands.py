@@ -275,7 +275,7 @@ def an_existing_delta_table(it):
 def an_existing_iceberg_table(it):
     folder, tables = it.lake / "joined", [it.upload("scans", it.scans), it.upload("parcels", it.parcels)]
     latest = lambda: StaticTable.from_metadata(str(max(folder.glob("metadata/v*.metadata.json"), key=lambda path: int(path.name[1:].partition(".")[0]))))
-    words = [*tables, "--on", "id", "--into", folder.as_uri(), "--format", "iceberg"]
+    words = [*tables, "--on", "id", "--into", folder.as_uri(), "--format", "iceberg", "--sole-writer"]
     it.ask("P133", "join", *words, "--partition-by", "day,bucket(4, id)")
     before = latest()
     it.ask("P125", "join", *words, "--replace-partitions", "--left-where", "day = 1", "--right-where", "parcel % 2 = 0", "--select", "day,parcel,id,scan")

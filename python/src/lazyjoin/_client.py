@@ -58,6 +58,8 @@ class QueryOptions(JobOptions, total=False):
     """Replace only the partitions in which the result has rows."""
     overwrite_schema: bool
     """With `replace`, give the table the result's columns."""
+    sole_writer: bool
+    """Vouch that no other program commits to the table while the join runs."""
     partition_by: str | Sequence[str]
     format: Literal["parquet", "delta", "iceberg"]
     """The default is `iceberg` for `iceberg:CATALOG.NAMESPACE.TABLE`, `delta` for a URL, and

@@ -159,6 +159,7 @@ impl<'a> Fields<'a> {
             _ => bail!("unknown keyword `{keyword}`"),
         };
         let request = JobRequest {
+            is_sole_writer: false,
             is_name_generated: false,
             token: None,
             name: self.get("job")?,

@@ -111,7 +111,10 @@ pub fn answer(request: StorageRequest, env: &mut Environment) -> Result<StorageR
         StorageRequest::Publish(publication, intent) => {
             publish(publication.write.job, intent.version, env)
         }
-        StorageRequest::FindCommit(_) => Ok(StorageResponse::NoCommit),
+        StorageRequest::FindCommit(write) => Ok(match env.table.version_of(write.job) {
+            Some(version) => StorageResponse::Committed(Commit { version, ..Commit::default() }),
+            None => StorageResponse::NoCommit,
+        }),
         StorageRequest::DeleteUnnamed(write) => {
             if !env.table.ended.contains(&write.job) {
                 env.violate(Promise::Kept, format!("{write:?} is cleaned up while it runs"));

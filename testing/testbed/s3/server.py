@@ -25,6 +25,8 @@ from werkzeug.serving import make_server
 
 KEY, CHECKER_KEY, BUCKET = sys.argv[1], "checker", sys.argv[2]
 VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
+# What the bucket policy in docs/guarantees.md covers.
+POLICY = re.compile(r"/_delta_log/.{20}\.json$")
 ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")
 # The clean-up of an earlier job writes these, which must not pass for the first upload of the next.
@@ -72,6 +74,10 @@ class Server:
         if self.mode == "createonly" and request["REQUEST_METHOD"] == "PUT" and "HTTP_IF_MATCH" in request:
             request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
             return refuse(respond, "400 Bad Request", "NotImplemented")
+        is_log_entry = request["REQUEST_METHOD"] == "PUT" and POLICY.search(request["PATH_INFO"])
+        if self.mode == "demanding" and is_log_entry and "HTTP_IF_NONE_MATCH" not in request:
+            request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+            return refuse(respond, "403 Forbidden", "AccessDenied")
         if self.mode == "contended" and request["REQUEST_METHOD"] == "PUT" and "HTTP_IF_MATCH" in request:
             request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
             self.refused += 1

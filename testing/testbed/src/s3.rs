@@ -46,6 +46,8 @@ pub enum ServerMode {
     /// It refuses a write with `If-Match` before any gate. So, like HDFS and a shared folder, it can
     /// create a file on a condition but cannot replace one so.
     CreateOnly,
+    /// It denies a write to a Delta log's entries that has no `If-None-Match`, as a bucket's policy can.
+    Demanding,
     /// It answers every write with `If-Match` with `SlowDown`, and serves all else.
     Contended,
     /// It refuses every write, even an empty one, as a bucket over its quota does.

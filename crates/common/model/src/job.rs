@@ -33,6 +33,9 @@ pub struct JobRequest {
     /// It applies only if the job has a [destination](JobRequest::destination).
     pub write: WriteOptions,
     pub work: Work,
+    /// The user's `--sole-writer`. It is not among the arguments that a repeat must share.
+    #[serde(default)]
+    pub is_sole_writer: bool,
 }
 
 impl JobRequest {
@@ -51,6 +54,7 @@ impl JobRequest {
             copies_across,
             write,
             work,
+            is_sole_writer: false,
         }
     }
 

@@ -36,7 +36,7 @@ pub enum StorageRequest {
     DeleteOrphans(OrphanObjects, Option<Box<ForgottenWrite>>),
     /// The same for a job of which the catalog may have forgotten a part, so that its table is asked.
     DeleteUnnamed(Box<ForgottenWrite>),
-    /// Looks in the table for the commit of this very job, whose outcome is unknown. It commits nothing.
+    /// Looks in the table for the commit of this very job. It commits nothing.
     FindCommit(Box<ForgottenWrite>),
 }
 
@@ -50,6 +50,8 @@ pub struct ForgottenWrite {
     pub format: OutputFormat,
     /// The [`Output::folder`], or the table if the catalog has no layout of the job.
     pub folder: Url,
+    /// The version that the job was reported to have committed, which an earlier run of it may have written.
+    pub reported_version: Option<u64>,
 }
 
 impl StorageRequest {
@@ -130,6 +132,8 @@ pub struct TableWrite {
     pub format: OutputFormat,
     pub mode: WriteMode,
     pub partition_by: Vec<PartitionField>,
+    /// The user vouches that no other program commits to the table while the job runs.
+    pub is_sole_writer: bool,
     /// A dry run leaves the table as it is, even if an earlier commit has left it untidy.
     pub is_dry_run: bool,
 }

@@ -120,8 +120,9 @@ pub(crate) fn settle(
     committed(job, summary, commit)
 }
 
-/// The same for a job that has ended as unknown. The commit is this very job's, even if it had given up
-/// its intent. Nothing is deleted, since the catalog may no longer have its lists.
+/// The same for a job that has ended as unknown, or that has failed here and was committed by a restored
+/// copy of the cluster. The commit is this very job's, even if it had given up its intent.
+/// Nothing is deleted, since the catalog may no longer have its lists.
 pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
     let sealed = ended.job.join.as_ref().and_then(|join| join.writing.as_ref()?.sealed.as_ref());
     let lost =

@@ -167,10 +167,10 @@ impl Jobs {
         }
     }
 
-    /// The job, if it has ended with its outcome unknown.
-    pub(crate) fn unknown_mut(&mut self, id: JobId) -> Result<&mut Ended, Denial> {
+    /// The job, if it has ended and is not known to have committed.
+    pub(crate) fn uncommitted_mut(&mut self, id: JobId) -> Result<&mut Ended, Denial> {
         let ended = self.ended.values_mut().find(|it| it.job.id == id);
-        ended.filter(|it| matches!(it.outcome, Outcome::Unknown(_))).ok_or(Denial::NotRunning)
+        ended.filter(|it| !matches!(it.outcome, Outcome::Committed(_))).ok_or(Denial::NotRunning)
     }
 
     /// The answer about a name that is not [`Jobs::named`].

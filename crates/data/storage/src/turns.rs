@@ -342,6 +342,7 @@ mod tests {
                 format,
                 mode: WriteMode::Create,
                 partition_by: Vec::new(),
+                is_sole_writer: false,
                 is_dry_run: false,
             });
             let (schema, partition_by, base, warnings) = Default::default();

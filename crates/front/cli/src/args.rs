@@ -444,6 +444,10 @@ pub struct JoinArgs {
     pub job: JobArgs,
     #[command(flatten, next_help_heading = "A table of files")]
     pub write: WriteArgs,
+    /// Vouch that no other program commits to the table while this join runs. It takes this to write a Delta or
+    /// Iceberg table where such a program could erase or hide a commit
+    #[arg(long)]
+    pub sole_writer: bool,
     #[command(flatten, next_help_heading = "With no cluster")]
     pub resources: Resources,
 }

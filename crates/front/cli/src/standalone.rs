@@ -55,7 +55,8 @@ pub fn join(args: &JoinArgs) -> CliResult {
     let resources = WorkerResources::of(args.resources, 1);
     let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
-    let request = JobRequest { deadline: args.deadline, ..request };
+    let request =
+        JobRequest { deadline: args.deadline, is_sole_writer: args.sole_writer, ..request };
 
     let (is_dry_run, fingerprint) = (args.dry_run, Cell::default());
     let standalone = Standalone { request, join, inputs, resources, is_dry_run, fingerprint };

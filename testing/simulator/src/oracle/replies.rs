@@ -60,9 +60,11 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
             is_outdated(world, request)
         }
         (Request::Submit(request), Err(refusal @ (Refusal::Rereading | Refusal::Unproven(_)))) => {
-            matches!(request.work, Work::Attach { .. })
-                && is_repeat(world, request)
-                && (*refusal == Refusal::Rereading || world.env.history.has_seen_faults)
+            let is_reread = match request.destination() {
+                Some(_) => world.env.history.ended.contains_key(&request.name),
+                None => matches!(request.work, Work::Attach { .. }) && is_repeat(world, request),
+            };
+            is_reread && (*refusal == Refusal::Rereading || world.env.history.has_seen_faults)
         }
         // A cancel can overtake its submit, but no other request can.
         (Request::Cancel(_), Err(Refusal::Failed(Failure::NoSuchJob(_)))) => true,

@@ -236,6 +236,7 @@ impl Setting {
     pub(super) fn jobs(&self, scenario: usize) -> [JobRequest; 3] {
         let place = |table: &str| if self.s3 { format!("{BUCKET}/{table}") } else { table.into() };
         let request = |name: &str, into: String, work| JobRequest {
+            is_sole_writer: false,
             is_name_generated: false,
             token: None,
             name: format!("{name}-{scenario}"),

@@ -150,7 +150,7 @@ class History:
         wanted = spark_rows(self.spark, f"SELECT * FROM {self.name}", self.trial.home)
         self.table().manageSnapshots().rollbackTo(before).commit()
         self.log.append(f"lazyjoin {mode}")
-        process = self.trial.engine.start_copy(source, self.for_lazyjoin, mode)
+        process = self.trial.engine.start_copy(source, self.for_lazyjoin, mode, "--sole-writer")
         errors = process.communicate()[1]
         if mode == "--replace-partitions" and "earlier partitioning" in errors:
             assert len(self.table().specs()) > 2, errors

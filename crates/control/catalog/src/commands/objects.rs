@@ -79,7 +79,7 @@ impl Catalog {
                 Some(running) => {
                     self.end(job, intents::settle(running, commit, self.history_store.get(job))?)
                 }
-                None => intents::settle_late(self.jobs.unknown_mut(job)?, commit)?,
+                None => intents::settle_late(self.jobs.uncommitted_mut(job)?, commit)?,
             },
             Unpublished(job) => self.jobs.note_unpublished(job),
             OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),

@@ -82,7 +82,15 @@ fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
 pub(super) fn forgotten_write(job: &Job, folder: Url) -> Option<ForgottenWrite> {
     let (job_name, format) = (job.request.name.clone(), job.request.write.format.clone());
     let (table, has_log) = (job.request.destination()?, !matches!(format, OutputFormat::Files(_)));
-    has_log.then_some(ForgottenWrite { job: job.id, job_name, table, format, folder })
+    let reported_version = None;
+    has_log.then_some(ForgottenWrite {
+        job: job.id,
+        job_name,
+        table,
+        format,
+        folder,
+        reported_version,
+    })
 }
 
 #[cfg(test)]

@@ -93,6 +93,7 @@ pub(super) fn table_write(
         format: request.write.format.clone(),
         mode,
         partition_by,
+        is_sole_writer: request.is_sole_writer,
         is_dry_run: false,
     })
 }

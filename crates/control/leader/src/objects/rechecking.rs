@@ -51,9 +51,12 @@ impl Rechecking {
             // An adapter comes to these failures only after it has looked for the job's commit. The
             // job's later stages meet them again.
             Ok(Some(_))
-            | Err(Failure::TableExists(_) | Failure::BadJoin(_) | Failure::IntoTable { .. }) => {
-                cluster.log.must_apply(ObjectCommand::Unpublished(job))
-            }
+            | Err(
+                Failure::TableExists(_)
+                | Failure::BadJoin(_)
+                | Failure::IntoTable { .. }
+                | Failure::JobOutdated { .. },
+            ) => cluster.log.must_apply(ObjectCommand::Unpublished(job)),
             Ok(None) | Err(_) => {}
         }
     }

@@ -1,14 +1,20 @@
-//! Looks again for the commit of a job that has ended as unknown, when a client repeats that job.
+//! Looks in a job's table when a client repeats that job, since the catalog may be behind the table.
 //!
-//! A search commits nothing, and only this very job's commit changes anything. A table that shows none
-//! proves nothing, since the write may land yet, so the outcome then stays unknown.
+//! | The catalog says | If the table has the job's commit | If it has none | If it cannot be asked |
+//! |---|---|---|---|
+//! | unknown | the write has landed, so the job is settled | unknown, since it may land yet | unknown |
+//! | failed | a restored copy of the cluster has made it, so the job is settled | failed | failed |
+//! | committed | committed | refused: it was overwritten, or the table was deleted | unproven |
+//!
+//! A search commits nothing.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Job, ObjectCommand};
-use lazyjoin_model::{JobRequest, Outcome, WorkerId};
+use lazyjoin_catalog::{Catalog, ObjectCommand};
+use lazyjoin_model::{Failure, JobRequest, Outcome, WorkerId};
+use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
 
@@ -33,50 +39,59 @@ struct Search {
     write: ForgottenWrite,
     token: Option<NonZeroU64>,
     request: HedgedRequest,
-    is_answered: bool,
+    /// Whether the table has the commit, or why it cannot be asked.
+    answer: Option<Result<bool, Failure>>,
     began_at: Duration,
     wanted_at: Duration,
 }
 
 impl Searches {
-    /// Asks a worker if that is due. Returns whether the catalog has all that can be learned for this
-    /// request, as it has at once unless the request repeats a job whose outcome is unknown.
-    pub fn advance(&mut self, request: &JobRequest, ticket: Ticket, cluster: &mut Cluster) -> bool {
-        let job = unknown(&request.name, cluster.catalog()).filter(|it| it.is_repeated_by(request));
-        let Some(write) = job.and_then(|it| forgotten_write(it, it.request.destination()?)) else {
-            return true;
-        };
+    /// Asks a worker if that is due. Once the search is over, it returns whether the request may be answered
+    /// from the catalog. That is at once unless the request repeats an ended job whose table has a log.
+    pub fn advance(
+        &mut self,
+        request: &JobRequest,
+        ticket: Ticket,
+        cluster: &mut Cluster,
+    ) -> Option<Result<(), Refusal>> {
+        let Some(write) = sought_by(request, cluster.catalog()) else { return Some(Ok(())) };
         let (now, token) = (cluster.fleet.now(), request.token);
         let known = self.0.iter().find(|(_, it)| (it.write.job, it.token) == (write.job, token));
         let id = match known {
             Some((&id, _)) => id,
             None if self.0.len() < SEARCHES_MAX => ticket,
-            None => return false,
+            None => return None,
         };
         let search = self.0.entry(id).or_insert_with(|| {
             let request = HedgedRequest::default();
-            Search { write, token, request, is_answered: false, began_at: now, wanted_at: now }
+            Search { write, token, request, answer: None, began_at: now, wanted_at: now }
         });
-        if search.is_answered || now - search.began_at >= request.stall_timeout.max(TIME_MIN) {
+        if search.answer.is_some() || now - search.began_at >= request.stall_timeout.max(TIME_MIN) {
+            let verdict = search.verdict(cluster);
             self.stop(id, cluster);
-            return true;
+            return Some(verdict);
         }
         search.wanted_at = now;
         let find = |_: &_| StorageRequest::FindCommit(search.write.clone().into());
         search.request.send(Topic::Submission(id, Inquiry::Search), cluster, find);
-        false
+        None
     }
 
     pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
-        let Some(Search { write, request, is_answered, .. }) = self.0.get_mut(&id) else { return };
-        let response = request.receive(worker, answer, &write.table, cluster);
-        *is_answered |= response != Ok(None);
-        if let Ok(Some(StorageResponse::Committed(commit))) = response
-            && unknown(&write.job_name, cluster.catalog()).is_some_and(|it| it.id == write.job)
+        let Some(search) = self.0.get_mut(&id) else { return };
+        let ForgottenWrite { job, job_name, table, .. } = &search.write;
+        let Some(response) = search.request.receive(worker, answer, table, cluster).transpose()
+        else {
+            return;
+        };
+        if let Ok(StorageResponse::Committed(commit)) = response
+            && let Some((known, Some(Outcome::Unknown(_) | Outcome::Failed(_)))) =
+                cluster.catalog().jobs().named(job_name)
+            && known.id == *job
         {
-            cluster.log.must_apply(ObjectCommand::Settle { job: write.job, commit });
-            self.stop(id, cluster);
+            cluster.log.must_apply(ObjectCommand::Settle { job: *job, commit });
         }
+        search.answer.get_or_insert(response.map(|it| it != StorageResponse::NoCommit));
     }
 
     pub fn stop_unwanted(&mut self, cluster: &mut Cluster) {
@@ -92,7 +107,39 @@ impl Searches {
     }
 }
 
-fn unknown<'a>(name: &str, catalog: &'a Catalog) -> Option<&'a Job> {
-    let (job, outcome) = catalog.jobs().named(name)?;
-    matches!(outcome, Some(Outcome::Unknown(_))).then_some(job)
+impl Search {
+    fn verdict(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let ForgottenWrite { job_name: job, table, reported_version, .. } = &self.write;
+        let Some(version) = reported_version else { return Ok(()) };
+        let obstacle = match &self.answer {
+            Some(Ok(true)) => return Ok(()),
+            Some(Ok(false)) => {
+                let change = format!(
+                    "`{table}` has lost its version {version}: another writer has overwritten it, or the \
+                     table was deleted"
+                );
+                return Err(Failure::JobOutdated { job: job.clone(), change }.into());
+            }
+            Some(Err(failure)) => failure.to_string(),
+            None => self.request.obstacle(table, cluster),
+        };
+        Err(Refusal::Unproven(format!(
+            "job `{job}` committed earlier, but whether its table still has that commit is not known: \
+             {obstacle}"
+        )))
+    }
+}
+
+/// What to look for, if the request repeats an ended job. A copy of the request that started a job is no
+/// repeat, and only wants to learn how that job ended.
+fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> {
+    let (job, outcome) = catalog.jobs().named(&request.name)?;
+    let reported_version = match outcome? {
+        Outcome::Unknown(_) => None,
+        _ if request.token.is_some() && request.token == job.request.token => return None,
+        Outcome::Failed(_) => None,
+        Outcome::Committed(summary) => summary.table_version,
+    };
+    let write = forgotten_write(job, job.request.destination()?)?;
+    job.is_repeated_by(request).then_some(ForgottenWrite { reported_version, ..write })
 }

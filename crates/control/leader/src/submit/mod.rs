@@ -76,7 +76,7 @@ pub(crate) enum Inquiry {
     Relisting,
     /// The table in object storage that a dry run's join would write.
     Preview,
-    /// The commit of a repeated join whose outcome is unknown.
+    /// The commit of a repeated join.
     Search,
 }
 
@@ -202,19 +202,17 @@ impl Submission {
                     self.planning.advance(&with_listings(join, request), cluster)
                 }
                 Work::Join(_) => {
-                    let is_over = searches.advance(request, self.ticket, cluster);
-                    self.relisting = is_over.then_some(()).ok_or(Refusal::Rereading);
-                    is_over || now >= self.submitted_at + HOLD_TIME
+                    let verdict = searches.advance(request, self.ticket, cluster);
+                    self.note(verdict, now)
                 }
                 // A reader may ask for a dry run, which must not have whole tables read.
                 Work::Attach { .. } if self.mode != Mode::Forecast => {
                     let verdict = relistings.advance(request, self.ticket, cluster);
-                    let is_due = verdict.is_some() || now >= self.submitted_at + HOLD_TIME;
-                    self.relisting = verdict.unwrap_or(Err(Refusal::Rereading));
-                    is_due
+                    self.note(verdict, now)
                 }
                 _ => true,
             };
+        let request = &self.request;
         if is_ready
             && self.preview.is_none()
             && self.mode == Mode::Forecast
@@ -226,6 +224,13 @@ impl Submission {
         }
         let is_previewed = self.preview.as_mut().is_none_or(|it| it.advance(cluster));
         is_ready && is_previewed
+    }
+
+    /// Takes the verdict on a repeat, if there is one yet. Returns whether its client is due an answer.
+    fn note(&mut self, verdict: Option<Result<(), Refusal>>, now: Duration) -> bool {
+        let is_due = verdict.is_some() || now >= self.submitted_at + HOLD_TIME;
+        self.relisting = verdict.unwrap_or(Err(Refusal::Rereading));
+        is_due
     }
 
     /// Starts the job unless its name is known already, or makes the dry run's forecast.

@@ -37,7 +37,7 @@ pub(super) fn outdated(request: &JobRequest, change: String) -> Failure {
 fn change_of_result(job: &Job, catalog: &Catalog) -> Option<String> {
     let into = &job.request.into;
     match catalog.tables().named(into) {
-        // A Delta table keeps the job's version in its history, whatever follows it.
+        // A search asks such a table itself.
         _ if job.request.destination().is_some() => None,
         None => Some(format!("its table `{into}` was dropped")),
         Some(it) if it.table.job != job.id => Some(format!("its table `{into}` was replaced")),

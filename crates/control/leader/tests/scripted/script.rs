@@ -27,7 +27,7 @@ pub struct Script {
     /// The copies that workers have been ordered to make.
     pub copying: Vec<(WorkerId, SegmentId)>,
     /// The latest reply to a client.
-    reply: Option<Reply>,
+    pub reply: Option<Reply>,
     /// The workers that were ordered to delete a surplus copy.
     pub trimmed: Vec<WorkerId>,
     /// The jobs whose files workers were ordered to delete.

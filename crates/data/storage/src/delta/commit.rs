@@ -18,34 +18,15 @@ use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json};
 use crate::Result;
 use crate::output::{Receipt, fingerprint, totals, unfit};
 
-const ENGINE: &str = "lazyjoin";
+pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
 pub(super) const OLD_JOB_PREFIX: &str = "lazyjoin-0.1:";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
-/// What the lines of a commit may be.
-const ACTIONS: [&str; 8] =
-    ["commitInfo", "protocol", "metaData", "txn", "add", "remove", "cdc", "domainMetadata"];
 /// A path in the log is a URI, so the `%` of an escaped folder is escaped again.
 const ESCAPED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'/').remove(b'=');
-
-/// Who wrote a version, going by the first line of its entry.
-#[derive(Debug, PartialEq)]
-pub(super) enum Author {
-    /// There is no entry, which is also so once it has been cleaned away.
-    Nobody,
-    /// The store's answer does not begin with an action, and so proves nothing.
-    Unclear,
-    Other,
-    Lazyjoin {
-        job: String,
-        replaces_all: bool,
-        /// The job's name, if release 0.1 wrote the entry. That left no receipt.
-        name_in_0_1: Option<String>,
-    },
-}
 
 /// A job that release 0.1 committed as this version.
 #[derive(Serialize, Deserialize)]
@@ -204,32 +185,6 @@ fn indexed_columns(metadata: &Value) -> usize {
         _ if property("delta.dataSkippingStatsColumns").is_some() => usize::MAX,
         Some(count) => count.parse().unwrap_or(usize::MAX),
         None => INDEXED_COLUMNS,
-    }
-}
-
-impl Author {
-    pub fn parse(first_line: &[u8]) -> Author {
-        let action: Value = serde_json::from_slice(first_line).unwrap_or_default();
-        let info = &action["commitInfo"];
-        let engine = info["engineInfo"].as_str().and_then(|it| it.split('/').next());
-        let parameters = &info["operationParameters"];
-        match info["txnId"].as_str() {
-            Some(job) if engine == Some(ENGINE) => Author::Lazyjoin {
-                job: job.to_owned(),
-                replaces_all: parameters["mode"] != "Append"
-                    && parameters["partitionOverwriteMode"].is_null(),
-                name_in_0_1: info["userMetadata"]
-                    .as_str()
-                    .filter(|_| info["engineInfo"] == ENGINE)
-                    .map(str::to_owned),
-            },
-            _ if ACTIONS.iter().any(|kind| action[kind].is_object()) => Author::Other,
-            _ => Author::Unclear,
-        }
-    }
-
-    pub fn is(&self, write: &TableWrite) -> bool {
-        matches!(self, Author::Lazyjoin { job, .. } if *job == write.job.to_string())
     }
 }
 

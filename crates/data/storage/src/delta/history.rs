@@ -11,7 +11,7 @@ use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 
-use super::commit::{OLD_JOB_PREFIX, Replaced, receipt_prefix};
+use super::commit::{ENGINE, OLD_JOB_PREFIX, Replaced, receipt_prefix};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use crate::Result;
@@ -31,6 +31,17 @@ impl Log {
     /// The receipt of the job of this name, if one has committed.
     pub fn receipt(&self, job_name: &str) -> Result<Option<Receipt>> {
         self.find_transaction(&receipt_prefix(job_name), Receipt::parse)
+    }
+
+    /// Those of these versions of which the table has no receipt.
+    pub fn unreceipted(&self, mut versions: HashSet<u64>) -> Result<Vec<u64>> {
+        self.find_transaction(&format!("{ENGINE}:"), |text| {
+            versions.remove(&Receipt::parse(text.split_once('/')?.1)?.commit.version);
+            versions.is_empty().then_some(())
+        })?;
+        let mut versions = Vec::from_iter(versions);
+        versions.sort_unstable();
+        Ok(versions)
     }
 
     /// The names of the jobs of release 0.1 that later commits have recorded.

@@ -4,6 +4,7 @@
 //! `delta_kernel` reads logs and writes checkpoints. Commits are built here, because any worker must
 //! be able to repeat one from the job's logged intent.
 
+mod authors;
 mod bounded;
 pub(crate) mod columns;
 mod commit;
@@ -16,6 +17,7 @@ mod input;
 mod log;
 mod obligations;
 mod pruning;
+mod rivals;
 mod statistics;
 mod verified;
 mod write;

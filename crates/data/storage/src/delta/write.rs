@@ -6,7 +6,6 @@
 //! of the other writers' versions.
 
 use std::collections::HashSet;
-use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,24 +17,21 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageResponse, TableWrite};
-use object_store::{Error, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
-use super::commit::{self, Author, OldJob, Replaced};
+use super::authors::{Author, author};
+use super::commit::{self, OldJob, Replaced};
 use super::definition::Target;
 use super::log::{self, Log};
-use super::{Newest, blocking, version_of, version_url};
-use crate::bucket::{Entry, path};
-use crate::fault::fault;
-use crate::output::{Found, Named, Receipt, intent_for, read_version};
+use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
+use super::{Newest, blocking, version_url};
+use crate::bucket::Entry;
+use crate::output::{Found, Named, Receipt, intent_for, read_version, refuse_rival};
 use crate::{Bucket, Result};
 
 /// Delta's default. Without checkpoints, reading a table would replay every night's files.
 const CHECKPOINT_INTERVAL: u64 = 10;
 const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(30);
-/// lazyjoin's own first lines are far shorter.
-const FIRST_LINE_BYTES_MAX: usize = 256 << 10;
-const FIRST_LINES_AT_ONCE: usize = 16;
 /// So many jobs of release 0.1 are recorded by one commit, the oldest first. The next records more.
 const OLD_JOBS_MAX: usize = 1000;
 
@@ -59,17 +55,10 @@ pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<
     if let Some(commit) = earlier_run(bucket, write, latest).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
-    let old_jobs = match latest.is_some() && !write.is_name_generated {
-        true => unrecorded_jobs_of_0_1(bucket, write, latest).await?,
-        false => Vec::new(),
+    let (old_jobs, losses) = match latest {
+        Some(latest) => look_back(bucket, write, latest).await?,
+        None => check_vacant(bucket, table).await.map(|()| Default::default())?,
     };
-    match latest {
-        Some(_) if write.mode == WriteMode::Create => {
-            return Err(Failure::TableExists(table.to_string()).into());
-        }
-        Some(_) => {}
-        None => check_vacant(bucket, table).await?,
-    }
     let target = read(bucket, write, latest, |write, log| {
         let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0)?;
         Ok((target, log.map(|it| it.identity(&write.table))))
@@ -80,7 +69,7 @@ pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<
     let read = identity.zip(latest).and_then(|(table, latest)| read_version(write, table, latest));
     let base = Base { table: identity, first: next(read.or(latest)), is_input: read.is_some() };
     let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
-    let warnings = warning.into_iter().chain(unchecked).collect();
+    let warnings = losses.into_iter().chain(warning).chain(unchecked).collect();
     Ok(Found::Ready(Output { folder: table.clone(), layout, base, warnings }))
 }
 
@@ -107,6 +96,13 @@ pub(crate) async fn intend(
         && author(bucket, &write.table, first).await? == Author::Nobody
     {
         return Err(conflict(write, first, "its log no longer shows which rows that changed"));
+    }
+    if let Some(latest) = latest.filter(|_| can_be_overwritten(&write.table)) {
+        // The last version that the job has seen may have been overwritten since.
+        let first = first.saturating_sub(1);
+        let (survey, losses) = survey(bucket, write, [first, first], latest).await?;
+        refuse_if_unsafe(bucket, write, &survey, &losses).await?;
+        warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
     }
     let intent = intent_for(next(latest));
     let (own_output, own_files, own_intent) = (output.clone(), files.clone(), intent.clone());
@@ -204,7 +200,7 @@ pub(crate) async fn publish(
     let Some(committed) = committed_version(bucket, write, intent).await? else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
-    sync_log(bucket, table).await?;
+    secure(bucket, table, &write.job_name, committed).await?;
     if is_written_now && version > 0 && version % CHECKPOINT_INTERVAL == 0 {
         checkpoint(bucket.clone(), table.clone(), version).await;
     }
@@ -286,21 +282,21 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     let (own_bucket, own) = (bucket.clone(), write.clone());
     let commit = blocking(move || {
         let log = Log::in_bucket(&own_bucket, &own.table, latest, action_bytes)?;
-        Ok(log.receipt(&own.job_name)?.and_then(|it| it.commit_of(own.job)))
+        Ok(log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own)))
     });
-    synced(commit.await?, bucket, &write.table).await
-}
-
-async fn sync_log(bucket: &Bucket, table: &Url) -> Result<()> {
-    bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await
-}
-
-/// Returns a commit that was found in the log, once it is sure to be durable.
-async fn synced(commit: Option<Commit>, bucket: &Bucket, table: &Url) -> Result<Option<Commit>> {
-    if commit.is_some() {
-        sync_log(bucket, table).await?;
+    let commit = commit.await?;
+    if let Some(commit) = commit {
+        secure(bucket, &write.table, &write.job_name, commit.version).await?;
     }
     Ok(commit)
+}
+
+/// Makes a commit that was seen in the log durable, and records it. Whoever reports one calls this first.
+async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> Result<()> {
+    match records(bucket, table) {
+        Some(records) => records.add(version, job_name).await,
+        None => bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await,
+    }
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
@@ -314,7 +310,70 @@ async fn earlier_run(
         let receipt = log.receipt(&write.job_name)?;
         receipt.map(|it| it.repeated_by(write, log.identity(&write.table))).transpose()
     });
-    synced(commit.await?, bucket, &write.table).await
+    let commit = commit.await?;
+    if let Some(commit) = commit.filter(|_| !write.is_dry_run) {
+        secure(bucket, &write.table, &write.job_name, commit.version).await?;
+    }
+    Ok(commit)
+}
+
+/// Checks the history of a table that exists. Returns the jobs of release 0.1 for this job's commit to
+/// record, and the warnings of lost commits.
+async fn look_back(
+    bucket: &Bucket,
+    write: &Arc<TableWrite>,
+    latest: u64,
+) -> Result<(Vec<OldJob>, Vec<String>)> {
+    let recent = (latest + 1).saturating_sub(RECENT_VERSIONS);
+    let first = match write.is_name_generated {
+        false => 0,
+        true if can_be_overwritten(&write.table) => recent,
+        true => latest + 1,
+    };
+    let (mut survey, losses) = survey(bucket, write, [first, recent], latest).await?;
+    let old_jobs = std::mem::take(&mut survey.old_jobs);
+    let old_jobs = match write.is_name_generated {
+        true => Vec::new(),
+        false => unrecorded_jobs_of_0_1(bucket, write, latest, old_jobs).await?,
+    };
+    if write.mode == WriteMode::Create {
+        return Err(Failure::TableExists(write.table.to_string()).into());
+    }
+    refuse_if_unsafe(bucket, write, &survey, &losses).await?;
+    Ok((old_jobs, losses))
+}
+
+/// Returns a [`Survey`] of these `versions`, and a warning for each reported commit that the table has lost.
+async fn survey(
+    bucket: &Bucket,
+    write: &Arc<TableWrite>,
+    versions: [u64; 2],
+    latest: u64,
+) -> Result<(Survey, Vec<String>)> {
+    let Some(records) = records(bucket, &write.table) else {
+        return Ok((Survey::of(bucket, &write.table, versions, &[]).await?, Vec::new()));
+    };
+    let mut recorded = records.versions().await?;
+    // Another job may have committed since the log was listed.
+    recorded.retain(|&it| it <= latest);
+    let mut survey = Survey::of(bucket, &write.table, versions, &recorded).await?;
+    let (in_doubt, mut lost) = (std::mem::take(&mut survey.in_doubt), Vec::new());
+    if !in_doubt.is_empty() {
+        let find = |_: &_, log: Option<&Log>| log.expect("it has a version").unreceipted(in_doubt);
+        lost = read(bucket, write, Some(latest), find).await?;
+    }
+    Ok((survey, records.review(write, &recorded, &lost).await?))
+}
+
+async fn refuse_if_unsafe(
+    bucket: &Bucket,
+    write: &TableWrite,
+    survey: &Survey,
+    losses: &[String],
+) -> Result<()> {
+    let remedy = "give the bucket a policy that demands If-None-Match on `_delta_log/*.json`";
+    let danger = survey.danger(bucket, write).await?;
+    danger.map_or(Ok(()), |danger| Err(refuse_rival(write, &danger, remedy, losses)))
 }
 
 /// Release 0.1 wrote a job's name only in the first line of its entry, which a clean-up removes. So the
@@ -325,20 +384,11 @@ async fn earlier_run(
 async fn unrecorded_jobs_of_0_1(
     bucket: &Bucket,
     write: &Arc<TableWrite>,
-    latest: Option<u64>,
+    latest: u64,
+    mut jobs: Vec<OldJob>,
 ) -> Result<Vec<OldJob>> {
-    let old_job = |Entry { relative, .. }| async move {
-        let version = version_of(&relative).filter(|it| relative == format!("{it:020}.json"));
-        let Some(version) = version else { return Ok(None) };
-        match author(bucket, &write.table, version).await? {
-            Author::Lazyjoin { name_in_0_1: Some(name), .. } => Ok(Some(OldJob { version, name })),
-            _ => Ok(None),
-        }
-    };
-    let entries = bucket.entries(&write.table.join(DELTA_LOG_FOLDER))?;
-    let found = entries.map_ok(old_job).try_buffer_unordered(FIRST_LINES_AT_ONCE);
-    let mut jobs: Vec<_> = found.try_filter_map(|it| ready(Ok(it))).try_collect().await?;
-    let recorded = read(bucket, write, latest, |_, log| log.expect("it has a version").old_jobs());
+    let recorded =
+        read(bucket, write, Some(latest), |_, log| log.expect("it has a version").old_jobs());
     let (recorded, job) = (recorded.await?, write.job_name.clone());
     if recorded.contains(&job) || jobs.iter().any(|it| it.name == job) {
         return Err(Failure::JobForgotten { job, state: ForgottenState::Committed }.into());
@@ -369,23 +419,6 @@ async fn read<T: Send + 'static>(
         work(&write, log.as_ref())
     })
     .await
-}
-
-/// It reads only the first line, and without the kernel, so that a bound job can end whatever the
-/// winner has written.
-async fn author(bucket: &Bucket, table: &Url, version: u64) -> Result<Author> {
-    let mut pieces = match bucket.store.get(&path(&version_url(table, version))?).await {
-        Err(Error::NotFound { .. }) => return Ok(Author::Nobody),
-        outcome => outcome.map_err(fault)?.into_stream(),
-    };
-    let mut head = Vec::new();
-    while head.len() < FIRST_LINE_BYTES_MAX
-        && !head.contains(&b'\n')
-        && let Some(piece) = pieces.try_next().await.map_err(fault)?
-    {
-        head.extend(piece);
-    }
-    Ok(Author::parse(head.split(|&byte| byte == b'\n').next().unwrap_or_default()))
 }
 
 /// Fails if the folder holds anything but a log and jobs' files. A Delta log over someone's plain

@@ -159,6 +159,11 @@ pub(super) async fn latest_file(buckets: &Buckets, folder: &Url) -> Result<Optio
     }
 }
 
+/// The number in the name of a metadata file of a table in a folder.
+pub(super) fn file_number(location: &str) -> Option<u64> {
+    location.rsplit_once("/v")?.1.split('.').next()?.parse().ok()
+}
+
 pub(super) async fn version_hint(buckets: &Buckets, folder: &Url) -> Result<Option<u64>> {
     let found = buckets.of(folder)?.get(&folder.join(VERSION_HINT), VERSION_HINT_BYTES_MAX).await?;
     let number = |bytes: bytes::Bytes| {

@@ -41,7 +41,7 @@ pub fn declare_that_jobs_have_no_copy() {
     HAS_NO_COPY.store(true, Ordering::SeqCst);
 }
 
-fn has_no_copy() -> bool {
+pub(crate) fn has_no_copy() -> bool {
     HAS_NO_COPY.load(Ordering::SeqCst)
 }
 

@@ -12,6 +12,7 @@ mod files;
 mod flags;
 mod job_folder;
 mod receipt;
+mod rivals;
 mod slice;
 mod unnamed;
 
@@ -25,8 +26,10 @@ use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
 pub use self::files::{ListedFile, parse_layout};
 pub use self::flags::declare_that_jobs_have_no_copy;
+pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
 pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
+pub(crate) use self::rivals::{CommitRecords, RECORDS_FOLDER, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};
 pub(crate) use self::unnamed::Named;
 use crate::bucket::path;
@@ -80,7 +83,9 @@ impl Buckets {
             OutputFormat::Delta => {
                 delta::intend(&folder.bucket, write, output, &files, &mut warnings).await?
             }
-            OutputFormat::Iceberg => iceberg::intend(self, write, output, &files).await?,
+            OutputFormat::Iceberg => {
+                iceberg::intend(self, write, output, &files, &mut warnings).await?
+            }
             OutputFormat::Files(_) => Found::Ready(intent_for(0)),
         };
         Ok(match found {
@@ -155,8 +160,7 @@ impl Bucket {
     /// creating a temporary object twice. Some servers accept the condition and ignore it, which
     /// would let two writers commit the same version.
     pub(crate) async fn probe(&self, prefix: &Url) -> Result<()> {
-        let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let object = Url::of_object(&format!("{prefix}-{nanos}"))?;
+        let object = temporary(prefix)?;
         self.create(&object, b"1".to_vec()).await?;
         let is_overwritten = self.create(&object, b"2".to_vec()).await?;
         // A writer need not be allowed to delete.
@@ -169,6 +173,26 @@ impl Bucket {
             false => Ok(()),
         }
     }
+
+    /// Whether the store can replace an object on a condition, as tried with a temporary one at `prefix`.
+    pub(crate) async fn can_put_over(&self, prefix: &Url) -> Result<bool> {
+        let object = temporary(prefix)?;
+        self.create(&object, b"1".to_vec()).await?;
+        let outcome = async {
+            let seen = self.version(&object).await?;
+            // The retry of a write that has succeeded is turned down too.
+            Ok(self.put_over(&object, seen.clone(), b"2".to_vec()).await?
+                || self.version(&object).await? != seen)
+        };
+        let outcome = outcome.await;
+        self.delete(vec![path(&object)?]).await.ok();
+        outcome
+    }
+}
+
+fn temporary(prefix: &Url) -> Result<Url> {
+    let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    Ok(Url::of_object(&format!("{prefix}-{nanos}"))?)
 }
 
 /// An intent to write this version now, with no token.

@@ -42,8 +42,9 @@ impl Receipt {
         })
     }
 
-    pub fn commit_of(self, job: JobId) -> Option<Commit> {
-        (self.job == job).then_some(self.commit)
+    pub fn commit_of(self, write: &ForgottenWrite) -> Option<Commit> {
+        let is_reported = write.reported_version == Some(self.commit.version);
+        (self.job == write.job || is_reported).then_some(self.commit)
     }
 
     /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.

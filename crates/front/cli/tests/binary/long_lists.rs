@@ -256,7 +256,7 @@ for table, schemas, columns, snapshots in [("old", 1, 1, 5000), ("changed", 50, 
     let (cluster, shell, url) = after_python(code);
     let join = format!("join {url}/one.parquet {url}/one.parquet --on column_0 --format iceberg");
     for table in ["old", "changed"] {
-        shell.ok(&format!("{join} --append --into {url}/{table}"));
+        shell.ok(&format!("{join} --append --sole-writer --into {url}/{table}"));
         assert_eq!(shell.json(&format!("attach {table} {url}/{table}"))["rows"], 1);
         assert_within_memory(&cluster);
     }

@@ -64,6 +64,7 @@ mod replacing;
 mod restoring;
 mod retiring;
 mod returning;
+mod rivals;
 mod s3;
 mod s3_faults;
 mod s3_types;

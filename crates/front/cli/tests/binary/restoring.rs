@@ -171,16 +171,19 @@ fn a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_comm
 }
 
 #[test]
-fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed() {
+fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat() {
     let (lake, _cluster) = Lake::on_cluster();
     let flags = "--job-id night --stall-timeout 10m";
     let join = lake.join_up_to(Gate::Inspections, flags);
     python(&lake, COMMIT_AS_A_COPY);
     lake.shell.spawn("cancel night").wait();
     lake.release(ServerMode::Normal);
-    let codes = [join, lake.shell.spawn(&format!("{JOIN} {flags}"))].map(|it| it.wait().code);
-    let check = || assert_eq!(codes, [Some(0); 2], "it has failed");
-    lazyjoin_testbed::known_issue("Two copies", "it has failed", check);
+    // The job is cancelled without a look at its table, which may be down.
+    join.exits(1);
+    for line in [&format!("{JOIN} {flags}"), "job night"] {
+        let report = lake.shell.json(line);
+        assert_eq!((&report["state"], &report["delta_version"]), (&json!("committed"), &json!(0)));
+    }
 }
 
 #[test]
@@ -320,7 +323,7 @@ fn a_job_that_fails_after_a_restart_of_the_quorum_leaves_no_unlisted_file_in_an_
         if has_expired {
             python(&lake, EXPIRE_SNAPSHOTS);
         }
-        let flags = "--format iceberg --replace --overwrite-schema";
+        let flags = "--format iceberg --replace --overwrite-schema --sole-writer";
         let stray = end_with_a_stray_file(&lake, &cluster, flags, true);
         match has_expired {
             true => is_known_to_stay(&lake, &stray),

@@ -382,7 +382,7 @@ add_hint(table)
         shell.ok(&format!("{join} --left-where {filter}"));
         shell.check_sql("out", &format!("FROM 'rows.parquet' WHERE id < 3 AND {filter}"));
     }
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     shell.ok(&format!("join new.parquet ids.parquet --on id {into}"));
     shell.ok(join);
     let kept = "FROM 'rows.parquet' WHERE id < 3 AND rate <> 0.7";
@@ -460,7 +460,9 @@ for depot in ["OSL", "TRD", None]:
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
     let replace = |depot: &str, table: &str| {
-        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        let into = format!(
+            "--into warehouse/n/{table} --format iceberg --sole-writer --replace-partitions"
+        );
         format!("join {depot}.parquet ids.parquet --on id {into}")
     };
     for table in ["nulls", "unknown"] {
@@ -494,7 +496,7 @@ table.add_files([f"{here}/both.parquet"])
 add_hint(table)
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     lake.shell.fails(&format!("join OSL.parquet ids.parquet --on id {into}"), 2, &["was imported"]);
 }
 
@@ -513,7 +515,8 @@ table.append(rows(2.5, 2.5))
 add_hint(table)
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
-    let (shell, into) = (&lake.shell, "ids.parquet --on id --into warehouse/n/t --format iceberg");
+    let (shell, into) =
+        (&lake.shell, "ids.parquet --on id --into warehouse/n/t --format iceberg --sole-writer");
     let replace = |name: &str| format!("join {name}.parquet {into} --replace-partitions");
     let check = |expected: &str| {
         shell.ok("join warehouse/n/t ids.parquet --on id --into out --replace");
@@ -547,7 +550,7 @@ add_hint(table)
     lake.shell
         .ok("join warehouse/n/t ids.parquet --on id --into out --left-where `depot = 'null'`");
     lake.shell.check_sql("out", "FROM 'text.parquet'");
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     lake.shell.fails(
         &format!("join null.parquet ids.parquet --on id {into}"),
         2,
@@ -600,7 +603,7 @@ fn a_number_that_was_put_into_a_tables_own_folder_for_null_is_found_and_not_repl
     let lake = import_from_own_null_folder("IdentityTransform()");
     lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
     lake.shell.check_sql("out", "FROM 'number.parquet'");
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     let line = format!("join null.parquet ids.parquet --on id {into}");
     lake.shell.fails(&line, 2, &["was imported"]);
 }
@@ -610,7 +613,7 @@ fn a_number_that_was_put_into_a_tables_own_null_bucket_is_found_and_not_replaced
     let lake = import_from_own_null_folder("BucketTransform(8)");
     lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out --left-where `rate > 2`");
     lake.shell.check_sql("out", "FROM 'number.parquet'");
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     for rows in ["null", "number"] {
         let line = format!("join {rows}.parquet ids.parquet --on id {into}");
         lake.shell.fails(&line, 2, &["was imported"]);
@@ -632,7 +635,7 @@ table.add_files([f"{table.location()}/data/rate=1.5/a.parquet"])
 add_hint(table)
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
-    let into = "--into warehouse/n/t --format iceberg --replace-partitions";
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
     for rows in ["number", "nan"] {
         let line = format!("join {rows}.parquet ids.parquet --on id {into}");
         lake.shell.fails(&line, 2, &["was imported"]);
@@ -664,7 +667,9 @@ for name, metrics in [("full", "full"), ("none", "none"), ("unmapped", "counts")
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
     for table in ["unmapped", "full", "none"] {
-        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        let into = format!(
+            "--into warehouse/n/{table} --format iceberg --sole-writer --replace-partitions"
+        );
         for rows in ["tenth", "round", "null"] {
             lake.shell.ok(&format!("join {rows}.parquet ids.parquet --on id {into}"));
         }
@@ -698,7 +703,8 @@ for name, format, count in [("empty", FileFormat.PARQUET, 0), ("avro", FileForma
     add_hint(table)
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
-    let join = "join new.parquet ids.parquet --on id --format iceberg --replace-partitions";
+    let join =
+        "join new.parquet ids.parquet --on id --format iceberg --sole-writer --replace-partitions";
     lake.shell.fails(&format!("{join} --into warehouse/n/avro"), 2, &["rewrite it first"]);
     lake.shell.ok(&format!("{join} --into warehouse/n/empty"));
     lake.shell.ok("join warehouse/n/empty ids.parquet --on id --into out");
@@ -742,7 +748,7 @@ for name in ["full", "none"]:
             lake.shell.check_sql("out", "FROM 'expected.parquet'");
         };
         check();
-        let into = format!("--into {table} --format iceberg --replace-partitions");
+        let into = format!("--into {table} --format iceberg --sole-writer --replace-partitions");
         lake.shell.ok(&format!("join new.parquet ids.parquet --on id {into}"));
         check();
     }
@@ -763,7 +769,9 @@ for name, rate, other, metrics in [("nan", 1.5, float("nan"), "full"), ("null", 
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
     for name in ["nan", "null", "value"] {
-        let into = format!("--into warehouse/n/{name} --format iceberg --replace-partitions");
+        let into = format!(
+            "--into warehouse/n/{name} --format iceberg --sole-writer --replace-partitions"
+        );
         let line = format!("join {name}.parquet ids.parquet --on id {into}");
         lake.shell.fails(&line, 2, &["was imported"]);
     }
@@ -801,7 +809,9 @@ for name in ["written", "imported"]:
         lake.shell.check_sql("out", "FROM 'number.parquet'");
     }
     let replace = |table: &str| {
-        let into = format!("--into warehouse/n/{table} --format iceberg --replace-partitions");
+        let into = format!(
+            "--into warehouse/n/{table} --format iceberg --sole-writer --replace-partitions"
+        );
         format!("join null.parquet ids.parquet --on id {into}")
     };
     lake.shell.fails(&replace("imported"), 2, &["was imported"]);
@@ -845,7 +855,7 @@ add_hint(catalog.create_table("n.t", schema))
 "#;
     write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
     let shell = &lake.shell;
-    shell.ok("join new.parquet ids.parquet --on id --into warehouse/n/t --format iceberg --append");
+    shell.ok("join new.parquet ids.parquet --on id --into warehouse/n/t --format iceberg --sole-writer --append");
     shell.ok("join warehouse/n/t ids.parquet --on id --into out");
     let check = r#"
 import pyarrow.parquet as pq

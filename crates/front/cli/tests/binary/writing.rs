@@ -99,7 +99,8 @@ fn many_tasks_give_one_file_for_each_partition_and_leave_nothing_else() {
         );
         assert_eq!(shell.json(&format!("{join} {flags}"))["files"], files);
         lake.check_delta(table, 0, "inner");
-        wait_until(|| s3.keys(table).unwrap().len() == files + 1);
+        // Beside the files are the entry of the log, and the record of that commit.
+        wait_until(|| s3.keys(table).unwrap().len() == files + 2);
     }
     assert_within_memory(&cluster);
     shell.fails("join scans parcels --on id --into own --append", 2, &["give --into a URL"]);

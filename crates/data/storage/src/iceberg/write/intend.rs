@@ -14,13 +14,12 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
-use super::hint::update_hint;
 use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
 use super::{
     Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, check_defaults, committed_earlier, conflict,
-    decode, encode, receipt_property, refused, snapshot_id, summary,
+    decode, encode, receipt_property, refused, rivals, secure, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
@@ -46,13 +45,14 @@ pub(crate) async fn intend(
     write: &TableWrite,
     output: &Output,
     files: &[DataFile],
+    warnings: &mut Vec<String>,
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
     let metadata = table.load(buckets).await?;
     if let Some(commit) =
         metadata.as_ref().map(|it| committed_earlier(write, it)).transpose()?.flatten()
     {
-        update_hint(buckets, &table).await?;
+        secure(buckets, &table, &write.job_name, commit.version).await?;
         return Ok(Found::CommittedEarlier(commit));
     }
     let current = metadata.as_ref().map(|it| &it.table);
@@ -101,6 +101,8 @@ pub(crate) async fn intend(
             ));
         }
         check_right_to_commit(&table).await?;
+        let losses = rivals::check(buckets, write, &table, metadata).await?;
+        warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
         carry_over(write, metadata, &replaced, &mut writer).await?;
     }
     writer.add(&files, &base).await?;

@@ -18,6 +18,7 @@ mod manifests;
 mod named;
 mod prepare;
 mod publish;
+mod rivals;
 mod true_partition;
 
 use iceberg::spec::{
@@ -35,9 +36,10 @@ pub(crate) use self::named::{data_folder_of, find_commit, named_files};
 pub(crate) use self::prepare::prepare;
 pub(crate) use self::publish::publish;
 use super::metadata::Metadata;
+use super::table::Table;
 use super::unreadable;
-use crate::Result;
 use crate::output::{Receipt, fingerprint};
+use crate::{Buckets, Result};
 
 /// The keys that lazyjoin adds to a snapshot's summary.
 const JOB_NAME: &str = "lazyjoin.job";
@@ -88,6 +90,15 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
         return Err(Failure::JobNameTaken(write.job_name.clone()).into());
     }
     Ok(Some(commit_in(snapshot)))
+}
+
+/// Shows a commit to readers of the version hint, and records it. Whoever reports one calls this first.
+async fn secure(buckets: &Buckets, table: &Table, job_name: &str, snapshot_id: u64) -> Result<()> {
+    hint::update_hint(buckets, table).await?;
+    match rivals::records(buckets, table)? {
+        Some(records) => records.add(snapshot_id, job_name).await,
+        None => Ok(()),
+    }
 }
 
 fn commit_in(snapshot: &Snapshot) -> Commit {

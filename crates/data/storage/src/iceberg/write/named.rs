@@ -8,9 +8,8 @@ use futures::TryStreamExt;
 use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
-use super::hint::update_hint;
 use super::prepare::{data_folder, has_every_snapshot};
-use super::{commit_in, receipt, snapshot_id};
+use super::{commit_in, receipt, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -52,11 +51,11 @@ pub(crate) async fn find_commit(
     write: &ForgottenWrite,
 ) -> Result<Option<Commit>> {
     let Some((Metadata { table, .. }, _)) = load(buckets, write).await? else { return Ok(None) };
-    let commit = receipt(&write.job_name, &table).and_then(|it| it.commit_of(write.job));
-    let commit =
-        commit.or_else(|| table.snapshot_by_id(snapshot_id(write.job)).map(|it| commit_in(it)));
-    if commit.is_some() {
-        update_hint(buckets, &table_of(write).await?).await?;
+    let commit = receipt(&write.job_name, &table).and_then(|it| it.commit_of(write));
+    let id = write.reported_version.map_or(snapshot_id(write.job), |it| it as i64);
+    let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| commit_in(it)));
+    if let Some(commit) = commit {
+        secure(buckets, &table_of(write).await?, &write.job_name, commit.version).await?;
     }
     Ok(commit)
 }

@@ -10,13 +10,16 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::hint::{STAGED_HINT, update_hint};
-use super::{Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, summary};
+use super::hint::STAGED_HINT;
+use super::{
+    Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, rivals, secure,
+    summary,
+};
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, parse_loaded, version_hint};
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, read_version};
+use crate::output::{Found, RECORDS_FOLDER, read_version};
 use crate::{Buckets, Result};
 
 /// As many as Iceberg lists by default.
@@ -24,12 +27,13 @@ const EARLIER_FILES_MAX: usize = 100;
 
 pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Found<Output>> {
     let table = destination(write).await?;
+    let mut warnings = Vec::new();
     let (base, data_path) = match table.load(buckets).await? {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
                 if !is_managed && !write.is_dry_run {
-                    update_hint(buckets, &table).await?;
+                    secure(buckets, &table, &write.job_name, commit.version).await?;
                 }
                 return Ok(Found::CommittedEarlier(commit));
             } else if is_managed {
@@ -39,14 +43,15 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
             super::check_defaults(write, &metadata.table)?;
             let base = existing_table(write, &metadata)?;
             check_right_to_commit(&table).await?;
+            warnings = rivals::check(buckets, write, &table, &metadata).await?;
+            rivals::check_hint(buckets, write, &table).await?;
             (base, metadata.table.properties().get("write.data.path").cloned())
         }
         None => (new_table(buckets, write, &table).await?, None),
     };
     let folder = data_folder(&base.location, data_path)?;
     let own = url(base.location.trim_end_matches('/'))?;
-    let mut warnings =
-        Vec::from_iter(buckets.of(&folder)?.check_outside_tables(&folder, &own).await?);
+    warnings.extend(buckets.of(&folder)?.check_outside_tables(&folder, &own).await?);
     if folder.relative_to(&own).is_none() {
         warnings.extend(buckets.of(&own)?.check_outside_tables(&own, &own).await?);
     }
@@ -257,7 +262,8 @@ async fn check_vacant(buckets: &Buckets, write: &TableWrite, folder: &Url) -> Re
         // Another job may be making the first commit at this very moment.
         let is_first_commit = [VERSION_HINT, "metadata/v1.metadata.json"]
             .contains(&&*entry.relative)
-            || entry.relative.starts_with(STAGED_HINT);
+            || entry.relative.starts_with(STAGED_HINT)
+            || entry.relative.starts_with(&format!("metadata/{RECORDS_FOLDER}/"));
         if !is_first_commit && !entry.relative.contains(lazyjoin_model::JOB_FOLDER_PREFIX) {
             let name = entry.relative;
             return Err(refused(

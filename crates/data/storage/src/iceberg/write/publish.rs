@@ -17,12 +17,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::hint::update_hint;
 use super::prepare::destination;
-use super::{Base, decode, encode, receipt, snapshot_id};
+use super::{Base, decode, encode, receipt, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
-use crate::iceberg::table::{Table, load_file, parse_loaded};
+use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
 use crate::{Buckets, Result};
 
@@ -91,7 +90,7 @@ pub(crate) async fn publish(
     if proposal.was_applied(write, &output.folder.folder_of(write.job), buckets, &metadata).await? {
         drop(metadata);
         proposal.check_foundation(buckets, &table).await?;
-        update_hint(buckets, &table).await?;
+        secure(buckets, &table, &write.job_name, intent.version).await?;
         return Ok(StorageResponse::Published(intent.version));
     }
     let is_reversible =
@@ -241,16 +240,11 @@ impl Proposal {
     ) -> Result<()> {
         let mut refs = json!(metadata.as_ref().map(|it| &it.refs));
         let (version, earlier, updates) = match metadata {
-            Some(Metadata { table, location, .. }) => {
-                let number = location
-                    .rsplit_once("/v")
-                    .and_then(|(_, name)| name.split('.').next()?.parse::<u64>().ok());
-                (
-                    number.expect("the file was found by its number") + 1,
-                    table.into_builder(Some(location)),
-                    &self.updates[..],
-                )
-            }
+            Some(Metadata { table, location, .. }) => (
+                file_number(&location).expect("the file was found by its number") + 1,
+                table.into_builder(Some(location)),
+                &self.updates[..],
+            ),
             // The updates before the snapshot say what `base` does.
             None => {
                 let start = self.updates.iter().position(|it| it["action"] == "add-snapshot");
