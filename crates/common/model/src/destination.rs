@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, Layout, PartitionField, Url};
+use crate::{JobId, Layout, MatchCounts, PartitionField, Sides, Url};
 
 /// What the user has said about the table that a join writes in object storage.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,6 +112,9 @@ pub struct Commit {
     pub files: u64,
     pub rows: u64,
     pub bytes: u64,
+    /// Those of its job's summary, if the table has kept them.
+    #[serde(default)]
+    pub matches: Sides<Option<MatchCounts>>,
 }
 
 /// What an ended job may have left in a store: all of its objects except the files that it published.

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Checksum, Commit, Compaction, Encodings, FileLists, FileStats, Intent, JobId, Object, Origin,
-    OrphanObjects, Output, OutputFormat, Part, PartitionField, Schema, Sides, Url, WriteMode,
+    Checksum, Commit, Compaction, Encodings, FileLists, FileStats, Intent, JobId, MatchCounts,
+    Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField, Schema, Sides, Url,
+    WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,4 +159,6 @@ pub struct Publication {
     pub write: Arc<TableWrite>,
     pub output: Arc<Output>,
     pub lists: FileLists,
+    /// The commit records them, for a repeat of the job to report.
+    pub matches: Sides<Option<MatchCounts>>,
 }

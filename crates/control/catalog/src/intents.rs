@@ -19,7 +19,7 @@ use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::Confirmations;
 use lazyjoin_model::{
     Commit, Compaction, FILE_LIST_NAME, Failure, FileLists, ICEBERG_PREFIX, Intent, OrphanObjects,
-    Outcome, Output, OutputFormat, Redundancy, Roster, Summary,
+    Outcome, Output, OutputFormat, Redundancy, Roster, Sides, Summary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,8 +125,7 @@ pub(crate) fn settle(
 /// Nothing is deleted, since the catalog may no longer have its lists.
 pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denial> {
     let sealed = ended.job.join.as_ref().and_then(|join| join.writing.as_ref()?.sealed.as_ref());
-    let lost =
-        "the job's commit was found later, so its times, traffic and counts of matches are lost";
+    let lost = "the job's commit was found later, so its times and traffic are lost";
     let summary = sealed.map_or_else(|| only_warning(lost), |it| it.summary.clone());
     ended.outcome = committed(&ended.job, summary, commit)?;
     ended.job.join = None;
@@ -145,6 +144,7 @@ fn committed(job: &Job, mut summary: Summary, commit: Commit) -> Result<Outcome,
         }
         _ => summary.table_version = Some(commit.version),
     }
+    summary.matches = Sides::from_fn(|side| summary.matches[side].or(commit.matches[side]));
     let (Commit { files, rows, bytes, .. }, redundancy) = (commit, Some(Redundancy::ObjectStore));
     Ok(Outcome::Committed(Summary { files, rows, bytes, redundancy, ..summary }))
 }

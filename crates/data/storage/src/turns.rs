@@ -348,7 +348,8 @@ mod tests {
             let (schema, partition_by, base, warnings) = Default::default();
             let layout = Layout { schema, partition_by, stores_partition_columns: false };
             let output = Output { folder: table.clone(), layout, base, warnings }.into();
-            let it = Publication { write, output, lists: FileLists { run: 0, count: 0 } };
+            let lists = FileLists { run: 0, count: 0 };
+            let it = Publication { write, output, lists, matches: Default::default() };
             let steps = join3(
                 buckets.prepare(&it.write),
                 buckets.inspect(&it),

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lazyjoin_client::{Error, JOBS_RECORD};
-use lazyjoin_model::{Failure, JobRequest, Redundancy, Summary, is_hidden};
+use lazyjoin_model::{Failure, JobRequest, MatchCounts, Redundancy, Sides, Summary, is_hidden};
 use serde::{Deserialize, Serialize};
 
 use crate::console;
@@ -32,6 +32,8 @@ struct Receipt {
     fingerprint: u64,
     rows: u64,
     files_and_bytes: (u64, u64),
+    #[serde(default)]
+    matches: Sides<Option<MatchCounts>>,
 }
 
 impl FolderJobs {
@@ -92,11 +94,11 @@ impl FolderJobs {
         // The earlier run may have died, or met an error, between its rename and the sync of that.
         lazyjoin_storage::sync_upwards(Path::new(into))
             .map_err(|cause| Error::PublishedInDoubt { path: into.into(), cause })?;
-        let Receipt { rows, files_and_bytes: (files, bytes), .. } = *receipt;
+        let Receipt { rows, files_and_bytes: (files, bytes), matches, .. } = *receipt;
         let warnings =
             vec!["an earlier run of this job had committed, so nothing was added".into()];
         let redundancy = Some(Redundancy::OneCopy);
-        Ok(Summary { rows, files, bytes, redundancy, warnings, ..Summary::default() })
+        Ok(Summary { rows, files, bytes, matches, redundancy, warnings, ..Summary::default() })
     }
 
     /// Writes the record, with this job added, into the folder in which its result is `staged`.
@@ -105,12 +107,14 @@ impl FolderJobs {
         request: &JobRequest,
         fingerprint: u64,
         rows: u64,
+        matches: Sides<Option<MatchCounts>>,
         staged: &Path,
     ) -> io::Result<()> {
         self.current = None;
         if !request.is_name_generated {
             self.names.push(request.name.clone());
-            self.current = Some(Receipt { fingerprint, rows, files_and_bytes: measure(staged)? });
+            self.current =
+                Some(Receipt { fingerprint, rows, files_and_bytes: measure(staged)?, matches });
         }
         if self.names.is_empty() {
             return Ok(());

@@ -119,6 +119,7 @@ impl Standalone {
     /// rename, so an interruption means that nothing was published.
     async fn publish(&self, staging: &Staging, out: &Path, report: Report) -> CliResult {
         let rows = report.json["rows"].as_u64().expect("a summary has its rows");
+        let matches = serde_json::from_value(report.json["matches"].clone()).unwrap_or_default();
         loop {
             let lock = FolderJobs::lock(out).await.map_err(|cause| self.unwritable(cause))?;
             let earlier = FolderJobs::read(out)?;
@@ -126,7 +127,7 @@ impl Standalone {
                 return self.report_repeat(&earlier);
             }
             earlier
-                .pass_on(&self.request, self.fingerprint.get(), rows, &staging.contents())
+                .pass_on(&self.request, self.fingerprint.get(), rows, matches, &staging.contents())
                 .map_err(|cause| self.unwritable(cause))?;
             match if lock.is_some() { staging.publish() } else { staging.publish_as_new() } {
                 // Another job has made the folder just now, so its record has yet to be read.

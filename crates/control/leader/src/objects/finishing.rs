@@ -285,8 +285,9 @@ pub(super) fn sealed(job: JobId, cluster: &Cluster) -> &Sealed {
 }
 
 pub(super) fn publication(job: JobId, cluster: &Cluster) -> Arc<Publication> {
-    let (output, lists) = (writing(job, cluster).output.clone(), sealed(job, cluster).lists);
-    Arc::new(Publication { write: running_write(job, cluster), output, lists })
+    let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, cluster);
+    let output = writing(job, cluster).output.clone();
+    Arc::new(Publication { write: running_write(job, cluster), output, lists, matches })
 }
 
 fn segments(job: JobId, cluster: &Cluster) -> Vec<Segment> {

@@ -95,8 +95,8 @@ impl Publishing {
         );
         match self.request.receive(worker, answer, &self.publication.write.table, cluster) {
             Ok(Some(StorageResponse::Published(version))) => {
-                let Summary { files, rows, bytes, .. } = sealed(job, cluster).summary;
-                let commit = Commit { version, files, rows, bytes };
+                let Summary { files, rows, bytes, matches, .. } = sealed(job, cluster).summary;
+                let commit = Commit { version, files, rows, bytes, matches };
                 note_end(job, cluster);
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit });
             }

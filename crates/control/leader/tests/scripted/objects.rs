@@ -359,7 +359,7 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
     script = script.with_next_leader();
     let repeat = Request::Submit(request_of_join(&script).into());
-    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9, ..Commit::default() };
     let cleaned = Answer::Failed { file: None, fault: Fault::Unreadable("cleaned".into()) };
     let found = Answer::Storage(StorageResponse::Committed(commit));
     for answer in [Answer::Storage(StorageResponse::NoCommit), cleaned, found] {
@@ -400,7 +400,7 @@ fn a_job_whose_write_lands_after_it_had_lost_its_race_keeps_its_summary() {
 #[test]
 fn a_job_that_has_lost_an_object_asks_its_table_for_a_copys_commit_before_it_fails() {
     let lost = Failure::ObjectLost(Url::parse("s3://bucket/out/index").unwrap());
-    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9, ..Commit::default() };
     let unreadable = Answer::Failed { file: None, fault: Fault::Unreadable("cleaned".into()) };
     let found = Answer::Storage(StorageResponse::Committed(commit));
     for step in [compacts, inspects] {
@@ -466,7 +466,7 @@ fn repeats_that_race_with_each_other_a_cancel_and_a_failover_settle_a_job_once()
     script.feed([repeat(1), repeat(2), ask(Request::Abandon("join".into()))]);
     script.work_until(finds);
     script.witness_and_confirm();
-    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9 };
+    let commit = Commit { version: 3, files: 1, rows: 7, bytes: 9, ..Commit::default() };
     script.answer_all(finds, Answer::Storage(StorageResponse::Committed(commit)));
     script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
     assert_eq!(

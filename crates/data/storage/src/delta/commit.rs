@@ -16,11 +16,14 @@ use super::features::is_enabled;
 use super::log::{Log, unreadable};
 use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json};
 use crate::Result;
-use crate::output::{Receipt, fingerprint, totals, unfit};
+use crate::output::{Matches, Receipt, fingerprint, totals, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
 pub(super) const OLD_JOB_PREFIX: &str = "lazyjoin-0.1:";
+/// What follows the [`receipt_prefix`] and precedes the job's [`Matches`] in another such `appId`. A release
+/// that knows no such counts would not find a receipt that had them, and would commit the job again.
+pub(super) const MATCHES_LABEL: &str = "matches/";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
@@ -54,6 +57,7 @@ pub(super) fn build(
     earlier: Option<&Log>,
     files: &[DataFile],
     old_jobs: &[OldJob],
+    matches: Matches,
 ) -> Result<Vec<u8>> {
     let existing = earlier.map(Log::definition).transpose()?;
     let Target { definition, layout, .. } =
@@ -76,9 +80,10 @@ pub(super) fn build(
     }
     let fingerprint = fingerprint(write, earlier.map(|it| it.identity(&write.table)));
     let receipt = Receipt { job: write.job, fingerprint, commit };
-    let id = format!("{}{receipt}", receipt_prefix(&write.job_name));
+    let prefix = receipt_prefix(&write.job_name);
+    let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];
     let old_ids = old_jobs.iter().map(|it| (format!("{OLD_JOB_PREFIX}{}", it.name), it.version));
-    for (id, version) in [(id, intent.version)].into_iter().chain(old_ids) {
+    for (id, version) in own_ids.map(|id| (id, intent.version)).into_iter().chain(old_ids) {
         append(
             json!({ "txn": { "appId": id, "version": version, "lastUpdated": NEVER_OLD_MILLIS } }),
         );

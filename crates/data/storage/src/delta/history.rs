@@ -11,11 +11,11 @@ use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 
-use super::commit::{ENGINE, OLD_JOB_PREFIX, Replaced, receipt_prefix};
+use super::commit::{ENGINE, MATCHES_LABEL, OLD_JOB_PREFIX, Replaced, receipt_prefix};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use crate::Result;
-use crate::output::Receipt;
+use crate::output::{Matches, Receipt};
 
 impl Log {
     pub fn definition(&self) -> Result<Definition> {
@@ -30,7 +30,18 @@ impl Log {
 
     /// The receipt of the job of this name, if one has committed.
     pub fn receipt(&self, job_name: &str) -> Result<Option<Receipt>> {
-        self.find_transaction(&receipt_prefix(job_name), Receipt::parse)
+        let (mut receipt, mut matches) = (None, None);
+        self.find_transaction(&receipt_prefix(job_name), |text| {
+            match text.strip_prefix(MATCHES_LABEL) {
+                Some(text) => matches = matches.or(Matches::parse(text)),
+                None => receipt = receipt.take().or(Receipt::parse(text)),
+            }
+            receipt.as_ref().and(matches)
+        })?;
+        if let Some(Receipt { commit, .. }) = &mut receipt {
+            commit.matches = matches.unwrap_or_default().0;
+        }
+        Ok(receipt)
     }
 
     /// Those of these versions of which the table has no receipt.

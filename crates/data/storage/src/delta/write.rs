@@ -16,7 +16,7 @@ use lazyjoin_model::{
     Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{ForgottenWrite, StorageResponse, TableWrite};
+use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
 
 use super::authors::{Author, author};
@@ -26,7 +26,7 @@ use super::log::{self, Log};
 use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
 use super::{Newest, blocking, version_url};
 use crate::bucket::Entry;
-use crate::output::{Found, Named, Receipt, intent_for, read_version, refuse_rival};
+use crate::output::{Found, Matches, Named, Receipt, intent_for, read_version, refuse_rival};
 use crate::{Bucket, Result};
 
 /// Delta's default. Without checkpoints, reading a table would replay every night's files.
@@ -76,8 +76,7 @@ pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<
 /// It builds the whole commit once, because a job cannot fail while it is bound to publish.
 pub(crate) async fn intend(
     bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    output: &Arc<Output>,
+    Publication { write, output, matches, .. }: &Publication,
     files: &Arc<Vec<DataFile>>,
     warnings: &mut Vec<String>,
 ) -> Result<Found<Intent>> {
@@ -106,9 +105,10 @@ pub(crate) async fn intend(
     }
     let intent = intent_for(next(latest));
     let (own_output, own_files, own_intent) = (output.clone(), files.clone(), intent.clone());
+    let matches = Matches(*matches);
     let checked = read(bucket, write, latest, move |write, log| {
         let target = check_same_table(write, log, &own_output, table)?;
-        commit::build(write, &own_intent, log, &own_files, &old_jobs)?;
+        commit::build(write, &own_intent, log, &own_files, &old_jobs, matches)?;
         let replaced = Replaced::by(write.mode, &target.definition, &own_files)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
@@ -176,8 +176,7 @@ fn check_same_table(
 /// Writes the intended version unless the table has got that far, and reads whose it is.
 pub(crate) async fn publish(
     bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    output: &Arc<Output>,
+    Publication { write, output, matches, .. }: &Publication,
     intent: &Intent,
     files: impl Future<Output = Result<Vec<DataFile>>>,
 ) -> Result<StorageResponse> {
@@ -187,12 +186,13 @@ pub(crate) async fn publish(
         return Err(log::unreadable(format!("it has lost version {}", version - 1)));
     } else if free == version {
         let (files, intent, output) = (files.await?, intent.clone(), output.clone());
+        let matches = Matches(*matches);
         let build = move |write: &_, log: Option<&_>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(&output)?;
             check_same_table(write, log, &output, base.table)?;
-            commit::build(write, &intent, log, &files, &old_jobs)
+            commit::build(write, &intent, log, &files, &old_jobs, matches)
         };
         let commit = read(bucket, write, version.checked_sub(1), build).await?;
         is_written_now = bucket.create(&version_url(table, version), commit).await?;

@@ -444,7 +444,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_files_that_a_restored_cluster_has_committed_outlast_the_cleanup_of_the_original() {
-        let commit = Commit { version: 0, files: 1, rows: 1, bytes: 1 };
+        let commit = Commit { version: 0, files: 1, rows: 1, bytes: 1, ..Commit::default() };
         assert!(spares_the_other(false, false, Some(commit)).await);
         assert!(spares_the_other(false, true, None).await);
         assert!(spares_the_other(true, false, None).await);

@@ -28,7 +28,7 @@ pub use self::files::{ListedFile, parse_layout};
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
-pub(crate) use self::receipt::{Receipt, fingerprint, read_version};
+pub(crate) use self::receipt::{Matches, Receipt, fingerprint, read_version};
 pub(crate) use self::rivals::{CommitRecords, RECORDS_FOLDER, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};
 pub(crate) use self::unnamed::Named;
@@ -74,17 +74,17 @@ impl Buckets {
     }
 
     async fn inspect_now(&self, publication: &Publication) -> Result<StorageResponse> {
-        let Publication { write, output, lists } = publication;
+        let Publication { write, output, lists, .. } = publication;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         let files = Arc::new(folder.stored_files(*lists).await?);
         folder.sync_folders_of(&files).await?;
         let mut warnings = Vec::new();
         let found = match write.format {
             OutputFormat::Delta => {
-                delta::intend(&folder.bucket, write, output, &files, &mut warnings).await?
+                delta::intend(&folder.bucket, publication, &files, &mut warnings).await?
             }
             OutputFormat::Iceberg => {
-                iceberg::intend(self, write, output, &files, &mut warnings).await?
+                iceberg::intend(self, publication, &files, &mut warnings).await?
             }
             OutputFormat::Files(_) => Found::Ready(intent_for(0)),
         };
@@ -119,15 +119,13 @@ impl Buckets {
         publication: &Publication,
         intent: &Intent,
     ) -> Result<StorageResponse> {
-        let Publication { write, output, lists } = publication;
+        let Publication { write, output, lists, .. } = publication;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // An adapter looks for its commit before it awaits the files, since their lists are deleted
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
         let files = folder.claimed_files(*lists, intent);
         let response = match write.format {
-            OutputFormat::Delta => {
-                delta::publish(&folder.bucket, write, output, intent, files).await
-            }
+            OutputFormat::Delta => delta::publish(&folder.bucket, publication, intent, files).await,
             OutputFormat::Iceberg => iceberg::publish(self, write, output, intent, files).await,
             OutputFormat::Files(_) => {
                 files::publish(&folder, output, files).await.map(|()| StorageResponse::Published(0))
@@ -204,7 +202,7 @@ pub(crate) fn intent_for(version: u64) -> Intent {
 pub(crate) fn totals(version: u64, files: &[DataFile]) -> Commit {
     let rows = files.iter().map(|file| file.rows).sum();
     let bytes = files.iter().map(|file| file.bytes).sum();
-    Commit { version, files: files.len() as u64, rows, bytes }
+    Commit { version, files: files.len() as u64, rows, bytes, ..Commit::default() }
 }
 
 pub(crate) fn unfit(error: impl Into<LayoutError>) -> Fault {

@@ -6,7 +6,9 @@
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use lazyjoin_model::{Commit, Failure, JobId, Origin, OutputFormat, Side, TableIdentity};
+use lazyjoin_model::{
+    Commit, Failure, JobId, MatchCounts, Origin, OutputFormat, Side, Sides, TableIdentity,
+};
 use lazyjoin_protocol::objects::{ForgottenWrite, TableWrite};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -31,14 +33,17 @@ pub(crate) struct Receipt {
 }
 
 impl Receipt {
+    /// The text may end with a slash and [`Matches`].
     pub fn parse(text: &str) -> Option<Receipt> {
-        let numbers = text.split('/').map(|it| u64::from_str_radix(it, 16).ok());
+        let mut parts = text.splitn(7, '/');
+        let numbers = parts.by_ref().take(6).map(|it| u64::from_str_radix(it, 16).ok());
         let [job, fingerprint, version, files, rows, bytes] =
             numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        let matches = parts.next().and_then(Matches::parse).unwrap_or_default().0;
         Some(Receipt {
             job: JobId(job),
             fingerprint,
-            commit: Commit { version, files, rows, bytes },
+            commit: Commit { version, files, rows, bytes, matches },
         })
     }
 
@@ -58,8 +63,31 @@ impl Receipt {
 
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Receipt { job, fingerprint, commit: Commit { version, files, rows, bytes } } = self;
+        let Receipt { job, fingerprint, commit: Commit { version, files, rows, bytes, .. } } = self;
         write!(f, "{job}/{fingerprint:x}/{version:x}/{files:x}/{rows:x}/{bytes:x}")
+    }
+}
+
+/// A job's counts of matches as a table keeps them, such as `98,2/100,0`. A side with no counts is empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Matches(pub Sides<Option<MatchCounts>>);
+
+impl Matches {
+    pub fn parse(text: &str) -> Option<Matches> {
+        let side = |text: &str| {
+            let (matched, unmatched) = text.split_once(',')?;
+            Some(MatchCounts { matched: matched.parse().ok()?, unmatched: unmatched.parse().ok()? })
+        };
+        let (left, right) = text.split_once('/')?;
+        Some(Matches(Sides { left: side(left), right: side(right) }))
+    }
+}
+
+impl fmt::Display for Matches {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let side = |it: MatchCounts| format!("{},{}", it.matched, it.unmatched);
+        let Sides { left, right } = self.0.map(|it| it.map(side).unwrap_or_default());
+        write!(f, "{left}/{right}")
     }
 }
 

@@ -143,7 +143,8 @@ fn a_cluster_does_not_tell_a_repeat_that_an_erased_job_has_committed() {
     lake.shell.ok(&append("--job-id elsewhere"));
     let (lake, _cluster) = on_cluster(lake);
     for id in ["elsewhere", "night", "elsewhere", "night"] {
-        lake.shell.ok(&append(&format!("--job-id {id}")));
+        let report = lake.shell.json(&append(&format!("--job-id {id}")));
+        assert_eq!(report["matches"]["left"]["matched"], 2);
     }
     lake.s3.set_mode(ServerMode::Down).unwrap();
     lake.shell.fails(&append("--job-id night --stall-timeout 5s"), 3, &["is not known"]);

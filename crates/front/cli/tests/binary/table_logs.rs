@@ -122,6 +122,7 @@ fn a_commit_is_found_after_its_entry_was_cleaned_away_and_old_transactions_have_
     lake.release(ServerMode::Normal);
     for outcome in [join.exits(0), lake.shell.ok(&line)] {
         let summary = outcome.json().unwrap();
+        assert_eq!(summary["matches"]["left"]["matched"], 2);
         assert_eq!((&summary["delta_version"], &summary["rows"]), (&1.into(), &2.into()));
     }
     python(&lake, "holds(1, 2, 10, 11)");
@@ -195,11 +196,12 @@ fn a_repeat_reports_the_commit_of_a_job_that_had_ended_as_unknown() {
 #[test]
 fn a_repeat_with_no_cluster_reports_the_counts_of_matches() {
     let lake = with_ids(Lake::alone());
-    let line = copy_ids("s3://lake/out", "--append --job-id j");
-    let [first, repeat] = [(); 2].map(|()| lake.shell.json(&line)["matches"]["left"].clone());
-    assert_eq!(first["matched"], 2);
-    let check = || assert_eq!(repeat, first, "they are lost");
-    lazyjoin_testbed::known_issue("Lost counts", "they are lost", check);
+    for into in ["s3://lake/out", "s3://lake/iceberg --format iceberg", "plain"] {
+        let line = copy_ids(into, "--how left --right-where id=1 --job-id j");
+        let first = lake.shell.json(&line)["matches"].clone();
+        assert_eq!(first["left"], serde_json::json!({"matched": 1, "unmatched": 1}));
+        assert_eq!(lake.shell.json(&line)["matches"], first, "{into}");
+    }
 }
 
 /// Whether the Iceberg table in `out` has its metadata file of this number.
@@ -524,7 +526,10 @@ iceberg().maintenance.expire_snapshots().by_id(iceberg().snapshots()[0].snapshot
 delete(it for it in keys("out/metadata/") if it.endswith(".json") and it not in iceberg().metadata_location)
 "#;
     python(&lake, forget);
-    assert_eq!(lake.shell.json(&line)["iceberg_snapshot_id"], first["iceberg_snapshot_id"]);
+    let repeat = lake.shell.json(&line);
+    for field in ["iceberg_snapshot_id", "matches"] {
+        assert_eq!(repeat[field], first[field]);
+    }
     lake.shell.fails(&format!("{line} --how semi"), 2, &["another --job-id"]);
     python(&lake, "expect(iceberg().scan().to_arrow(), [1, 2, 3])");
 }

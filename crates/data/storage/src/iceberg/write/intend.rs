@@ -9,8 +9,8 @@ use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, Schema,
     SnapshotRetention, TableMetadata,
 };
-use lazyjoin_model::{DataFile, Failure, Intent, Output, WriteMode};
-use lazyjoin_protocol::objects::TableWrite;
+use lazyjoin_model::{DataFile, Failure, Intent, WriteMode};
+use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
@@ -18,13 +18,13 @@ use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
 use super::{
-    Base, FINGERPRINT, JOB_NAME, REPLACES_TABLE, check_defaults, committed_earlier, conflict,
-    decode, encode, receipt_property, refused, rivals, secure, snapshot_id, summary,
+    Base, FINGERPRINT, JOB_NAME, MATCHES, REPLACES_TABLE, check_defaults, committed_earlier,
+    conflict, decode, encode, receipt_property, refused, rivals, secure, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
-use crate::output::{Found, Receipt, fingerprint, totals};
+use crate::output::{Found, Matches, Receipt, fingerprint, totals};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -42,8 +42,7 @@ const TOTALS: [[&str; 3]; 6] = [
 
 pub(crate) async fn intend(
     buckets: &Buckets,
-    write: &TableWrite,
-    output: &Output,
+    Publication { write, output, matches, .. }: &Publication,
     files: &[DataFile],
     warnings: &mut Vec<String>,
 ) -> Result<Found<Intent>> {
@@ -63,6 +62,7 @@ pub(crate) async fn intend(
         fingerprint: fingerprint(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH))),
         commit: totals(snapshot_id(write.job) as u64, files),
     };
+    let matches = Matches(*matches);
     let files = describe(files, &output.folder, &base)?;
     let replaced = match write.mode {
         WriteMode::Create | WriteMode::Append => Replaced::Nothing,
@@ -120,7 +120,7 @@ pub(crate) async fn intend(
         "sequence-number": sequence_number,
         "timestamp-ms": time_millis,
         "manifest-list": manifest_list,
-        "summary": summarise(write, receipt.fingerprint, &writer.counts, current),
+        "summary": summarise(write, receipt.fingerprint, matches, &writer.counts, current),
         "schema-id": base.schema.schema_id(),
         "first-row-id": next_row_id.map(|_| first_row_id),
         "added-rows": next_row_id.map(|it| it - first_row_id),
@@ -136,7 +136,8 @@ pub(crate) async fn intend(
     updates.extend([json!({ "action": "add-snapshot", "snapshot": snapshot }), main]);
     // Properties are read with every load of the table, so only an id that a user chose gets one.
     if !write.is_name_generated {
-        let properties = json!({ receipt_property(&write.job_name): receipt.to_string() });
+        let properties =
+            json!({ receipt_property(&write.job_name): format!("{receipt}/{matches}") });
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     }
     let proposal = Proposal {
@@ -263,6 +264,7 @@ async fn carry_over(
 fn summarise(
     write: &TableWrite,
     fingerprint: u64,
+    matches: Matches,
     counts: &BTreeMap<&str, u64>,
     current: Option<&TableMetadata>,
 ) -> BTreeMap<String, String> {
@@ -290,6 +292,7 @@ fn summarise(
         ("operation", operation.into()),
         ("engine-name", "lazyjoin".into()),
         (JOB_NAME, write.job_name.clone()),
+        (MATCHES, matches.to_string()),
         (FINGERPRINT, format!("{fingerprint:016x}")),
     ]);
     entries.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()

@@ -38,12 +38,13 @@ pub(crate) use self::publish::publish;
 use super::metadata::Metadata;
 use super::table::Table;
 use super::unreadable;
-use crate::output::{Receipt, fingerprint};
+use crate::output::{Matches, Receipt, fingerprint};
 use crate::{Buckets, Result};
 
 /// The keys that lazyjoin adds to a snapshot's summary.
 const JOB_NAME: &str = "lazyjoin.job";
 const FINGERPRINT: &str = "lazyjoin.fingerprint";
+const MATCHES: &str = "lazyjoin.matches";
 const REPLACES_TABLE: &str = "lazyjoin.replaces-table";
 
 /// What a job knew of its table when it began. It is kept in the job's `Output`.
@@ -105,7 +106,8 @@ fn commit_in(snapshot: &Snapshot) -> Commit {
     let count = |name| summary(snapshot, name).and_then(|it| it.parse().ok()).unwrap_or(0);
     let (files, rows, bytes) =
         (count("added-data-files"), count("added-records"), count("added-files-size"));
-    Commit { version: snapshot.snapshot_id() as u64, files, rows, bytes }
+    let matches = summary(snapshot, MATCHES).and_then(Matches::parse).unwrap_or_default().0;
+    Commit { version: snapshot.snapshot_id() as u64, files, rows, bytes, matches }
 }
 
 /// The table's property that holds a job's receipt, which outlives its snapshot.
