@@ -1,13 +1,13 @@
 //! Cleans up after a job of which the catalog may have forgotten a part, a commit included.
 //!
 //! The store has forgotten nothing, and a file can be published in only two ways. Either the table names
-//! it, or a write that names it is still on its way. Such a write is made from lists in the job's
-//! folder, which stay until the table has taken a commit of the job, and after that it takes no other.
+//! it, or a write that names it is still on its way. Such a write has left a [claim](super::flags) in the
+//! job's folder, which stays until the table has taken a commit of the job, and after that it takes no other.
 
 use std::collections::HashSet;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{DataFile, ICEBERG_PREFIX, OutputFormat};
+use lazyjoin_model::{ICEBERG_PREFIX, OutputFormat};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ForgottenWrite;
 
@@ -51,13 +51,15 @@ impl Buckets {
         let (staged, mut files): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|it| it.relative.starts_with(STAGING));
         let (mut is_final, has_files) = (false, !files.is_empty());
-        let (write, folder, listed, has_commit) = (&write, &folder, &lists, &mut is_final);
-        // The cluster from whose backup this one was restored may still run, and list other files yet.
+        let mut is_answered = false;
+        let (write, folder, has_commit, has_answer) =
+            (&write, &folder, &mut is_final, &mut is_answered);
         let choose = |is_claimed: bool| async move {
-            let kept = match self.files_to_keep(write, folder, listed).await {
+            let kept = match self.named_files(write, folder).await {
                 Err(Fault::Unreadable(_) | Fault::FailsJob(_)) => None,
                 kept => kept?.filter(|it| it.is_final || !is_claimed),
             };
+            *has_answer = kept.is_some();
             *has_commit = kept.as_ref().is_some_and(|it| it.is_final);
             files.retain(|Entry { relative, .. }| {
                 relative.ends_with(".parquet")
@@ -76,32 +78,23 @@ impl Buckets {
             || is_in_catalog && !flags.is_empty() && self.find_commit(write).await?.is_some()
         {
             folder.replace_with_mark(flags).await?;
-        } else if !is_in_catalog || !flags.claims.is_empty() {
+        } else if !(is_in_catalog || is_answered && has_files) || !flags.claims.is_empty() {
             return Ok(());
         }
         folder.delete_lists(lists).await
     }
 
     /// `None` if that cannot be told.
-    async fn files_to_keep(
+    async fn named_files(
         &self,
         write: &ForgottenWrite,
         folder: &JobFolder,
-        lists: &[Entry],
     ) -> Result<Option<Named>> {
-        let mut kept = match write.format {
-            OutputFormat::Delta => delta::named_files(&folder.bucket, write).await?,
-            OutputFormat::Iceberg => iceberg::named_files(self, write).await?,
-            OutputFormat::Files(_) => None,
-        };
-        if let Some(kept) = kept.as_mut().filter(|it| !it.is_final) {
-            for list in lists {
-                let files: Vec<DataFile> =
-                    folder.read_object(folder.url.join(&list.relative)).await?;
-                files.iter().for_each(|it| kept.add(&it.path));
-            }
+        match write.format {
+            OutputFormat::Delta => delta::named_files(&folder.bucket, write).await,
+            OutputFormat::Iceberg => iceberg::named_files(self, write).await,
+            OutputFormat::Files(_) => Ok(None),
         }
-        Ok(kept)
     }
 }
 

@@ -235,18 +235,33 @@ fn a_job_that_outlasts_a_restart_of_the_quorum_leaves_no_unpublished_file_in_s3(
 }
 
 #[test]
-fn a_job_that_fails_after_a_restart_of_the_quorum_keeps_only_the_files_that_it_had_listed() {
+fn a_job_that_fails_after_a_restart_of_the_quorum_leaves_no_file_unless_a_commit_has_claimed_it() {
+    [false, true].into_iter().for_each(fail_after_a_restart);
+}
+
+fn fail_after_a_restart(is_claimed: bool) {
     let (lake, cluster) = Lake::on_cluster();
     let join = lake.join_up_to(Gate::Inspections, "--stall-timeout 10m");
     let rival = "from deltalake import write_deltalake; import pyarrow as pa
 write_deltalake('s3://lake/out', pa.table({'id': [1]}), storage_options=options)";
-    let create = || lake.s3.run_python(&lake.shell.path(""), rival).unwrap();
-    let stray = restart_with_a_stray_file(&lake, &cluster, create);
+    let listed = data_keys(&lake);
+    let folder = listed[0].rsplit_once('/').unwrap().0;
+    let meanwhile = || {
+        lake.s3.run_python(&lake.shell.path(""), rival).unwrap();
+        // A write that the restored log has forgotten is on its way.
+        let claim = format!("s3.put_object(Bucket='lake', Key='{folder}/_staging/flags/claim-0')");
+        python(&lake, if is_claimed { &claim } else { "" });
+    };
+    restart_with_a_stray_file(&lake, &cluster, meanwhile);
     join.exits(1);
-    wait_until(|| !data_keys(&lake).contains(&stray));
-    // A write that the restored log has forgotten could be on its way, and would name these.
-    let stay = data_keys(&lake).iter().any(|key| key.contains("/lazyjoin-"));
-    lazyjoin_testbed::known_issue("F8", "they stay", || assert!(!stay, "they stay"));
+    let has = |part: &str| lake.s3.keys("out").unwrap().iter().any(|key| key.contains(part));
+    if is_claimed {
+        // The indexes go after any data files.
+        wait_until(|| !has("_staging/index-"));
+        assert!(listed.iter().all(|key| has(key)) && has("_staging/lists/"));
+    } else {
+        wait_until(|| !has("/lazyjoin-"));
+    }
 }
 
 /// Restarts every node during a join, and then cancels the join or lets it commit. Returns the key of a
