@@ -79,6 +79,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Files of a sensible size, from small tasks](file-sizes.md)
 - [Optional work never fails a job](optional-work.md)
 - [Appending to Delta tables that others write too](delta-writes.md)
+- [Writers that can erase a commit](rivals.md)
+- [What a repeat is told, and what a commit must assume](repeats-and-assumptions.md)
 - [The Spark plugin](spark.md)
 - [A cluster for one job](hosted-clusters.md)
 - [Iceberg: deletes, pruning, and a commit that happens once](iceberg.md)

@@ -82,3 +82,15 @@ A later review read the mended rules against a rollback, an expiry, a table that
 A commit now writes [a claim](bug-new-a-cluster-deletes-what-its-copy-committed.md#a-clean-up-and-a-commit-that-cross) first, so a folder with none seems to prove that no write is on its way, and that the listed files may go.
 That was considered and not built. A job can outlast an upgrade, which is itself a restart of the quorum, and a worker of an earlier build writes no claim. Nor does the lack of a claim rule out a forgotten commit, whose clean-up has deleted it.
 Either mistake deletes committed files, where the leak only takes room. Such a job's merged pieces are now among the files that can stay, as they were if the restart came before the merge.
+
+### Claims close one part
+
+The first objection above has lapsed. Every release that writes lists also writes claims: 7819989 has no lists, and d6c88c6 has both. The second never applied to the listed files alone.
+The clean-up already deleted a job's *unlisted* files on the table's word that it had no commit of the job, and kept the listed ones only for a write that might be on its way. Such a write has a claim, and a claim already keeps every file.
+So the reading of the lists was deleted from `storage/output/unnamed.rs`, and with a table that answers and no claim, a failed job leaves nothing.
+
+`a_job_that_fails_after_a_restart_of_the_quorum_leaves_no_file_unless_a_commit_has_claimed_it` replaces the expected failure. It also plants a claim, and then demands that the files and lists stay.
+
+Files still stay where the table cannot speak for them: there is none, it is in a catalog, its snapshots have expired, or the job has a `--layout`. They also stay in a store that takes no notice, and after an unknown outcome.
+A mark that every commit leaves for good would close the first four, since a folder with neither mark nor claim was never committed. It was not built. No commit of d6c88c6 has that mark, so a backup from that release would have
+committed files deleted. And a vacuum skips the mark, so every job would leave a folder for ever, in order to spare a rare job some files that the same vacuum removes.

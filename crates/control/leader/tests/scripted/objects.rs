@@ -374,7 +374,10 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     }
     let Some((Outcome::Committed(summary), false)) = script.ending() else { panic!("unknown") };
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
-    script.reply_to(repeat).unwrap();
+    // The repeat of a committed job looks too, and is refused if another writer has erased the commit.
+    script.reply_to(repeat.clone()).unwrap_err();
+    script.answer_all(finds, Answer::Storage(StorageResponse::NoCommit));
+    assert!(matches!(script.reply_to(repeat), Err(Refusal::Failed(Failure::JobOutdated { .. }))));
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
 }
 
