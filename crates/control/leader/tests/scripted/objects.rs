@@ -6,7 +6,7 @@ use lazyjoin_catalog::{Command, JobCommand, ObjectCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::*;
-use lazyjoin_protocol::client::{JobState, Request, Response};
+use lazyjoin_protocol::client::{JobState, Refusal, Request, Response};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_protocol::session::*;
@@ -375,9 +375,11 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     let Some((Outcome::Committed(summary), false)) = script.ending() else { panic!("unknown") };
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
     // The repeat of a committed job looks too, and is refused if another writer has erased the commit.
-    script.reply_to(repeat.clone()).unwrap_err();
+    script.feed([ask(repeat)]);
+    script.work_until(finds);
     script.answer_all(finds, Answer::Storage(StorageResponse::NoCommit));
-    assert!(matches!(script.reply_to(repeat), Err(Refusal::Failed(Failure::JobOutdated { .. }))));
+    script.witness_and_confirm();
+    assert!(matches!(script.reply, Some(Err(Refusal::Failed(Failure::JobOutdated { .. })))));
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
 }
 
