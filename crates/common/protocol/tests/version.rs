@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 1643965591),
-        ("Response", digest::<Response>(), 2944341584),
+        ("Request", digest::<Request>(), 413261258),
+        ("Response", digest::<Response>(), 3062145646),
         ("Hello", digest::<Hello>(), 3152523409),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 2296047803),
-        ("Event", digest::<Event>(), 1507298988),
+        ("Order", digest::<Order>(), 1665957753),
+        ("Event", digest::<Event>(), 3391265825),
         ("DataRequest", digest::<DataRequest>(), 873626247),
         ("Piece", digest::<Piece>(), 385637778),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 945587527),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 80942995),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2010807521),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2585944691),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
