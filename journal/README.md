@@ -274,6 +274,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Null-safe keys, and conditions that were taken for keys](null-safe-keys.md)
 - [Spark's CHAR is padded when it is read](char-padding.md)
 - [Variants that each file shreds in its own way](shredded-variants.md)
+- [Where a declared type changes what a value means](declared-types.md)
 
 ## Reviews and costs
 

@@ -15,7 +15,7 @@ I expected SQL's rule, that trailing spaces never count. Running about 70 querie
 | `k IN ('ab', NULL)` | nothing, though it finds `ab` if the null is cast to a string |
 | The key of `USING` with `CHAR(3)` and `CHAR(5)` | the padding of the side that it comes from, so a full join has both |
 
-lazyjoin copies all of that, oddities included, since a user who moves a query compares its rows with Spark's. `tests/spark-types` has Spark's answers to 145 joins and filters.
+lazyjoin copies all of that, oddities included, since a user who moves a query compares its rows with Spark's. `tests/spark-types` has Spark's answers to about 150 joins and filters.
 
 ## Where the padding is added
 

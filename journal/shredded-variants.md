@@ -22,4 +22,5 @@ and validates results in the tests. Writing the two containers took 40 lines.
 
 - Spark 4.1 shreds variants at the top and in structs, but not in lists or maps. DuckDB writes variants only at the top. The test of lists therefore writes levels by hand.
 - The binary encoding has a decimal's scale and not its precision. DuckDB's `variant_typeof` gives `DECIMAL(4, 1)` for a shredded -1.5, and `DECIMAL(2, 1)` for the same value unshredded.
+- Two files of 20,000 objects with 250 shredded fields each came through with `--memory 16MiB` in 47 MiB of private memory. Speed was not measured on a release build.
 - A cluster may hold a table that was attached with the merged schema. Its variants become plain when that schema is decoded, so it needs no new `attach`.

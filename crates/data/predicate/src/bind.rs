@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::ptr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::cast::AsArray;
@@ -50,6 +51,8 @@ pub struct Expr {
     is_json: bool,
     /// The length of a top-level `CHAR` column.
     char_length: Option<usize>,
+    /// What this integer counts, if it comes from a duration or the like and has not been cast.
+    unit: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug)]
@@ -117,16 +120,19 @@ impl Binder<'_> {
             },
             Term::Literal(value) => Ok(literal(value.clone())),
             Term::Call(op, terms) => {
-                let operands = terms.iter().map(|term| self.bind(term)).collect::<Result<_>>()?;
+                let operands =
+                    terms.iter().map(|term| self.bind(term)).collect::<Result<Vec<_>>>()?;
+                let unit = common_unit(&operands)?.filter(|_| keeps_unit(op));
                 let operands = match op {
                     Op::In | Op::Compare(_) | Op::NullSafeEqual => self.padded(op, operands)?,
                     _ => operands,
                 };
-                match op {
+                let call = match op {
                     Op::In => self.membership(terms, operands),
                     Op::Between => self.between(terms, operands),
                     op => typed(op.clone(), operands),
-                }
+                };
+                call.map(|call| Expr { unit, ..call })
             }
         }?;
         self.count(matches!(term, Term::Call(..)), &expr)?;
@@ -174,7 +180,7 @@ impl Binder<'_> {
             return Ok(Expr { char_length, ..pad(column, length)? });
         }
         let (is_fraction, is_json) = (types::is_fraction(&data_type), data_type == types::JSON);
-        Ok(Expr { is_fraction, is_json, ..column })
+        Ok(Expr { is_fraction, is_json, unit: types::unit(&data_type), ..column })
     }
 
     /// Pads the operands of a comparison to one length, if Spark does.
@@ -227,6 +233,29 @@ impl Binder<'_> {
         }
         typed(Op::Or, tests)
     }
+}
+
+/// The unit of those operands that have one. Their numbers mean nothing together if the units differ.
+pub fn common_unit(operands: &[Expr]) -> Result<Option<Arc<str>>> {
+    let mut units = operands.iter().filter_map(|it| it.unit.clone());
+    let Some(first) = units.next() else { return Ok(None) };
+    match units.find(|other| *other != first) {
+        None => Ok(Some(first)),
+        Some(other) => Err(PredicateError::Types(format!(
+            "a count of {} cannot meet a count of {}; cast both to BIGINT, and scale one",
+            excerpt(&first),
+            excerpt(&other)
+        ))),
+    }
+}
+
+/// Multiplying and dividing are how a unit is changed, so they give a bare number.
+fn keeps_unit(op: &Op) -> bool {
+    use Arithmetic::{Add, Subtract};
+    matches!(
+        op,
+        Op::Case | Op::Coalesce | Op::Arithmetic(Add | Subtract) | Op::Function(Function::Abs)
+    )
 }
 
 /// The length at which Spark compares these operands, if they are all top-level `CHAR` columns, or one
@@ -458,7 +487,15 @@ fn literal(value: ArrayRef) -> Expr {
 impl Expr {
     fn new(node: Node, data_type: DataType) -> Expr {
         let cost = Cost::of(&node, &data_type);
-        Expr { cost, node, data_type, is_fraction: false, is_json: false, char_length: None }
+        Expr {
+            cost,
+            node,
+            data_type,
+            is_fraction: false,
+            is_json: false,
+            char_length: None,
+            unit: None,
+        }
     }
 
     fn padded_length(&self) -> Option<usize> {

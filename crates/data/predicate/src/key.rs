@@ -46,7 +46,9 @@ impl KeyExpression {
             Some(common) => common,
             None => return refuse(format!("{} cannot meet {}; cast one", names[0], names[1])),
         };
-        let char_length = bind::common_char_length(&[left.0.root.clone(), right.0.root.clone()]);
+        let roots = [left.0.root.clone(), right.0.root.clone()];
+        bind::common_unit(&roots)?;
+        let char_length = bind::common_char_length(&roots);
         let cast = |KeyExpression(bound)| -> Result<KeyExpression> {
             let root = match char_length {
                 Some(length) => bind::pad(bound.root, length)?,

@@ -49,7 +49,7 @@ pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use text::padding;
-pub use types::{JSON, UTC, UUID, character, decimal, instant, opaque};
+pub use types::{JSON, UTC, UUID, character, counted, decimal, instant, opaque};
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]
@@ -108,7 +108,7 @@ impl Predicate {
     /// Resolves column names and checks types. `columns` has the name and type of each of the
     /// table's columns.
     ///
-    /// A column's type is one of `Boolean`, `Int64`, [`decimal`], `Float32`, `Float64`, `Utf8`, [`character`],
+    /// A column's type is one of `Boolean`, `Int64`, [`counted`], [`decimal`], `Float32`, `Float64`, `Utf8`, [`character`],
     /// `Binary`, [`UUID`], `Date32`, a `Time64`, an [`instant`] or a `Timestamp` with no zone in
     /// microseconds or nanoseconds, [`opaque`], and a `Struct` whose fields have these types. A
     /// decimal may be given here with its true precision, but its arrays are always [`decimal`]s.

@@ -2,9 +2,11 @@
 //! is the widest of its family: all integers are `Int64`, for example, and all decimals have 38
 //! digits.
 
+use std::sync::Arc;
+
 use arrow_schema::DataType::{self, *};
-use arrow_schema::Fields;
 use arrow_schema::TimeUnit::{self, Microsecond, Nanosecond};
+use arrow_schema::{Field, Fields};
 use sqlparser::ast::{self, ExactNumberInfo};
 
 use crate::{PredicateError, Result};
@@ -35,6 +37,16 @@ pub fn char_length(declared: &DataType) -> Option<usize> {
     if let FixedSizeList(_, length) = declared { Some(*length as usize) } else { None }
 }
 
+/// The type to declare for a column of integers that count some `unit`, whose values are given as `Int64`.
+pub fn counted(unit: &str) -> DataType {
+    List(Field::new(unit, Int64, false).into())
+}
+
+/// The inverse of [`counted`].
+pub fn unit(declared: &DataType) -> Option<Arc<str>> {
+    if let List(unit) = declared { Some(unit.name().as_str().into()) } else { None }
+}
+
 /// The type of every decimal of this scale.
 pub fn decimal(scale: i8) -> DataType {
     Decimal128(PRECISION, scale)
@@ -54,6 +66,7 @@ pub fn opaque() -> DataType {
 /// `TINYINT`.
 pub fn widened(narrow: &DataType) -> DataType {
     match narrow {
+        List(_) => Int64,
         UInt64 => decimal(0),
         &JSON | FixedSizeList(..) => Utf8,
         Decimal128(_, scale) => decimal(*scale),

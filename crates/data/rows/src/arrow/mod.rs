@@ -81,6 +81,16 @@ impl ArrowTable {
         cast_with_options(values, self.schema.field(position).data_type(), &exactly)
     }
 
+    /// The one value that the column at `position` has in the files that lack it.
+    pub fn default_value(&self, position: usize) -> Result<ArrayRef, ArrowError> {
+        let field = &self.fields[position];
+        let value = field.spark_default().map_err(|why| ArrowError::CastError(why.to_string()))?;
+        match value.and_then(|it| schema::Operand::of(field).array(&it, 1)) {
+            Some(value) => self.cast(position, &value),
+            None => Ok(new_null_array(self.schema.field(position).data_type(), 1)),
+        }
+    }
+
     /// Prepares to read the file that has this footer.
     pub fn open(&self, footer: ParquetMetaData) -> Result<ArrowFile, ArrowError> {
         let file = footer.file_metadata();

@@ -126,14 +126,16 @@ impl Unshredder {
             if ready == 0 {
                 break;
             }
-            for at in 0..ready {
-                row.load(&self.batch, at)?;
+            let mut used = 0;
+            while used < ready && out.values.data.len() < bytes_max {
+                row.load(&self.batch, used)?;
+                used += 1;
                 row.append(plan, shipped, out).map_err(|error| match error {
                     FileError::Corrupt(why) => corrupt(format!("a variant in `{name}` {why}")),
                     error => error,
                 })?;
             }
-            self.batch.advance(ready, 2 * part_bytes);
+            self.batch.advance(used, 2 * part_bytes);
         }
         Ok(())
     }

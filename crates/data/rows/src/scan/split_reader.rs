@@ -295,6 +295,11 @@ fn leaf_sources(
         return Ok(vec![LeafSource::Constant(value.ok_or_else(unfit)?)]);
     }
     if !input.has(&column.source) {
+        let unfit = || FileError::Unfit(format!("the default of `{name}` is out of range"));
+        let default = column.source.spark_default();
+        if let Some(value) = default.map_err(|why| FileError::Unfit(why.to_string()))? {
+            return Ok(vec![LeafSource::Constant(as_shipped(value).ok_or_else(unfit)?)]);
+        }
         let constant = |(default, leaf): (Option<LeafDefault>, &Leaf)| {
             let mut value = Column::new(leaf.kind());
             match default {
@@ -311,7 +316,6 @@ fn leaf_sources(
             Some(LeafSource::Constant(value))
         };
         let defaults = column.source.leaf_defaults().into_iter().skip(column.first_leaf);
-        let unfit = || FileError::Unfit(format!("the default of `{name}` is out of range"));
         return defaults.zip(&column.leaves).map(constant).collect::<Option<_>>().ok_or_else(unfit);
     }
     let mut first = 0;

@@ -26,6 +26,7 @@ mod metadata;
 mod node;
 mod operand;
 mod scalar;
+mod spark_default;
 mod target;
 mod variant;
 mod widening;
@@ -200,10 +201,11 @@ impl Field {
         {
             return Vec::new();
         }
+        let mut members = self.metadata.spark.as_ref().map(|it| it.members()).unwrap_or_default();
         let field = |(node, hint): (&TypePtr, &Arc<Hint>)| Field {
             node: node.clone(),
             hint: Hint::clone(hint),
-            metadata: Metadata::default(),
+            metadata: Metadata { spark: members.remove(node.name()), ..Metadata::default() },
         };
         self.node.get_fields().iter().zip(hints).map(field).collect()
     }

@@ -10,7 +10,7 @@ use arrow_array::{
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{JSON, UUID, character, decimal, instant, opaque};
+use lazyjoin_predicate::{JSON, UUID, character, counted, decimal, instant, opaque};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
 use super::key::{Class, DAY_NANOS, Timescale, classify};
@@ -94,6 +94,7 @@ impl Operand {
         };
         match field.struct_fields() {
             fields if fields.is_empty() => match classify(field) {
+                _ if let Some(unit) = unit_of(field) => counted(&unit),
                 Ok(Class::Text) if let Some(length) = char_length => character(length),
                 Ok(Class::Decimal { precision: precision @ ..=38, scale }) => {
                     DataType::Decimal128(precision as u8, scale as i8)
@@ -209,6 +210,21 @@ impl Nesting {
         }
         flat
     }
+}
+
+/// What the column counts, if a predicate sees it as a bare integer though it is more.
+fn unit_of(field: &Field) -> Option<String> {
+    let interval = field.metadata.spark.as_ref().and_then(|it| it.interval());
+    let unit = match (field.value_type(), interval) {
+        (DataType::Duration(unit), _) => format!("{unit:?}s").to_lowercase(),
+        (DataType::Int32, Some(_)) => "months".to_owned(),
+        (_, Some(_)) => "microseconds".to_owned(),
+        _ => {
+            let details = field.hint.extension_type_metadata().unwrap_or("");
+            format!("{}{details}", field.hint.extension_type_name()?)
+        }
+    };
+    (Operand::of(field).data_type == DataType::Int64).then_some(unit)
 }
 
 /// The type in which a predicate sees a temporal column, and the nanoseconds in that type's unit.

@@ -10,7 +10,7 @@ use iceberg::spec::{
     Literal, MappedField, NameMapping, NestedField, NestedFieldRef, PrimitiveType, Type,
 };
 use lazyjoin_model::Schema;
-use lazyjoin_rows::{DeclaredColumn, StoredAs};
+use lazyjoin_rows::{DeclaredColumn, StoredAs, plain_variant};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::Type as Node;
 
@@ -82,14 +82,7 @@ impl Columns {
             Type::Variant(_) if self.keeps_required => {
                 return Err(unsupported(format!("the type variant for `{name}`")));
             }
-            Type::Variant(_) => {
-                let bytes = |name| {
-                    let node = primitive_node(name, &PrimitiveType::Binary, Repetition::REQUIRED);
-                    node.map(|it| declared(it, Vec::new()))
-                };
-                let parts = vec![bytes("metadata")?, bytes("value")?];
-                group(name, repetition, Some(LogicalType::variant(Some(1))), parts)?
-            }
+            Type::Variant(_) => declared(Node::clone(&plain_variant(name, repetition)), Vec::new()),
         };
         let names = |all: &HashMap<_, Vec<_>>| all.get(&field.id).cloned().unwrap_or_default();
         column.stored_as.field_id = Some(field.id);

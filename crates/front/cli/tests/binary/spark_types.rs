@@ -1,11 +1,14 @@
 //! Types that only Spark's metadata tells, on tables that Spark wrote. See `spark-types/make.py`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use arrow_array::{DurationMillisecondArray, DurationSecondArray};
 use lazyjoin_testbed::Cluster;
 use serde_json::Value;
 
 use crate::harness::{Shell, copy_folder, in_parallel, parquet_files, spec};
+use crate::samples::{numbers, write};
 
 fn tables() -> Shell {
     let shell = Shell::empty();
@@ -36,7 +39,7 @@ fn check(shell: &Shell, folder: &str, arguments: &str, expected: &[String]) {
 }
 
 #[test]
-fn a_char_gives_the_rows_of_spark_in_keys_filters_and_results() {
+fn chars_and_defaults_give_the_rows_of_spark_in_keys_filters_and_results() {
     let shell = tables();
     in_parallel(&Vec::from_iter(answers().iter().enumerate()), |(at, answer)| {
         let (arguments, expected) = answer;
@@ -64,6 +67,73 @@ fn a_char_is_padded_on_a_cluster_and_its_files_are_still_pruned() {
     shell.ok("export out out");
     let (_, expected) = answers().into_iter().find(|it| it.0 == arguments).unwrap();
     check(&shell, "out", arguments, &expected);
+}
+
+#[test]
+fn a_char_keeps_its_padding_in_partitioned_folders_and_in_delta() {
+    let shell = tables();
+    let arguments = "nested five --on a --how semi";
+    let (_, expected) = answers().into_iter().find(|it| it.0 == arguments).unwrap();
+    for (into, flags) in [("folders", "--partition-by a"), ("table", "--format delta")] {
+        shell.ok(&format!("join {arguments} --into {into} {flags}"));
+        shell.ok(&format!("join {into} five --on a --how semi --into out --replace"));
+        check(&shell, "out", flags, &expected);
+    }
+}
+
+/// Delta's own Spark writes no collation, so one is put in place of a `CHAR`.
+#[test]
+fn a_collated_column_of_a_delta_table_is_carried_and_never_compared() {
+    let shell = tables();
+    let entry = shell.path(&format!("three/_delta_log/{:020}.json", 0));
+    let log = std::fs::read_to_string(&entry).unwrap().replace(
+        r#"\"__CHAR_VARCHAR_TYPE_STRING\":\"char(3)\""#,
+        r#"\"__COLLATIONS\":{\"k\":\"spark.UTF8_LCASE\"}"#,
+    );
+    std::fs::write(entry, log).unwrap();
+    let join = "join three varying --how semi --into out";
+    shell.fails(&format!("{join} --on k"), 2, &["the collation spark.UTF8_LCASE"]);
+    shell.fails(&format!("{join} --on b --left-where k='AB'"), 2, &["only IS NULL"]);
+    assert_eq!(shell.json(&format!("{join} --on b"))["rows"], 5);
+}
+
+#[test]
+fn a_default_is_also_streamed_and_one_that_depends_on_a_time_zone_is_refused() {
+    let shell = tables();
+    let words = ["column `seen` has Spark's default TIMESTAMP"];
+    shell.fails("join defaults five --on a --how semi --into out", 2, &words);
+
+    let cluster = Cluster::start(spec(2)).unwrap();
+    let shell = shell.on(&cluster);
+    shell.ok("load defaults defaults");
+    let rows = shell.ok("head defaults --column a --column i --column n --column s").stdout;
+    let first = rows.lines().find(|it| it.contains("it's 100%41")).expect(&rows);
+    assert!(first.contains('7') && first.contains("1.25"), "{rows}");
+}
+
+#[test]
+fn counts_of_different_units_are_not_compared_as_numbers() {
+    let shell = tables();
+    let seconds = Arc::new(DurationSecondArray::from(vec![2]));
+    let millis = Arc::new(DurationMillisecondArray::from(vec![2000]));
+    write(&shell.path("durations"), [("a", numbers(1..2)), ("s", seconds), ("ms", millis)]);
+    let join =
+        |table, flags| format!("join {table} {table} --how semi --into out --replace {flags}");
+    for (table, flags, words) in [
+        ("intervals", "--on s.months=s.time", "months cannot meet a count of microseconds"),
+        ("intervals", "--on a --left-where s.months=s.time", "months cannot meet"),
+        ("durations", "--on abs(s)=ms", "seconds cannot meet a count of milliseconds"),
+        ("durations", "--on a --left-where s+0<ms", "seconds cannot meet"),
+    ] {
+        shell.fails(&join(table, flags), 2, &[words]);
+    }
+    for (table, flags) in [
+        ("intervals", "--on s.months=s.years"),
+        ("durations", "--on s=ms"),
+        ("durations", "--on s*1000=ms --left-where `s = 2 AND ms > s::BIGINT`"),
+    ] {
+        assert_eq!(shell.json(&join(table, flags))["rows"], 1, "{flags}");
+    }
 }
 
 /// DuckDB reads each file by itself, and so by that file's own shredding.

@@ -111,6 +111,44 @@ def chars() -> None:
             )
 
 
+def defaults() -> None:
+    shutil.rmtree(HERE / "defaults", ignore_errors=True)
+    spark.sql(f"CREATE TABLE defaults (a int) USING parquet LOCATION '{HERE / 'defaults'}'")
+    spark.sql("INSERT INTO defaults VALUES (1)")
+    added = r"""i int DEFAULT 3 + 4, l bigint DEFAULT -7, y tinyint DEFAULT 1, f float DEFAULT 1.5, d double DEFAULT 2.5e30,
+        n decimal(20, 2) DEFAULT 1.25, t boolean DEFAULT true, s string DEFAULT 'it\'s 100%41 \\', c char(4) DEFAULT 'ab',
+        day date DEFAULT DATE '1500-01-02', no int DEFAULT NULL, local timestamp_ntz DEFAULT '2027-01-01 01:02:03.5',
+        seen timestamp DEFAULT TIMESTAMP '2027-01-01 00:00:00Z'"""
+    spark.sql(f"ALTER TABLE defaults ADD COLUMNS ({added})")
+    spark.sql("INSERT INTO defaults (a, i, s, c) VALUES (2, NULL, 'x', 'y')")
+    # Only the folder counts. The catalog also knows that `c` is a CHAR, which these files do not say.
+    spark.read.parquet(str(HERE / "defaults"), mergeSchema=True).createOrReplaceTempView("defaults")
+    columns = "a,i,l,y,f,d,n,t,s,c,day,no"
+    answer(f"defaults five --on a --how semi --select {columns}", f"SELECT {columns} FROM defaults")
+    answer("defaults five --on i=a --select k", "SELECT k FROM defaults d JOIN five f ON d.i = f.a")
+    for condition in ["i IS NULL", "c = 'ab'", "local = '2027-01-01 01:02:03.5'"]:
+        answer(
+            f"defaults five --on a --select a --left-where `{condition}`",
+            f"SELECT a FROM defaults WHERE {condition}",
+        )
+
+
+def stated_char() -> None:
+    spark.conf.set("spark.sql.preserveCharVarcharTypeInfo", True)
+    spark.sql("SELECT 1 AS a, CAST('ab' AS char(5)) AS k").write.parquet(
+        str(HERE / "stated"), mode="overwrite"
+    )
+    spark.conf.unset("spark.sql.preserveCharVarcharTypeInfo")
+    query = f"SELECT a FROM parquet.`{HERE / 'stated'}` WHERE k = 'ab'"
+    answer("stated three --on a=b --select a --left-where k='ab'", query)
+
+
+def intervals() -> None:
+    members = "'months', INTERVAL 1 MONTH, 'years', INTERVAL '0-1' YEAR TO MONTH, 'time', INTERVAL '0.000001' SECOND"
+    rows = spark.sql(f"SELECT 1 AS a, named_struct({members}) AS s")
+    rows.write.parquet(str(HERE / "intervals"), mode="overwrite")
+
+
 def variants() -> None:
     documents = [
         [
@@ -146,6 +184,9 @@ def variants() -> None:
 
 
 chars()
+defaults()
+stated_char()
+intervals()
 variants()
 (HERE / "answers.json").write_text("[\n" + ",\n".join(answers) + "\n]\n")
 for pattern in ["*.crc", "_SUCCESS"]:

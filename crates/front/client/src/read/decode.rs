@@ -1,7 +1,7 @@
 //! Decodes a Parquet file into Arrow batches. A table's files may order and lay out their columns
 //! differently, so each batch is converted to the table's schema.
 
-use arrow_array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
+use arrow_array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow_schema::{ArrowError, FieldRef};
 use arrow_select::take::take;
 use lazyjoin_model::{FileStats, MIB, Schema};
@@ -83,13 +83,13 @@ fn conform(
 ) -> Result<RecordBatch, ArrowError> {
     let schema = table.schema();
     let column = |(position, field): (usize, &FieldRef)| -> Result<ArrayRef, ArrowError> {
+        let repeated = |value| take(&value, &UInt32Array::from_value(0, batch.num_rows()), None);
         if let Some((_, value)) = partition_values.iter().find(|(name, _)| name == field.name()) {
-            let value = table.cast(position, value)?;
-            return take(&value, &UInt32Array::from_value(0, batch.num_rows()), None);
+            return repeated(table.cast(position, value)?);
         }
         match batch.column_by_name(field.name()) {
             Some(values) => file.conform(position, values),
-            None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+            None => repeated(table.default_value(position)?),
         }
     };
     let columns = schema.fields().iter().enumerate().map(column).collect::<Result<_, _>>()?;

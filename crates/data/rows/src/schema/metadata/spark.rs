@@ -110,7 +110,19 @@ impl Column {
 
     /// The type as it was declared, if it has a `CHAR` or a `VARCHAR` in it.
     pub fn char_marker(&self) -> Option<&str> {
-        self.metadata.get(CHAR_TYPE)?.as_str()
+        let stated = self.data_type.as_str().filter(|name| name.starts_with("char("));
+        self.metadata.get(CHAR_TYPE).and_then(Value::as_str).or(stated)
+    }
+
+    /// The SQL for its value in the files that lack it.
+    pub fn exists_default(&self) -> Option<&str> {
+        self.metadata.get("EXISTS_DEFAULT")?.as_str()
+    }
+
+    /// The types of a struct's members, by name.
+    pub fn members(&self) -> HashMap<&str, Column> {
+        let column = |it: &Value| Column { data_type: it["type"].clone(), metadata: Map::new() };
+        members(&self.data_type).filter_map(|it| Some((it["name"].as_str()?, column(it)))).collect()
     }
 
     pub fn data_type(&self) -> &Value {
