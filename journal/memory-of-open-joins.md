@@ -50,8 +50,19 @@ The tests run each refused join again with the advised memory. The advice is far
 ## Long lists
 
 - **Splits.** A worker's records of a join's splits are taken out of the memory for its runs, and have a limit (`worker/dispatch/split_limit.rs`). Spilling them would have been the better fix, but belongs in the data path.
-  A worker cannot know how many splits it will be given, so that refusal may come only when it has scanned its limit. The advice allows for all of the join's splits.
+  At first a worker refused only once it had scanned its limit, which with 480,000 files had not happened after 20 minutes. The leader now tells it the least that the busiest worker must scan, so most such joins are refused at once. That one now is, in 2 s, with 82MiB.
+  One whose files lie unevenly can still be refused late. The advice allows for one worker scanning every split.
   A new leader is told of only as many scans as fit in the limit, and has the others done again.
 - **HDFS.** Its object store lists a level only as a whole, so a level now comes from the client beneath it, in pages. That showed a worse case: to see whether a folder has an empty `_delta_log`, every plain folder in HDFS or
   in a shared folder was listed whole. That is now one look-up.
 - **Iceberg.** `--replace-partitions` first reads the manifests in parts, to find those with a file to remove. It reads those again, and writes each as several. One pass would have had to rewrite long manifests that lose nothing.
+- **A table's manifest.** `recover` now fetches it in pieces of 1 MiB. Refusing a long one would have cost the recovery a table.
+
+## What is still open
+
+A worker still receives a manifest in one compressed message, and holds it twice while that is decoded. An imitation of a result's manifest compressed to 31 bytes a file, so the most files that a load may have come to 62 MiB.
+That was not run. The fix is to send it in acknowledged pieces, for which the leader needs a state for each keeper.
+
+The older refusals, of a row, a footer or a table's metadata, still name no amount, because they stop before they know the whole size.
+
+The list of files that a reader may be served is bounded by its count of 32,768, and not by its bytes. With 8,400 names of 3.5 kB, `describe` took a worker from 29 to 63 MiB. Ordinary names come nowhere near that.

@@ -55,7 +55,8 @@ pub struct RecoveryStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Inspection {
     Store,
-    Manifest(JobId),
+    /// Asks for a piece of a manifest's file, from this offset. The piece at the end is empty.
+    Manifest(JobId, u64),
     /// Has these copies read against their checksums, unless this incarnation has done so before.
     Copies(Vec<(SegmentId, FileStats)>),
 }

@@ -17,9 +17,9 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 3152523409),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 1665957753),
+        ("Order", digest::<Order>(), 910316030),
         ("Event", digest::<Event>(), 3391265825),
-        ("DataRequest", digest::<DataRequest>(), 873626247),
+        ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 385637778),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
         ("Batch", digest::<lazyjoin_catalog::Batch>(), 2010807521),

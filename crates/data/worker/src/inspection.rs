@@ -15,8 +15,8 @@ pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let inspected = match inspection {
         Inspection::Store => file_ops.run(move || list(&shared)).await.map(Inspected::Store),
-        Inspection::Manifest(job) => {
-            let read = file_ops.run(move || shared.store.manifests.read(job)).await;
+        Inspection::Manifest(job, offset) => {
+            let read = file_ops.run(move || shared.store.manifests.read_piece(job, offset)).await;
             read.map(|(bytes, written_at)| Inspected::Manifest { bytes, written_at })
         }
         Inspection::Copies(copies) => {

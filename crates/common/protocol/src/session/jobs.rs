@@ -19,6 +19,8 @@ pub struct JobDescriptor {
     pub schemas: Sides<Schema>,
     pub partitioning: Partitioning,
     pub extent: Extent,
+    /// Some worker has to scan at least so many splits, however they are shared out.
+    pub scans_min: u32,
     /// The side whose rows are worth filtering by the keys of the other.
     pub big_side: Side,
     /// The table in object storage to which segments go. A task is then written only once its

@@ -1,7 +1,9 @@
 //! Tells which joins are *heavy*: they have so many columns or splits that the smallest worker has
 //! no memory to keep several open. Those run one at a time, the oldest first, and others pass them.
 
-use lazyjoin_model::{JobId, MIB};
+use std::collections::BTreeSet;
+
+use lazyjoin_model::{Extent, JobId, MIB, Roster, Sides, Table};
 use lazyjoin_protocol::open_join::{SCANNED_SPLIT_BYTES, SPLIT_BYTES, columns_bytes};
 
 use crate::Cluster;
@@ -21,4 +23,18 @@ pub(super) fn is_heavy(job: JobId, cluster: &Cluster) -> bool {
     // A worker's runs can give up the memory of two of its largest tasks, which four joins share.
     let mut capacities = cluster.fleet.live().filter_map(|it| cluster.fleet.capacity(it));
     bytes > LIGHT_BYTES_MIN && capacities.any(|it| bytes > it.task_bytes_max / 2)
+}
+
+/// The splits that the busiest worker has to scan even if they are shared out evenly. A worker that
+/// has no memory for so many refuses the join at once, and not after it has scanned all that it can.
+pub(crate) fn scans_min(tables: Sides<&Table>, extent: Extent, roster: &Roster) -> u32 {
+    let scanners = tables.map(|table| match table.files.iter().any(|it| it.holders.is_empty()) {
+        // Any worker can scan a file in object storage.
+        true => BTreeSet::from_iter(roster.iter().map(|(worker, _)| worker)),
+        false => table.files.iter().flat_map(|it| it.holders.iter().copied()).collect(),
+    });
+    let share = |splits: u32, workers: usize| splits.div_ceil(workers.max(1) as u32);
+    let Sides { left, right } = extent.splits;
+    let of_both = share(left + right, scanners.left.union(&scanners.right).count());
+    of_both.max(share(left, scanners.left.len())).max(share(right, scanners.right.len()))
 }

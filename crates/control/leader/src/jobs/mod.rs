@@ -11,7 +11,7 @@
 
 mod answering;
 pub mod attach;
-mod heavy;
+pub mod heavy;
 mod load;
 pub mod stall_timer;
 

@@ -35,6 +35,7 @@ pub(crate) use self::stall_detector::RecentProgress;
 use self::stall_detector::{Gain, StallDetector};
 use crate::Cluster;
 use crate::cluster::outbox::Topic;
+use crate::jobs::heavy::scans_min;
 use crate::jobs::stall_timer::StallTimer;
 use crate::objects::seal;
 
@@ -72,6 +73,7 @@ impl Join {
             schemas: view.tables.map(|table| table.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
+            scans_min: scans_min(view.tables, join.plan.extent(), view.roster),
             output: join.writing.as_ref().map(|writing| writing.output.clone()),
             big_side: join.plan.estimates.big_side(),
             racks: view.roster.racks(),

@@ -10,10 +10,11 @@ use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 
 use crate::script::{Script, ask, schema_of, submit};
 
-fn attach(script: &mut Script, table: &str, columns: usize) {
+fn attach(script: &mut Script, table: &str, columns: usize, files: usize) {
     let columns = String::from_iter((0..columns).map(|it| format!("optional int64 c{it};")));
     let stats = FileStats { rows: 1, bytes: 100, ..FileStats::default() };
-    let files = vec![DescribedFile { path: format!("{table}/0.parquet"), stats, schema_index: 0 }];
+    let file = |it| DescribedFile { path: format!("{table}/{it}.parquet"), stats, schema_index: 0 };
+    let files = (0..files).map(file).collect();
     let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
     script.feed([submit(table, Work::attach(table))]);
     script.answer_all(|it| matches!(it, Question::Describe { .. }), Answer::Described(described));
@@ -35,14 +36,18 @@ fn settle(script: &mut Script) {
     script.feed([Input::Tick]);
 }
 
+fn opened(script: &Script) -> BTreeSet<JobId> {
+    script.opened.keys().copied().collect()
+}
+
 /// Returns the script, two wide joins and then a narrow one.
 fn joining(task_bytes_max: u64) -> (Script, [JobId; 3]) {
     let mut script = Script::with_two_workers();
     script.task_bytes_max = task_bytes_max;
     script.feed([0, 1].map(|it| Input::SessionEnded(WorkerId(it))));
     (0..2).for_each(|worker| script.connect(worker, Default::default()));
-    attach(&mut script, "wide", 2000);
-    attach(&mut script, "narrow", 20);
+    attach(&mut script, "wide", 2000, 1);
+    attach(&mut script, "narrow", 20, 1);
     let joins = [("a", "wide"), ("b", "wide"), ("c", "narrow")];
     let jobs = joins.map(|(name, table)| join(&mut script, name, table));
     (script, jobs)
@@ -51,14 +56,22 @@ fn joining(task_bytes_max: u64) -> (Script, [JobId; 3]) {
 #[test]
 fn on_small_workers_a_wide_join_waits_for_another_and_a_narrow_one_does_not() {
     let (mut script, [first, second, narrow]) = joining(4 * MIB);
-    assert_eq!(script.opened, BTreeSet::from([first, narrow]));
+    assert_eq!(opened(&script), BTreeSet::from([first, narrow]));
     script.feed([ask(Request::Cancel("a".into()))]);
     settle(&mut script);
-    assert_eq!(script.opened, BTreeSet::from([first, second, narrow]));
+    assert_eq!(opened(&script), BTreeSet::from([first, second, narrow]));
 }
 
 #[test]
 fn on_large_workers_wide_joins_run_together() {
     let (script, jobs) = joining(GIB);
-    assert_eq!(script.opened, BTreeSet::from(jobs));
+    assert_eq!(opened(&script), BTreeSet::from(jobs));
+}
+
+#[test]
+fn workers_are_told_how_many_splits_one_of_them_must_scan() {
+    let mut script = Script::with_two_workers();
+    attach(&mut script, "t", 1, 101);
+    let job = join(&mut script, "a", "t");
+    assert_eq!(script.opened[&job].scans_min, 101);
 }

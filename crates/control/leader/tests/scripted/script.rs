@@ -1,7 +1,8 @@
 //! Drives a leader for a test. It plays a quorum that logs every batch at once, and records what
 //! the workers are asked, so that the test can answer for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand};
@@ -9,7 +10,8 @@ use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{
-    Answer, Capacity, Event, Heartbeat, Hello, JobOrder, Order, Question, RetainedWork,
+    Answer, Capacity, Event, Heartbeat, Hello, JobDescriptor, JobOrder, Order, Question,
+    RetainedWork,
 };
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -35,7 +37,7 @@ pub struct Script {
     /// The workers that were sent the earlier records.
     pub reminded: Vec<WorkerId>,
     /// The joins that workers were ordered to open.
-    pub opened: BTreeSet<JobId>,
+    pub opened: BTreeMap<JobId, Arc<JobDescriptor>>,
     /// What the workers that connect from now on say of themselves.
     pub task_bytes_max: u64,
     /// Whether the leader waits for [`Input::Confirmed`].
@@ -84,7 +86,7 @@ impl Script {
             trimmed,
             deleted,
             reminded: Vec::new(),
-            opened: BTreeSet::new(),
+            opened: BTreeMap::new(),
             task_bytes_max: GIB,
         };
         script.feed([]);
@@ -142,7 +144,7 @@ impl Script {
                 Action::Order(worker, Order::Trim(..)) => self.trimmed.push(worker),
                 Action::Order(worker, Order::EarlierRecords(_)) => self.reminded.push(worker),
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
-                Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job),
+                Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job, join),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

@@ -2,12 +2,13 @@
 //! unless they say otherwise.
 
 use std::collections::HashMap;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use lazyjoin_manifest::ManifestCheck;
-use lazyjoin_model::{JobId, Timestamp};
+use lazyjoin_model::{JobId, MIB, Timestamp};
 use lazyjoin_protocol::packed::PackedText;
 use tokio::sync::mpsc;
 
@@ -16,6 +17,8 @@ use super::{DeletedJobs, names};
 use crate::disk::{Disk, is_transient_process_error, unless_absent};
 use crate::node::Notice;
 use crate::pool::lock;
+
+const PIECE_BYTES: u64 = MIB;
 
 pub struct Manifests {
     disk: Arc<Disk>,
@@ -106,9 +109,11 @@ impl Manifests {
         }
     }
 
-    /// The manifest's bytes, and when they were written.
-    pub fn read(&self, job: JobId) -> io::Result<(Vec<u8>, Timestamp)> {
-        let path = self.path(job);
-        Ok((fs::read(&path)?, path.metadata()?.modified()?.into()))
+    /// Some of the manifest's bytes from `offset` on, and when they were written.
+    pub fn read_piece(&self, job: JobId, offset: u64) -> io::Result<(Vec<u8>, Timestamp)> {
+        let (mut file, mut bytes) = (fs::File::open(self.path(job))?, Vec::new());
+        file.seek(SeekFrom::Start(offset))?;
+        file.by_ref().take(PIECE_BYTES).read_to_end(&mut bytes)?;
+        Ok((bytes, file.metadata()?.modified()?.into()))
     }
 }

@@ -60,6 +60,7 @@ impl Job {
         let extent = Extent { partitions: PARTITIONS, splits: FILES };
         Job {
             descriptor: Arc::new(JobDescriptor {
+                scans_min: 0,
                 output: None,
                 racks: Default::default(),
                 job: JOB,

@@ -5,9 +5,12 @@ use std::os::unix::fs::symlink;
 
 use lazyjoin_testbed::s3::S3;
 use lazyjoin_testbed::{Cluster, ClusterSpec};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::harness::{Shell, assert_within_memory, cluster_from, spec};
+use crate::recovering::lose_coordinators;
 use crate::samples::{self, numbers};
 use crate::table_formats::ICEBERG_TABLES;
 
@@ -27,6 +30,29 @@ fn a_folder_with_megabytes_of_names_is_attached_within_memory() {
     (1..FILES).for_each(|number| fs::hard_link(file(0), file(number)).unwrap());
     let attached = shell.json("attach t t --min-copies 1");
     assert_eq!((&attached["files"], &attached["rows"]), (&FILES.into(), &FILES.into()));
+    assert_within_memory(&cluster);
+}
+
+/// This is about the longest manifest that an attached table gets.
+#[test]
+fn a_long_manifest_is_stored_and_recovered_within_memory() {
+    const FILES: usize = 8400;
+    let (cluster, shell) = cluster_from(small_workers());
+    let (first, mut random) = (cluster.input_dir(0).join("0.parquet"), StdRng::seed_from_u64(1));
+    samples::write(&first, [("id", numbers(0..1))]);
+    let folder = cluster.input_dir(0).join("t").join(vec!["d".repeat(250); 13].join("/"));
+    fs::create_dir_all(&folder).unwrap();
+    for _ in 0..FILES {
+        let name = Alphanumeric.sample_string(&mut random, 240);
+        fs::hard_link(&first, folder.join(name + ".parquet")).unwrap();
+    }
+    shell.ok("attach t t --min-copies 1");
+    lose_coordinators(&cluster);
+    let peak = || cluster.workers().map(|it| cluster.usage(it).peak_memory_bytes).max().unwrap();
+    let before = peak();
+    assert_eq!(shell.json("recover")["tables"][0]["state"], "recovered");
+    assert!(peak() < before + (16 << 20), "a worker grew from {before} to {} bytes", peak());
+    assert_eq!(shell.json("describe t")["rows"], FILES);
     assert_within_memory(&cluster);
 }
 

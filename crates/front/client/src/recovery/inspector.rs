@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{Address, ClusterId, FileStats, MIB, SegmentId};
+use lazyjoin_model::{Address, ClusterId, FileStats, JobId, MIB, SegmentId};
 use lazyjoin_protocol::data::DataRequest;
 use lazyjoin_protocol::recovery::{Inspected, Inspection};
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
@@ -14,9 +14,11 @@ use crate::silence::{LastMove, Watch};
 use crate::transfer::error_at;
 
 const CONNECT_TIME: Duration = Duration::from_secs(5);
-/// Enough for a cold disk to list a large store, or for a slow link to carry a large manifest.
+/// Enough for a cold disk to list a large store, or for a slow link to carry its listing.
 const ANSWER_TIME: Duration = Duration::from_secs(120);
 const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// Several times the manifest of the largest table.
+const MANIFEST_BYTES_MAX: usize = 1 << 30;
 /// Copies are checked this many at a time, so that a worker that has hung is soon noticed.
 const COPIES_PER_CHECK: usize = 16;
 const READ_BYTES_PER_SECOND_MIN: u64 = 10 * MIB;
@@ -43,21 +45,31 @@ impl<'a> Inspector<'a> {
         }
         let mut manifests = Vec::new();
         for &job in &listing.manifests {
-            let manifest = match self.ask(Inspection::Manifest(job), ANSWER_TIME).await? {
-                Inspected::Manifest { bytes, written_at } => {
-                    match Manifest::decode(&bytes, written_at) {
-                        Ok(manifest) if manifest.table.job == job => Ok(manifest),
-                        Ok(_) => Err(error_at(self.worker, &"it is the manifest of another job")),
-                        Err(error) => Err(error_at(self.worker, &error)),
-                    }
-                }
-                other => Err(self.describe_bad_answer(other)),
-            };
-            manifests.push((job, manifest));
+            manifests.push((job, self.manifest(job).await?));
         }
         let workers =
             listing.workers.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
         Ok(Store { segments: listing.segments, facts: listing.facts, manifests, workers })
+    }
+
+    /// The inner error is about this manifest only. Its checksum also exposes one that was replaced
+    /// between two pieces.
+    async fn manifest(&mut self, job: JobId) -> Result<Result<Manifest, String>, String> {
+        let mut text = Vec::new();
+        while text.len() <= MANIFEST_BYTES_MAX {
+            match self.ask(Inspection::Manifest(job, text.len() as u64), ANSWER_TIME).await? {
+                Inspected::Manifest { bytes, .. } if !bytes.is_empty() => text.extend(bytes),
+                Inspected::Manifest { written_at, .. } => {
+                    return Ok(match Manifest::decode(&text, written_at) {
+                        Ok(manifest) if manifest.table.job == job => Ok(manifest),
+                        Ok(_) => Err(error_at(self.worker, &"it is the manifest of another job")),
+                        Err(error) => Err(error_at(self.worker, &error)),
+                    });
+                }
+                other => return Ok(Err(self.describe_bad_answer(other))),
+            }
+        }
+        Ok(Err(error_at(self.worker, &"the manifest is too long")))
     }
 
     /// Which of these copies are missing or damaged.
