@@ -61,6 +61,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 
 ## Using it
 
+- [Starting on the folders of an earlier release](upgrading-from-0-1.md)
 - [Packages](packages.md)
 - [Counting matched and unmatched rows](match-counts.md)
 - [Expressions as keys, and struct fields](computed-keys.md)

@@ -11,6 +11,7 @@
 //! This crate depends on no other of lazyjoin's, so that no change to those can alter how an earlier
 //! format is read.
 
+mod format_3;
 pub mod format_4;
 pub mod migration;
 

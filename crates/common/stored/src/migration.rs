@@ -5,9 +5,9 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::{MAGIC, StoredError, encode, format_4};
+use crate::{MAGIC, StoredError, encode, format_3, format_4};
 
-pub const OLDEST_FORMAT: u8 = 4;
+pub const OLDEST_FORMAT: u8 = 3;
 
 /// Whether the bytes come from before format 5, and so do not say which format they are in.
 pub fn is_needed(bytes: &[u8]) -> bool {
@@ -28,6 +28,15 @@ pub fn batch(format: u8, bytes: &[u8]) -> Result<Vec<u8>, StoredError> {
         _ => return Err(StoredError::Unstamped),
     };
     Ok(encode(&batch))
+}
+
+/// Folds a snapshot of format 3, and the batches that follow it, into one snapshot of today's format.
+pub fn log_of_format_3<'a>(
+    snapshot: &[u8],
+    batches: impl IntoIterator<Item = &'a [u8]>,
+    cluster: u64,
+) -> Result<Vec<u8>, StoredError> {
+    format_3::catalog(snapshot, batches, cluster).map(|catalog| encode(&catalog))
 }
 
 /// Postcard has no names, so bytes that are left over are one of few signs of another format.

@@ -19,7 +19,7 @@ mod term;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +86,9 @@ impl StartError {
 }
 
 /// Reads a [`Config::data`] of an earlier format, so that it can be written in today's.
-pub fn prepare_migration(data: &Path, format: u8) -> std::io::Result<Migration> {
-    Migration::prepare::<Replica>(data, format)
+pub fn prepare_migration(config: &Config, format: u8) -> std::io::Result<Migration> {
+    let address = config.advertise.clone().unwrap_or_else(|| Address(config.listen.clone()));
+    Migration::prepare::<Replica>(&config.data, format, &address, &config.peers)
 }
 
 /// A coordinator that has bound its port and opened its log. It serves nothing until

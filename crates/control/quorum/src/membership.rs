@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Address, ClusterId, Membership};
 use lazyjoin_wire::Security;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
@@ -174,7 +175,11 @@ impl LocalMembership {
 /// A damaged file counts as none, just as a wiped one does. One that cannot be read is an error,
 /// because the membership on the command line may name coordinators that have been replaced.
 pub(crate) fn read(folder: &Path) -> io::Result<Option<Membership>> {
-    let bytes = match fs::read(folder.join(FILE_NAME)) {
+    read_file(&folder.join(FILE_NAME))
+}
+
+pub(crate) fn read_file<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
     };
@@ -182,7 +187,7 @@ pub(crate) fn read(folder: &Path) -> io::Result<Option<Membership>> {
     Ok(decode(bytes).ok().filter(|_| *checksum == xxh3_64(bytes).to_le_bytes()))
 }
 
-fn write(folder: &Path, membership: &Membership) -> io::Result<()> {
+pub(crate) fn write(folder: &Path, membership: &Membership) -> io::Result<()> {
     let (bytes, draft) = (encode(membership), folder.join(DRAFT_NAME));
     let mut file = File::create(&draft)?;
     file.write_all(&[&xxh3_64(&bytes).to_le_bytes(), &bytes[..]].concat())?;

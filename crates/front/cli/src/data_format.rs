@@ -10,6 +10,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use lazyjoin_coordinator::{Config, prepare_migration};
 use lazyjoin_stored::FORMAT;
 use lazyjoin_stored::migration::OLDEST_FORMAT;
 
@@ -39,9 +40,10 @@ pub fn open_worker(data: &Path) -> CliResult<()> {
     Ok(())
 }
 
-pub fn open_coordinator(data: &Path) -> CliResult<()> {
+pub fn open_coordinator(config: &Config) -> CliResult<()> {
+    let data = &config.data;
     match COORDINATOR.stamps(data)?.first() {
-        Some(&earlier) if earlier < FORMAT => migrate(data, earlier).map_err(|error| {
+        Some(&earlier) if earlier < FORMAT => migrate(config, earlier).map_err(|error| {
             CliError::failed(format!(
                 "cannot migrate {} from coordinator format {earlier} to {FORMAT}: {error}",
                 data.display()
@@ -56,8 +58,8 @@ pub fn open_coordinator(data: &Path) -> CliResult<()> {
 
 /// From the new stamp on, the earlier release refuses the folder. Until the old stamp is gone, this one
 /// takes up the migration again.
-fn migrate(data: &Path, earlier: u8) -> io::Result<()> {
-    let migration = lazyjoin_coordinator::prepare_migration(data, earlier)?;
+fn migrate(config: &Config, earlier: u8) -> io::Result<()> {
+    let (migration, data) = (prepare_migration(config, earlier)?, &config.data);
     COORDINATOR.stamp(data)?;
     File::open(data)?.sync_all()?;
     migration.write()?;

@@ -50,7 +50,6 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
     let security = cluster.security(Role::Node)?;
     start_logging(&node)?;
     process::keep_files_private();
-    data_format::open_coordinator(&node.data)?;
     let NodeArgs { listen, advertise, data, http, .. } = node;
     if http.is_some() {
         cluster.warn_if_page_is_closed();
@@ -65,6 +64,7 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
         one_copy,
         is_hosted,
     };
+    data_format::open_coordinator(&config)?;
     process::run(2, async |signal| {
         let running = async {
             let coordinator = Coordinator::start(config, security.clone()).await?;

@@ -71,19 +71,26 @@ pub(crate) enum Change {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Head {
-    epoch_info: EpochInfo,
-    meta: SnapshotMeta,
-    slot: bool,
-    chunks: u64,
+    pub epoch_info: EpochInfo,
+    pub meta: SnapshotMeta,
+    pub slot: bool,
+    pub chunks: u64,
 }
 
 impl Disk {
     /// Opens or creates the store. A damaged one is moved aside and replaced by an empty one, which
     /// is safe because any node may start with an empty disk.
     pub fn open(folder: &Path) -> io::Result<(Self, Option<Stored>)> {
+        Self::open_with(folder, decode)
+    }
+
+    pub(super) fn open_with(
+        folder: &Path,
+        decode_head: impl Fn(&[u8]) -> io::Result<Head>,
+    ) -> io::Result<(Self, Option<Stored>)> {
         let attempt = || {
             let mut disk = Self::open_as_it_is(folder)?;
-            disk.read().map(|stored| (disk, stored))
+            disk.read(decode_head).map(|stored| (disk, stored))
         };
         let panicked = |_| Err(redb::Error::Corrupted("redb panicked on it".into()));
         match catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(panicked) {
@@ -122,17 +129,20 @@ impl Disk {
     }
 
     pub fn reload(&mut self) -> io::Result<Option<Stored>> {
-        self.read().map_err(into_io)
+        self.read(decode).map_err(into_io)
     }
 
-    fn read(&mut self) -> Result<Option<Stored>, redb::Error> {
+    fn read(
+        &mut self,
+        decode_head: impl Fn(&[u8]) -> io::Result<Head>,
+    ) -> Result<Option<Stored>, redb::Error> {
         let reading = self.database.begin_read()?;
         let heads = match reading.open_table(HEAD) {
             Err(redb::TableError::TableDoesNotExist(_)) => return Ok(None),
             heads => heads?,
         };
         let Some(head) = heads.get(())? else { return Ok(None) };
-        let Head { epoch_info, meta, slot, chunks } = decode(verified(head.value())?)?;
+        let Head { epoch_info, meta, slot, chunks } = decode_head(verified(head.value())?)?;
         self.spare_slot = !slot;
 
         let (table, mut bytes) = (reading.open_table(CHUNKS_BY_SLOT)?, Vec::new());

@@ -4,6 +4,7 @@
 //! node starts. Votes are never written, because a node id does not outlive its process.
 
 mod disk;
+mod format_3;
 mod log;
 mod migration;
 mod state;

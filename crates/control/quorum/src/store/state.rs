@@ -131,13 +131,17 @@ pub(crate) fn replay<M: StateMachine>(stored: &Stored) -> io::Result<M> {
     Ok(machine)
 }
 
-/// A proposal that was logged in another term than it was made for is skipped, on every replica.
 fn command_in<M: StateMachine>(entry: &Entry) -> io::Result<Option<M::Command>> {
+    Ok(proposed_in(entry).map(lazyjoin_stored::decode).transpose()?)
+}
+
+/// A proposal that was logged in another term than it was made for is skipped, on every replica.
+pub(super) fn proposed_in(entry: &Entry) -> Option<&[u8]> {
     match &entry.payload {
         EntryPayload::Normal(proposal) if proposal.term == entry.log_id.leader_id.term => {
-            Ok(Some(lazyjoin_stored::decode(&proposal.command)?))
+            Some(&proposal.command)
         }
-        _ => Ok(None),
+        _ => None,
     }
 }
 

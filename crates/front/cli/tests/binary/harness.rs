@@ -237,6 +237,12 @@ impl Running {
     }
 
     #[track_caller]
+    pub fn assert_alive(&mut self) {
+        self.ended = self.child.try_wait().unwrap();
+        assert_eq!(self.ended, None, "`{}` ended early: {}", self.line, self.stderr());
+    }
+
+    #[track_caller]
     pub fn signal(&self, signal: libc::c_int) {
         assert_eq!(self.ended, None, "`{}` ended before its signal: {}", self.line, self.stderr());
         // SAFETY: `kill` takes plain integers, and the child has not been reaped.

@@ -81,5 +81,6 @@ mod table_logs;
 mod table_obligations;
 mod transfers;
 mod trials;
+mod upgrading;
 mod verifying;
 mod writing;

@@ -715,9 +715,6 @@ fn the_tables_of_release_0_1_are_carried_over() {
             }
         }
     }
-    fs::create_dir(shell.path("old")).unwrap();
-    File::create(shell.path("old/coordinator-format-3")).unwrap();
-    shell.fails("coordinator --listen 127.0.0.1:0 --data old", 2, &["`lazyjoin recover`"]);
 
     start(&cluster, cluster.nodes());
     let report = shell.json("recover");

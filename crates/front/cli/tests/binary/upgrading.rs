@@ -1,0 +1,384 @@
+//! Starts this build on the folders of clusters that released binaries ran.
+//! `fixtures/stopped/make.py` says what each cluster did, and makes the fixtures of a new release.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{fs, thread};
+
+use lazyjoin_testbed::s3::S3;
+use redb::{Database, Key, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::harness::{Running, Shell, copy_folder, entries, wait_until};
+
+const TURN_POLL: Duration = Duration::from_millis(100);
+const SCANS: &str = "read_parquet('scans/*/*/*.parquet') AS scans";
+const PARCELS: &str = "read_parquet('parcels/*.parquet') AS parcels";
+const NOTES: &str = "read_parquet('notes/*.parquet') AS notes";
+
+/// What a released binary has left of a cluster, in a shell's folder.
+struct Stopped {
+    /// By the name of each `--data`.
+    running: BTreeMap<String, Running>,
+    shell: Shell,
+    s3: S3,
+    record: Record,
+    /// The catalog has fixed addresses, so only the test that holds this port may use them.
+    _turn: TcpListener,
+}
+
+/// The fixture's `cluster.json`.
+#[derive(Deserialize)]
+struct Record {
+    coordinators: String,
+    /// The command line of each node.
+    nodes: BTreeMap<String, String>,
+    jobs: BTreeMap<String, RecordedJob>,
+}
+
+#[derive(Deserialize)]
+struct RecordedJob {
+    line: String,
+    /// What the release said of the job, unless it was still running.
+    status: Option<BTreeMap<String, Value>>,
+}
+
+impl Stopped {
+    fn unpack(name: &str) -> Stopped {
+        let archive =
+            format!("{}/tests/fixtures/stopped/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let (mut shell, s3) = (Shell::empty(), S3::start().unwrap());
+        let tar = Command::new("tar").args(["-xf", &archive, "-C"]).arg(shell.path("")).status();
+        assert!(tar.unwrap().success());
+        let record: Record =
+            serde_json::from_slice(&fs::read(shell.path("cluster.json")).unwrap()).unwrap();
+        for folder in entries(&shell.path("lake")) {
+            s3.put(&folder, folder.file_name().unwrap().to_str().unwrap()).unwrap();
+        }
+        let keys = if shell.path("operator").exists() { "operator" } else { "keys" };
+        shell.env = s3.env();
+        shell.env.push(("LAZYJOIN_KEYS".into(), keys.into()));
+        shell.env.push(("LAZYJOIN_COORDINATORS".into(), record.coordinators.clone()));
+        let port = (record.coordinators.split(':').next().unwrap(), 7399);
+        // Unlike `wait_until` this has no limit, since several tests may have their turns first.
+        let _turn = loop {
+            match TcpListener::bind(port) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => thread::sleep(TURN_POLL),
+                turn => break turn.unwrap(),
+            }
+        };
+        Stopped { running: BTreeMap::new(), shell, s3, record, _turn }
+    }
+
+    /// Starts each node that is not running, with the command line that it had.
+    fn launch(&mut self, is_meant: impl Fn(&str) -> bool) {
+        for (node, line) in self.record.nodes.iter().filter(|it| is_meant(it.0)) {
+            self.running.entry(node.clone()).or_insert_with(|| self.shell.spawn(line));
+        }
+    }
+
+    fn start(&mut self) {
+        self.launch(|_| true);
+        self.await_status(|status| {
+            let all = |nodes: &str, field: &str, value: Value| {
+                status[nodes]
+                    .as_array()
+                    .is_some_and(|nodes| nodes.iter().all(|it| it[field] == value))
+            };
+            all("workers", "state", "up".into())
+                && all("coordinators", "voting", true.into())
+                && status["short"].as_array().is_some_and(Vec::is_empty)
+        });
+    }
+
+    fn await_status(&mut self, holds: impl Fn(&Value) -> bool) {
+        wait_until(|| {
+            self.running.values_mut().for_each(Running::assert_alive);
+            self.shell.spawn("status --json").wait().json().is_some_and(|it| holds(&it))
+        });
+    }
+
+    /// Compares a table with a query, in the columns that the table has.
+    #[track_caller]
+    fn check_rows(&self, table: &str, columns: &str, query: &str) {
+        let shell = &self.shell;
+        shell.ok(&format!("export {table} exported"));
+        let rows = |from: &str| shell.sql(&format!("SELECT {columns} FROM {from} ORDER BY ALL"));
+        let expected = rows(query);
+        assert!(!expected.is_empty());
+        assert_eq!(rows("'exported/**/*.parquet'"), expected, "{table}");
+        fs::remove_dir_all(shell.path("exported")).unwrap();
+    }
+
+    /// `others` are the tables besides those that every fixture has.
+    fn check_tables(&self, others: &[&str]) {
+        let mut expected =
+            vec!["attached", "joined", "notes", "parcels", "remote", "replaced", "scans"];
+        expected.extend(others);
+        expected.sort();
+        assert_eq!(self.shell.tables(), expected);
+        let (scans, parcels) = ("id, scan, seen, day, depot", "id, city, price, stops, size");
+        self.check_rows("scans", scans, SCANS);
+        self.check_rows("parcels", parcels, PARCELS);
+        self.check_rows("replaced", scans, &format!("{SCANS} ANTI JOIN {PARCELS} USING (id)"));
+        let joined = format!("{SCANS} LEFT JOIN {PARCELS} USING (id) WHERE day > 1");
+        self.check_rows("joined", "id, day, city, stops", &joined);
+        self.check_rows("attached", scans, SCANS);
+        self.check_rows("notes", "id, note", NOTES);
+
+        let all = "id, scan, seen, day, depot, city, price, stops, size";
+        for inputs in ["scans parcels", "attached remote"] {
+            self.shell.ok(&format!("join {inputs} --on id --how full --into new"));
+            self.check_rows("new", all, &format!("{SCANS} FULL JOIN {PARCELS} USING (id)"));
+            self.shell.ok("drop new");
+        }
+    }
+
+    /// Each job that had ended is reported as it was, and its id runs nothing again.
+    fn check_jobs(&self) {
+        let (shell, tables) = (&self.shell, self.shell.json("tables"));
+        for (name, RecordedJob { line, status }) in &self.record.jobs {
+            let Some(then) = status else { continue };
+            let now = shell.spawn(&format!("job {name} --json")).wait().json().unwrap();
+            for field in
+                ["state", "kind", "table", "rows", "bytes", "files", "error_kind", "delta_version"]
+            {
+                assert_eq!(&now[field], then.get(field).unwrap_or_default(), "{field} of {name}");
+            }
+            let repeat = format!("{line} --job-id {name}");
+            match name.as_str() {
+                "first" => _ = shell.fails(&repeat, 2, &["`replaced` was replaced"]),
+                "doomed" => _ = shell.fails(&repeat, 2, &["another --job-id"]),
+                "doomed-later" => _ = shell.fails(&repeat, 2, &["`dropped-later` was dropped"]),
+                "failed" => _ = shell.fails(&repeat, 2, &["nowhere"]),
+                "cancelled" => _ = shell.fails(&repeat, 1, &["cancelled"]),
+                _ => assert_eq!(shell.json(&repeat)["rows"], then["rows"], "{name}"),
+            }
+            shell.fails(&format!("load other parcels --job-id {name}"), 2, &["another --job-id"]);
+        }
+        let versions = |tables: Value| {
+            Vec::from_iter(
+                tables["tables"].as_array().unwrap().iter().map(|it| it["version"].clone()),
+            )
+        };
+        assert_eq!(versions(shell.json("tables")), versions(tables));
+        assert_eq!(self.s3.history("out").unwrap(), ["delta"]);
+        self.check_delta("out");
+    }
+
+    fn check_delta(&self, folder: &str) {
+        self.s3.read_delta(folder, 0, &self.shell.path(folder)).unwrap();
+        let rows =
+            |from: &str| self.shell.sql(&format!("SELECT scan, city FROM {from} ORDER BY scan"));
+        assert_eq!(
+            rows(&format!("'{folder}/*.parquet'")),
+            rows(&format!("{SCANS} JOIN {PARCELS} USING (id)"))
+        );
+    }
+
+    fn check_nodes(&self) {
+        let status = self.shell.json("status");
+        let addresses = |nodes: &str| {
+            Vec::from_iter(
+                status[nodes].as_array().unwrap().iter().map(|it| it["address"].as_str().unwrap()),
+            )
+        };
+        assert_eq!(addresses("coordinators").join(","), self.record.coordinators);
+        assert_eq!(addresses("workers").len(), 3, "the fourth was retired");
+        assert_eq!(status["unknown_tables"], 0);
+    }
+
+    fn check_keys(&self) {
+        self.shell.ok("tables --keys ada");
+        self.shell.fails("tables --keys bob", 2, &["revoked"]);
+    }
+
+    /// Checks all that every fixture has, also after this build has read its own folders again.
+    fn check(&mut self, other_tables: &[&str]) {
+        self.check_nodes();
+        self.check_tables(other_tables);
+        self.check_jobs();
+        self.running.clear();
+        self.start();
+        self.check_tables(other_tables);
+    }
+
+    /// The files of tables that were dropped or replaced, or of jobs that failed, are deleted.
+    fn await_garbage_gone(&self) {
+        let tables = self.shell.json("tables").to_string();
+        let stores = (0..3).map(|worker| self.shell.path(&format!("worker-{worker}/store")));
+        wait_until(|| {
+            let has_files = |it: &PathBuf| fs::read_dir(it).is_ok_and(|mut it| it.next().is_some());
+            let mut folders = stores.clone().flat_map(|store| entries(&store)).filter(has_files);
+            folders.all(|it| tables.contains(it.file_name().unwrap().to_str().unwrap()))
+        });
+    }
+}
+
+#[test]
+fn a_cluster_that_0_1_stopped_starts_whole() {
+    let mut cluster = Stopped::unpack("7819989-stopped");
+    cluster.start();
+    cluster.await_garbage_gone();
+    cluster.check(&[]);
+}
+
+#[test]
+fn a_cluster_that_d6c88c6_stopped_starts_whole() {
+    let mut cluster = Stopped::unpack("d6c88c6-stopped");
+    cluster.start();
+    cluster.await_garbage_gone();
+    cluster.check(&[]);
+    cluster.check_keys();
+}
+
+#[test]
+fn a_cluster_of_0_1_that_was_killed_during_jobs_ends_them_explicitly() {
+    let mut cluster = Stopped::unpack("7819989-killed");
+    cluster.start();
+    let repeat = |name: &str| format!("{} --job-id {name}", cluster.record.jobs[name].line);
+    cluster.shell.fails(&repeat("joining"), 1, &["upgraded from release 0.1"]);
+    cluster.shell.fails(&repeat("publishing"), 3, &["version 0 of `s3://lake/late`"]);
+    cluster.await_garbage_gone();
+    cluster.check(&["spanned"]);
+    cluster.check_rows("spanned", "scan, note", &format!("{SCANS} JOIN {NOTES} USING (id)"));
+    ["held", "late"].into_iter().for_each(|it| cluster.check_delta(it));
+}
+
+#[test]
+fn a_cluster_of_d6c88c6_that_was_killed_during_jobs_finishes_them() {
+    let mut cluster = Stopped::unpack("d6c88c6-killed");
+    cluster.start();
+    for name in ["joining", "publishing"] {
+        cluster.shell.ok(&format!("{} --job-id {name}", cluster.record.jobs[name].line));
+    }
+    cluster.await_garbage_gone();
+    cluster.check(&["interrupted", "spanned"]);
+    cluster.check_keys();
+    for (table, how) in [("spanned", "INNER"), ("interrupted", "FULL")] {
+        cluster.check_rows(table, "scan, note", &format!("{SCANS} {how} JOIN {NOTES} USING (id)"));
+    }
+    assert_eq!(cluster.s3.history("late").unwrap(), ["publishing"]);
+    ["held", "late"].into_iter().for_each(|it| cluster.check_delta(it));
+}
+
+#[test]
+fn the_killed_coordinators_have_logs_before_and_after_a_snapshot() {
+    for name in ["7819989-killed", "d6c88c6-killed"] {
+        let shell = Stopped::unpack(name).shell;
+        let [behind, ahead] =
+            ["coordinator-0", "coordinator-1"].map(|it| contents(&shell.path(it)));
+        assert!(behind.snapshot_chunks.len() < ahead.snapshot_chunks.len(), "{name}");
+        assert!(!behind.log.is_empty() && !ahead.log.is_empty(), "{name}");
+    }
+}
+
+/// 0.1 kept no manifest of an attached table, no record of a drop, and no order among manifests.
+#[test]
+fn what_0_1_confirmed_survives_a_later_loss_of_every_coordinator() {
+    let mut cluster = Stopped::unpack("7819989-stopped");
+    // Until the recovery, this worker keeps the manifest of `dropped-later`.
+    cluster.launch(|node| node != "worker-2");
+    cluster.await_status(|status| status["leader"].is_string());
+    cluster.shell.ok("load parcels parcels --replace");
+    cluster.running.clear();
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    cluster.shell.ok("recover");
+    cluster.start();
+    cluster.check_tables(&[]);
+    for name in ["first", "doomed", "doomed-later", "load-parcels"] {
+        let repeat = format!("{} --job-id {name}", cluster.record.jobs[name].line);
+        cluster.shell.fails(&repeat, 2, &["another --job-id"]);
+    }
+}
+
+#[test]
+fn an_old_disk_of_0_1_is_not_taken_for_the_whole_catalog() {
+    let mut cluster = Stopped::unpack("7819989-killed");
+    for newer in ["coordinator-1", "coordinator-3"] {
+        fs::remove_dir_all(cluster.shell.path(newer)).unwrap();
+    }
+    cluster.launch(|_| true);
+    cluster
+        .await_status(|it| it["error"].as_str().is_some_and(|it| it.contains("lazyjoin recover")));
+}
+
+#[test]
+fn a_coordinator_of_0_1_is_not_migrated_into_a_quorum_of_another_size() {
+    let cluster = Stopped::unpack("7819989-killed");
+    fs::remove_file(cluster.shell.path("coordinator-0/seating")).unwrap();
+    let (line, peers) = cluster.record.nodes["coordinator-0"].split_once("--peers ").unwrap();
+    let alone = format!("{line} --peers {}", peers.split(',').next().unwrap());
+    cluster.shell.fails(&alone, 1, &["3 coordinators", "--peers"]);
+    assert!(!cluster.shell.path("coordinator-0/coordinator-format-5").exists());
+}
+
+/// One coordinator of three can begin no epoch, so its store stays as the migration has left it.
+#[test]
+fn a_crash_at_any_step_of_a_migration_loses_nothing() {
+    for (release, format) in [("7819989", 3), ("d6c88c6", 4)] {
+        let mut cluster = Stopped::unpack(&format!("{release}-killed"));
+        let crashing = cluster.shell.preload(include_str!("crash.c"), "CRASH");
+        let (shell, line) = (&cluster.shell, &cluster.record.nodes["coordinator-0"]);
+        let (data, original) = (shell.path("coordinator-0"), shell.path("original"));
+        fs::rename(&data, &original).unwrap();
+        let is_migrated = || !data.join(format!("coordinator-format-{format}")).exists();
+        // Step 0 never comes.
+        let run_until = |step: u32| {
+            fs::write(shell.path("crash"), step.to_string()).unwrap();
+            let mut command = shell.command(line);
+            let mut node = command.envs(crashing.clone()).stderr(Stdio::null()).spawn().unwrap();
+            wait_until(|| node.try_wait().unwrap().is_some() || is_migrated());
+            node.kill().unwrap();
+            assert_eq!(node.wait().unwrap().code(), None, "it gave up at step {step}");
+            is_migrated()
+        };
+        copy_folder(&original, &data);
+        assert!(run_until(0));
+        let whole = contents(&data);
+        let last = (1..).find(|&step| {
+            fs::remove_dir_all(&data).unwrap();
+            copy_folder(&original, &data);
+            let has_ended = run_until(step);
+            assert!(has_ended || run_until(0));
+            assert!(contents(&data) == whole, "{release}, after a crash at step {step}");
+            has_ended
+        });
+        assert!(last.unwrap() > 10, "the steps were not counted");
+        cluster.start();
+        cluster.check_nodes();
+        assert!(cluster.shell.tables().contains(&"spanned".into()));
+    }
+}
+
+/// A coordinator's `--data`, without what redb chooses freely.
+#[derive(PartialEq)]
+struct Contents {
+    files: Vec<PathBuf>,
+    membership: Option<Vec<u8>>,
+    head: Vec<Vec<u8>>,
+    snapshot_chunks: Vec<Vec<u8>>,
+    log: Vec<Vec<u8>>,
+}
+
+fn contents(data: &Path) -> Contents {
+    fn records<K: Key + 'static>(store: &Database, table: &str) -> Vec<Vec<u8>> {
+        let definition = TableDefinition::<K, (u64, &[u8])>::new(table);
+        let table = store.begin_read().unwrap().open_table(definition).unwrap();
+        table.iter().unwrap().map(|record| record.unwrap().1.value().1.to_vec()).collect()
+    }
+    let store = Database::open(data.join("quorum.redb")).unwrap();
+    Contents {
+        files: entries(data),
+        membership: fs::read(data.join("membership")).ok(),
+        head: records::<()>(&store, "head"),
+        snapshot_chunks: records::<(bool, u64)>(&store, "snapshot"),
+        log: records::<(u64, u64)>(&store, "log"),
+    }
+}
