@@ -95,7 +95,29 @@ That file did store its partition column, but so do the plain files of other wri
 
 Take a plain folder `t/day=a`, and mount only that in a container. Now convert `t` to Delta in place, as `CONVERT TO DELTA` does, and delete a row. That only adds files. Outside the mount they are the log, and inside it
 one more ordinary Parquet file, which an append to the plain folder could have written byte for byte. The process sees the same names, bytes and mounts in both cases. So any rule that refuses the
-table refuses every plain folder that a container is given. The same holds for files that were imported into Iceberg in place. The last step of `a_mounted_part_of_a_table_is_refused_in_namespaces` shows it, and is expected to fail.
+table refuses every plain folder that a container is given. The same holds for files that were imported into Iceberg in place. The guarantees state this as an assumption.
 
-Nothing above the files of Iceberg's `write.data.path` leads to their table. They have Iceberg's marks, but so have the same files once they are rightly copied out of it, and no second sign tells the two apart.
-`data_that_a_table_keeps_outside_its_folder_is_refused` is expected to fail. [The manual](../docs/joins.md#tables-with-a-log) lists the other logs that are out of sight.
+## Marks alone now refuse a file
+
+Nothing above the files of Iceberg's `write.data.path` leads to their table, and a join of them gave 1, 1, 2, 3, 3 for 1, 3. A Databricks folder with a dead write gave every row twice.
+We had asked for two signs, so as never to refuse files that were rightly copied out of a table. That weighed the two mistakes wrongly: a needless refusal costs one flag, and the other mistake is a wrong answer that nobody sees.
+So one sign now refuses, `--plain-parquet` overrules it, and the special case for mounts is deleted. The footer is read anyway when a file is described, so its marks cost no request.
+
+These are the footers that decided the rules (`rows/folders/marks.rs`):
+
+| Writer | Footer | Name | Verdict |
+|---|---|---|---|
+| Spark 4.1 with Iceberg 1.12 | `iceberg.schema`, field ids | `00001-40-UUID-0-00001` | refused |
+| pyiceberg 0.12 | field ids | `00000-0-UUID` | refused |
+| Spark with Delta 4.4 and column mapping | `delta.columnMapping.id` in Spark's schema | `part-00000-UUID-c000` | refused |
+| the same with no mapping | as plain Spark's | as plain Spark's | read |
+| plain Spark, from either table | no field ids | `part-00000-UUID-c000` | read |
+| lazyjoin, from Iceberg's files | field ids | `part-00000` | read |
+
+The last line is why field ids alone cannot refuse. An export used to copy loaded files byte for byte, marks included. To exempt its names would have let any renamed file through, so it writes marked files again.
+
+Databricks' markers needed more than a refusal. An overwrite leaves the old files until a vacuum, and lists them as `removed`, so a folder whose writes had all committed was read wrongly too.
+Commits are now applied, also under the flag, because the flag covers both sides of a join. We have no Databricks, and the folders in the tests are made by hand.
+On a disk this costs one more listing of each folder. In a store a folder is listed again only if a name in it calls for that.
+
+The tests are in `cli/tests/binary/table_marks.rs`.

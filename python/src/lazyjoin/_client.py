@@ -29,6 +29,8 @@ class JobOptions(TypedDict, total=False):
     """How long to go without progress, or without a quorum, before giving up."""
     progress: bool | Callable[[Progress], object]
     """Called about twice a second. `True`, the default, shows progress on stderr."""
+    plain_parquet: bool
+    """Read files as they are, although they bear the marks of a table format such as Iceberg."""
 
 
 class LoadOptions(JobOptions, total=False):

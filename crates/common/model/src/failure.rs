@@ -142,6 +142,11 @@ pub enum Failure {
     BadRequest(String),
     #[error("`{0}` was damaged or overwritten before the commit; nothing was published")]
     ObjectDamaged(Url),
+    #[error(
+        "`{file}` {mark}, so the files there may hold deleted or uncommitted rows; name the table \
+         that they belong to, or pass --plain-parquet if they have exactly the rows that you mean"
+    )]
+    Marked { file: String, mark: String },
 }
 
 /// All that is known of how a job ended long ago.
@@ -171,7 +176,7 @@ impl Failure {
             CopiesDiffer { file: text, .. } | JobOutdated { change: text, .. } => vec![text],
             BadObject { reason, .. } | CommitConflict { reason, .. } => vec![reason],
             BadRow { file, reason, .. } | BadFile { file, reason, .. } => vec![file, reason],
-            UnfitValue { file, reason } => vec![file, reason],
+            UnfitValue { file, reason } | Marked { file, mark: reason } => vec![file, reason],
             SchemasDisagree { files: [a, b], reason } => vec![a, b, reason],
             Stuck { obstacles, .. } => obstacles.iter_mut().collect(),
             _ => Vec::new(),

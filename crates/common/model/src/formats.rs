@@ -31,6 +31,15 @@ pub enum TableFormat {
     DuckLake,
 }
 
+/// What becomes of files that bear a table format's marks, where no log is in sight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Marks {
+    #[default]
+    Refused,
+    /// The user vouches for them with `--plain-parquet`.
+    Ignored,
+}
+
 impl TableFormat {
     /// The entries that identify a table's root without a listing of the whole folder. Pass each
     /// that exists to [`TableFormat::recognise`], and then the names inside it.
@@ -131,9 +140,12 @@ fn is_hive_transaction(name: &str) -> bool {
 
 /// DuckLake keeps its metadata in a database, so only the names of its data files identify it.
 fn is_ducklake_file(name: &str) -> bool {
-    let stem = name.strip_prefix("ducklake-").and_then(|it| it.strip_suffix(".parquet"));
-    let uuid = stem.map(|stem| stem.strip_suffix("-delete").unwrap_or(stem));
-    uuid.is_some_and(|uuid| uuid.split('-').map(str::len).eq([8, 4, 4, 4, 12]))
+    name.starts_with("ducklake-") && name.ends_with(".parquet") && has_uuid(name)
+}
+
+pub fn has_uuid(name: &str) -> bool {
+    let lengths = Vec::from_iter(name.split(['-', '.', '_']).map(str::len));
+    lengths.windows(5).any(|it| it == [8, 4, 4, 4, 12])
 }
 
 fn is_number(text: &str) -> bool {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checksum, Failure, FailureDomain, JoinSpec, Policy, Side, Sides, Summary, Timestamp,
-    Url, WriteMode, WriteOptions,
+    Address, Checksum, Failure, FailureDomain, JoinSpec, Marks, Policy, Side, Sides, Summary,
+    Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +123,8 @@ pub struct AttachOptions {
     /// name for the same Delta or Iceberg table, it is listed at the same version.
     #[serde(default)]
     pub other_side: Option<String>,
+    #[serde(default)]
+    pub marks: Marks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -148,12 +150,13 @@ impl JoinRequest {
         &self,
         is_read_by: impl Fn(Side) -> bool,
         other_side: Option<String>,
+        marks: Marks,
     ) -> AttachOptions {
         let sides = Side::BOTH.into_iter().filter(|&side| is_read_by(side));
         // A predicate may end with a comment.
         let predicates =
             sides.map(|side| Some(format!("({}\n)", self.spec.predicates[side].as_ref()?)));
         let filter = predicates.collect::<Option<Vec<_>>>().map(|each| each.join(" OR "));
-        AttachOptions { filter, other_side, ..AttachOptions::default() }
+        AttachOptions { filter, other_side, marks, ..AttachOptions::default() }
     }
 }

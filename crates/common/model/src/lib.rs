@@ -58,7 +58,7 @@ pub use folders::{
     MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, is_hidden, is_job_folder, is_left_out,
     is_named_parquet, is_parquet, is_table_file,
 };
-pub use formats::{TableFormat, split_version};
+pub use formats::{Marks, TableFormat, has_uuid, split_version};
 pub use ids::{
     Address, ClusterId, Incarnation, JobId, Place, SegmentId, SplitId, WitnessedPosition, WorkerId,
 };

@@ -31,6 +31,9 @@ pub enum Fault {
     /// The folder has a log or metadata, without which its files are not the table.
     #[error("it is {0}")]
     InTable(TableFormat),
+    /// The file bears a table format's mark, which this text names.
+    #[error("it {0}")]
+    Marked(String),
     #[error("the path leads outside --input")]
     Escapes,
     /// The worker's own `--scratch` limit was reached.

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Checksum, Commit, Compaction, Encodings, FileLists, FileStats, Intent, JobId, MatchCounts,
-    Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField, Schema, Sides, Url,
-    WriteMode,
+    Checksum, Commit, Compaction, Encodings, FileLists, FileStats, Intent, JobId, Marks,
+    MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField, Schema,
+    Sides, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,9 @@ use crate::snapshot::Snapshot;
 pub enum StorageRequest {
     /// Lists the Parquet objects of a folder, or the live ones of a table. Those in which no row can
     /// pass `filter` may be left out. If the table is that of `pinned`, it is listed at that version.
-    List { folder: Url, filter: Option<String>, pinned: Option<Origin> },
+    List { folder: Url, filter: Option<String>, pinned: Option<Origin>, marks: Marks },
     /// Reads the footers of these objects.
-    Describe(Vec<ListedObject>),
+    Describe(Vec<ListedObject>, Marks),
     /// Checks that the job could write this table, and finds the layout of its files.
     Prepare(Arc<TableWrite>),
     /// Turns some of a job's pieces into files, and writes the list of those.

@@ -4,7 +4,7 @@
 //! names of the job, its tables and its folder, the kind of work and the output's format. It is never run.
 
 use lazyjoin_model::{
-    AttachOptions, JobRequest, JoinRequest, JoinSpec, OutputFormat, Work, WriteOptions,
+    AttachOptions, JobRequest, JoinRequest, JoinSpec, Marks, OutputFormat, Work, WriteOptions,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -59,9 +59,14 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
                 filter,
                 is_listed_by_client,
                 other_side,
+                marks,
             } = options;
             let workers = (min_copies, min_workers, accepted_inputs, allows_absent);
-            bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side))
+            let mut work = bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side));
+            if *marks != Marks::default() {
+                work.extend(bytes(&("marks", marks)));
+            }
+            work
         }
         Work::Load { digest } => bytes(&(2u8, digest)),
     };

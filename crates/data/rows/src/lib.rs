@@ -63,8 +63,8 @@ pub use arrow::{ArrowFile, ArrowTable, ArrowTableError};
 pub use block::{Block, Content};
 pub use filter::KeyFilter;
 pub use folders::{
-    FormatCheck, Glob, GlobMatch, PathError, PathFault, Roots, Search, check_above_links,
-    open_real_file, open_real_folder, without_parent_steps,
+    FormatCheck, Glob, GlobMatch, Mark, Markers, PathError, PathFault, Roots, Search,
+    check_above_links, open_real_file, open_real_folder, without_parent_steps,
 };
 pub use footer::{
     check_columns_fit, json_memory_bytes, make_footer_safe, parse_footer, parse_schema,

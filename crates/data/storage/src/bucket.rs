@@ -245,12 +245,16 @@ impl Bucket {
 
     /// Whether an object is one of the empty ones that tools make as a flag, or to stand for a folder.
     /// One that is named like data or like a commit is a file that has lost its bytes, unless it can
-    /// be shown to be a folder: Spark's folders are often called `name.parquet` too.
+    /// be shown to be a folder: Spark's folders are often called `name.parquet` too. The flags that say which
+    /// of a folder's files count are kept.
     pub(crate) async fn is_marker(
         &self,
         ObjectMeta { location, size, .. }: &ObjectMeta,
     ) -> Result<bool> {
         let name = location.filename().unwrap_or_default();
+        if lazyjoin_rows::Markers::is_marker(name) {
+            return Ok(false);
+        }
         if *size > 0 || !(is_named_parquet(name) || name.ends_with(".json")) {
             return Ok(*size == 0);
         }

@@ -7,8 +7,8 @@ use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    MARKER_BYTES, Object, StoreKind, TableFormat, Url, is_left_out, is_named_parquet, is_parquet,
-    is_table_file,
+    Failure, MARKER_BYTES, Marks, Object, StoreKind, TableFormat, Url, is_left_out,
+    is_named_parquet, is_parquet, is_table_file,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -21,6 +21,7 @@ use crate::bucket::{Entry, path};
 use crate::fault::fault;
 use crate::formats::check_names;
 use crate::found::{Found, WAITING_FILES_MAX};
+use crate::markers::MarkedFolders;
 use crate::steps::{StepCounter, step};
 use crate::stores::shared_folders::{OUTSIDE, object_meta};
 use crate::{Bucket, Result, blocking_at};
@@ -34,6 +35,7 @@ struct Candidates<'a> {
     bucket: &'a Bucket,
     found: &'a mut Found,
     unchecked: Vec<ListedObject>,
+    marked: MarkedFolders,
     /// It is reported last, since a later key may show that the folder is no plain table at all.
     fault: Option<Fault>,
 }
@@ -53,7 +55,9 @@ impl Candidates<'_> {
         let checks = stream::iter(objects).map(|file| bucket.if_table_file(file));
         let mut checks = checks.buffered(CONCURRENT_CHECKS_MAX);
         while let Some(checked) = checks.try_next().await? {
-            if let Some(file) = checked {
+            if let Some(file) = checked
+                && self.marked.admit(bucket, &file.object.url).await?
+            {
                 self.found.add(file, None).await?;
             }
         }
@@ -64,7 +68,7 @@ impl Candidates<'_> {
 impl Bucket {
     /// Lists the plain Parquet files under `folder`, with their sizes. It may also name a single
     /// object, or be a glob.
-    pub async fn list(&self, folder: &Url, mut found: Found) -> Result<Listed> {
+    pub async fn list(&self, folder: &Url, marks: Marks, mut found: Found) -> Result<Listed> {
         let plain = |unseen| Listed {
             objects: vec![],
             snapshot: None,
@@ -74,12 +78,13 @@ impl Bucket {
         };
         if folder.store() == StoreKind::SharedFolder {
             let (shared, start) = (self.environment.shared.clone(), folder.clone());
-            return blocking_at(folder, move || list_on_disk(&shared, &start, found))
+            return blocking_at(folder, move || list_on_disk(&shared, &start, marks, found))
                 .await
                 .map(|()| plain(None));
         }
+        let (unchecked, marked) = (Vec::new(), MarkedFolders::new(marks));
         let mut candidates =
-            Candidates { bucket: self, found: &mut found, unchecked: Vec::new(), fault: None };
+            Candidates { bucket: self, found: &mut found, unchecked, marked, fault: None };
         self.find_under(folder, &mut candidates).await?;
         let unseen = self.check_above(folder).await?;
         candidates.check().await?;
@@ -87,7 +92,9 @@ impl Bucket {
             return Ok(plain(unseen));
         }
         if let Some(file) = self.single_file(folder).await? {
-            found.add(file, None).await?;
+            if candidates.marked.admit(self, folder).await? {
+                found.add(file, None).await?;
+            }
         } else if let Some((base, pattern)) = Glob::split(folder.as_str()) {
             let base = Url::of_object(base).expect("a bucket has no wildcard");
             let glob = Glob::parse(pattern).map_err(Fault::Unreadable)?;
@@ -102,8 +109,10 @@ impl Bucket {
         let mut entries = pin!(self.entries(folder)?);
         while let Some(Entry { relative, meta }) = entries.try_next().await? {
             check_below(folder, &relative)?;
+            let url = folder.join(&relative);
+            found.marked.note(&url);
             if is_visible(&relative) {
-                found.add(listed(folder.join(&relative), meta)?).await;
+                found.add(listed(url, meta)?).await;
             }
         }
         Ok(())
@@ -133,6 +142,7 @@ impl Bucket {
             for inner in level.common_prefixes {
                 let name = inner.filename().unwrap_or_default();
                 let inner = folder.join(name);
+                found.marked.note(&inner);
                 if TableFormat::METADATA_NAMES.contains(&name) {
                     self.check_folder(inner.clone()).await?;
                 }
@@ -153,6 +163,7 @@ impl Bucket {
                 }
                 let url = folder.join(meta.location.filename().unwrap_or_default());
                 check_names(&url)?;
+                found.marked.note(&url);
                 if test(&url) == GlobMatch::Whole {
                     found.add(listed(url, meta)?).await;
                 }
@@ -211,7 +222,7 @@ impl Bucket {
 }
 
 /// A shared folder has links, and so is searched as any other disk is. Blocks.
-fn list_on_disk(shared: &[PathBuf], folder: &Url, mut found: Found) -> Result<()> {
+fn list_on_disk(shared: &[PathBuf], folder: &Url, marks: Marks, mut found: Found) -> Result<()> {
     let start = Path::new("/").join(folder.key());
     let (roots, failure) = (Roots::around(&start, shared), OnceCell::new());
     let mut add = |file: PathBuf| {
@@ -227,7 +238,7 @@ fn list_on_disk(shared: &[PathBuf], folder: &Url, mut found: Found) -> Result<()
         failure.get().is_none() && !StepCounter::current().is_abandoned()
     };
     let mut visit = |file| drop(add(file).map_err(|fault| failure.set(fault)));
-    let searched = roots.visit(&start, &go_on, &mut visit);
+    let searched = roots.visit(&start, marks, &go_on, &mut visit);
     failure.into_inner().map_or(searched.map_err(disk_fault), Err)
 }
 
@@ -240,6 +251,7 @@ fn disk_fault(PathError { path, fault: cause }: PathError) -> Fault {
         PathFault::InTable(format) => {
             Fault::Unreadable(format!("`file://{path}` is {format}; {}", format.advice()))
         }
+        PathFault::Marked(mark) => Failure::Marked { file: format!("file://{path}"), mark }.into(),
         PathFault::Unclear(reason) => Fault::Unreadable(format!("`{path}`: {reason}")),
         PathFault::Io(error) => match error.kind() {
             NotFound | NotADirectory | PermissionDenied => {
@@ -283,7 +295,8 @@ mod tests {
         let shared = tempfile::tempdir().unwrap();
         std::fs::create_dir(shared.path().join("empty")).unwrap();
         let url = Url::parse(&format!("file://{}", shared.path().display())).unwrap();
-        let list = || list_on_disk(&[shared.path().into()], &url, Found::channel().0);
+        let list =
+            || list_on_disk(&[shared.path().into()], &url, Marks::Refused, Found::channel().0);
         let steps = StepCounter::default();
         assert!(steps.clone().around(list).is_ok());
         steps.abandon();

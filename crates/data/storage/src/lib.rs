@@ -17,6 +17,7 @@ mod folder;
 mod formats;
 mod found;
 mod iceberg;
+mod markers;
 mod output;
 mod room;
 mod schema_size;

@@ -260,7 +260,7 @@ mod tests {
             let log = lazyjoin_storage::list_delta(&buckets, &bucket, &url, None, None, &mut found);
             assert!(log.await.unwrap_err().to_string().contains("it has no version"));
             std::fs::remove_dir(real.join("_delta_log")).unwrap();
-            bucket.list(&url, found).await.unwrap();
+            bucket.list(&url, Default::default(), found).await.unwrap();
             let (file, _) = files.recv().await.unwrap();
             bucket.read(&file.object, 4, 0..4).await.unwrap().try_collect::<Vec<_>>().await
         };

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
+use lazyjoin_model::Marks;
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, check_above_links, open_real_file};
 
@@ -126,6 +127,7 @@ impl Input {
     pub fn list(
         &self,
         folder: &str,
+        marks: Marks,
         go_on: &dyn Fn() -> bool,
     ) -> Result<PackedPaths, (String, Fault)> {
         let start = match self.locate(folder) {
@@ -134,8 +136,9 @@ impl Input {
         };
         self.0.as_deref().map_or(Ok(()), check_above_links).map_err(|error| start.named(error))?;
         let mut files = PackedPaths::default();
-        let found =
-            start.roots.visit(&start.path, go_on, &mut |it| files.push(&start.relative(&it)));
+        let found = start
+            .roots
+            .visit(&start.path, marks, go_on, &mut |it| files.push(&start.relative(&it)));
         found.map_err(|error| start.named(error))?;
         Ok(files)
     }
@@ -182,6 +185,7 @@ fn fault(fault: PathFault) -> Fault {
         PathFault::Outside => Fault::Escapes,
         PathFault::NotParquet => Fault::NotParquet,
         PathFault::InTable(format) => Fault::InTable(format),
+        PathFault::Marked(mark) => Fault::Marked(mark),
         PathFault::Unclear(reason) => Fault::Unreadable(reason),
         PathFault::Io(error) => read_fault(error),
     }
@@ -216,7 +220,7 @@ mod tests {
     }
 
     fn list(input: &Input, folder: &str) -> Result<Vec<String>, (String, Fault)> {
-        input.list(folder, &|| true).map(|paths| paths.unpack().collect())
+        input.list(folder, Marks::Refused, &|| true).map(|paths| paths.unpack().collect())
     }
 
     #[test]

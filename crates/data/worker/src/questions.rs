@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
-use lazyjoin_model::{Address, FileStats, InputState, Location, Schema, WorkerId};
+use lazyjoin_model::{Address, FileStats, InputState, Location, Marks, Schema, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_rows::{cancellable, describe_with, merge_schema_into};
@@ -40,13 +40,13 @@ pub async fn answer(
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let synced = |()| Answer::Synced;
     let answer = match question {
-        Question::Describe { folder } => {
-            match describe(&node, folder, is_suspect, &watch, &mut parts).await {
+        Question::Describe { folder, marks } => {
+            match describe(&node, folder, marks, is_suspect, &watch, &mut parts).await {
                 Ok(described) => Ok(Answer::Described(described)),
                 Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
             }
         }
-        Question::List { folder } => list(&node, folder, &watch, &mut parts).await,
+        Question::List { folder, marks } => list(&node, folder, marks, &watch, &mut parts).await,
         Question::Ping => Ok(Answer::Pong),
         Question::Probe(peers) => Ok(probe(&node, peers).await),
         Question::Sample(wanted) => {
@@ -130,11 +130,14 @@ async fn search<T: Send + 'static>(
 async fn list(
     node: &Arc<Node>,
     folder: String,
+    marks: Marks,
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Answer, Fault> {
-    let paths =
-        search(node, watch, &folder, |node, folder, go_on| node.input.list(folder, go_on)).await;
+    let paths = search(node, watch, &folder, move |node, folder, go_on| {
+        node.input.list(folder, marks, go_on)
+    })
+    .await;
     let mut batches =
         stream::iter(paths.map_err(|(_, fault)| fault)?.unpack()).chunks(SIZES_AT_ONCE);
     while let Some(paths) = batches.next().await {
@@ -169,6 +172,7 @@ async fn verify(
 fn find_files(
     node: &Node,
     folder: &str,
+    marks: Marks,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(PackedPaths, Described), (String, Fault)> {
     let (id, input) = (node.mount.id(), node.mount.refresh());
@@ -176,7 +180,7 @@ fn find_files(
         return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
     }
     let (paths, is_empty_folder) =
-        (node.input.list(folder, go_on)?, node.input.is_empty_at(folder)?);
+        (node.input.list(folder, marks, go_on)?, node.input.is_empty_at(folder)?);
     if node.mount.id() != id {
         let input = InputState::Unreadable("it was mounted or unmounted meanwhile".into());
         return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
@@ -202,11 +206,16 @@ async fn outlasting_shortage<F: Future>(
 async fn describe(
     node: &Arc<Node>,
     folder: String,
+    marks: Marks,
     is_suspect: bool,
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Described, (String, Fault)> {
-    let finding = || search(node, watch, &folder, find_files);
+    let finding = || {
+        search(node, watch, &folder, move |node, folder, go_on| {
+            find_files(node, folder, marks, go_on)
+        })
+    };
     let finding = outlasting_shortage(finding, |found| match found {
         Ok((_, Described { input: InputState::Unreadable(error), .. }))
         | Err((_, Fault::Disk(error))) => Some(error),
@@ -220,7 +229,7 @@ async fn describe(
             let reading = move || {
                 let (shared, relative, steps) = (node.clone(), own.clone(), watch.steps().clone());
                 for_question(node, Lane::InOrder, watch).run(move |cancelled| {
-                    describe_file(&shared, &relative, is_suspect, cancelled, &steps)
+                    describe_file(&shared, &relative, marks, is_suspect, cancelled, &steps)
                 })
             };
             let reading = outlasting_shortage(reading, |read| match read {
@@ -256,6 +265,7 @@ pub async fn merge_schema(found: &mut Vec<Schema>, schema: Schema) -> Result<u32
 fn describe_file(
     node: &Arc<Node>,
     relative: &str,
+    marks: Marks,
     is_suspect: bool,
     cancelled: &Arc<AtomicBool>,
     steps: &Steps,
@@ -269,6 +279,7 @@ fn describe_file(
     }
     let description =
         cancellable(cancelled, || describe_with(&file, &page_spiller)).map_err(file_fault)?;
+    description.mark.check(&path.to_string_lossy(), marks).map_err(Fault::Marked)?;
     node.sums.insert(description.sums);
     Ok((description.stats, description.schema))
 }

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{
-    Address, Encodings, FailureDomain, JoinSpec, JoinType, Policy, Sides, Timestamp,
+    Address, Encodings, FailureDomain, JoinSpec, JoinType, Marks, Policy, Sides, Timestamp,
 };
 use lazyjoin_protocol::client::LISTED_JOBS_MAX;
 
@@ -353,6 +353,21 @@ pub struct CopiesArgs {
     pub copies_across: Option<FailureDomain>,
 }
 
+/// The flags of the jobs that read files.
+#[derive(clap::Args)]
+pub struct InputArgs {
+    /// State that files with the marks of Iceberg, Delta or an unfinished write have exactly the rows
+    /// that you mean, as those copied out of a table may
+    #[arg(long)]
+    plain_parquet: bool,
+}
+
+impl InputArgs {
+    pub fn marks(&self) -> Marks {
+        if self.plain_parquet { Marks::Ignored } else { Marks::Refused }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct AttachArgs {
     /// The table to make
@@ -377,6 +392,8 @@ pub struct AttachArgs {
     #[arg(long)]
     pub allow_absent_workers: bool,
     #[command(flatten)]
+    pub input: InputArgs,
+    #[command(flatten)]
     pub job: JobArgs,
 }
 
@@ -387,6 +404,8 @@ pub struct LoadArgs {
     /// Parquet files, or folders to search for them
     #[arg(value_name = "PATH", required = true)]
     pub paths: Vec<PathBuf>,
+    #[command(flatten)]
+    pub input: InputArgs,
     #[command(flatten)]
     pub copies: CopiesArgs,
     #[command(flatten)]
@@ -438,6 +457,8 @@ pub struct JoinArgs {
     /// Warn if the join will not commit by then: 2h, 06:00 or 2027-01-01T06:00:00Z. It never cancels
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
     pub deadline: Option<Timestamp>,
+    #[command(flatten)]
+    pub input: InputArgs,
     #[command(flatten)]
     pub copies: CopiesArgs,
     #[command(flatten)]

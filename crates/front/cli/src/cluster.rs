@@ -122,7 +122,7 @@ fn outcome_unknown() -> CliError {
     CliError::new(Exit::Unknown, "interrupted; run it again to be sure")
 }
 
-fn run(
+pub fn run(
     client: Client,
     command: impl AsyncFnOnce(&Client) -> CliResult,
     on_signal: CliError,

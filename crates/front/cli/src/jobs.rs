@@ -13,7 +13,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::args::{AttachArgs, JobArgs, JoinArgs, LoadArgs, Resources};
-use crate::cluster::Cluster;
+use crate::cluster::{self, Cluster};
 use crate::file_lists::{self, FileLists};
 use crate::outcome::{CliError, CliResult, Exit, Report, state_after};
 use crate::progress::{self, ProgressDisplay};
@@ -45,15 +45,16 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
     let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
     let mut request =
         JobRequest { copies_across, write, is_sole_writer: args.sole_writer, ..request };
-    let lists = FileLists::take_from(&mut request)?;
+    let (lists, marks) = (FileLists::take_from(&mut request)?, args.input.marks());
     if args.dry_run {
         let ask = async |client: &Client| {
             let forecast = lists.attached(client, &request, client.forecast(&request));
             dry_run::report(&request, &forecast.await?)
         };
-        return cluster.run_query(ask);
+        return cluster::run(cluster.client(None)?.with_marks(marks), ask, CliError::interrupted());
     }
-    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, lists, &args.job, cluster)
+    let client = cluster.client(args.job.stall_timeout)?.with_marks(marks);
+    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, lists, &args.job, client)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
@@ -62,10 +63,12 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
         min_workers: args.min_workers.unwrap_or(0),
         accepted_inputs: args.accept_input,
         allows_absent: args.allow_absent_workers,
+        marks: args.input.marks(),
         ..AttachOptions::default()
     };
     let work = Work::Attach { folder: args.subdir, options };
-    run_on_cluster(&request(&args.job, &args.table, work), FileLists::default(), &args.job, cluster)
+    let client = cluster.client(args.job.stall_timeout)?;
+    run_on_cluster(&request(&args.job, &args.table, work), FileLists::default(), &args.job, client)
 }
 
 /// Submits a job and follows it. The job goes on without its client, so a signal only detaches.
@@ -73,9 +76,9 @@ fn run_on_cluster(
     request: &JobRequest,
     lists: FileLists,
     args: &JobArgs,
-    cluster: &Cluster,
+    client: Client,
 ) -> CliResult {
-    let (client, name) = (cluster.client(args.stall_timeout)?, &request.name);
+    let name = &request.name;
     let outcome = process::run(1, async |signal| {
         console::stderr(format_args!("job {name}"));
         let run = async {
@@ -110,7 +113,8 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> CliResult {
     let name = &request.name;
     let outcome = process::run(1, async |signal| {
         console::stderr(format_args!("job {name}"));
-        let files = signal.run_until_cancelled(Files::inspect(&args.paths)).await;
+        let files =
+            signal.run_until_cancelled(Files::inspect(&args.paths, args.input.marks())).await;
         let files = files.ok_or_else(CliError::interrupted)??;
         let request = JobRequest { work: files.work(), ..request.clone() };
         let load = async {

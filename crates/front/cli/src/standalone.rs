@@ -15,8 +15,8 @@ use std::time::{Instant, SystemTime};
 use lazyjoin_client::{Client, Error, Part, Staging};
 use lazyjoin_coordinator::Coordinator;
 use lazyjoin_model::{
-    AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, PartitionValues, Side,
-    Sides, StoreKind, Summary, Table, Url, Work, WriteOptions, is_hidden,
+    AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, Marks, PartitionValues,
+    Side, Sides, StoreKind, Summary, Table, Url, Work, WriteOptions, is_hidden,
 };
 use lazyjoin_rows::{FormatCheck, Glob, GlobMatch, Roots};
 use lazyjoin_storage::{ListedFile, find_local_delta, find_local_iceberg};
@@ -59,7 +59,15 @@ pub fn join(args: &JoinArgs) -> CliResult {
         JobRequest { deadline: args.deadline, is_sole_writer: args.sole_writer, ..request };
 
     let (is_dry_run, fingerprint) = (args.dry_run, Cell::default());
-    let standalone = Standalone { request, join, inputs, resources, is_dry_run, fingerprint };
+    let standalone = Standalone {
+        request,
+        join,
+        inputs,
+        marks: args.input.marks(),
+        resources,
+        is_dry_run,
+        fingerprint,
+    };
     match output {
         LocalOutput::Table(table, write) => standalone.join_into_table(&table, write),
         LocalOutput::Folder(write) => standalone.join_into_folder(out, write),
@@ -71,6 +79,7 @@ struct Standalone {
     request: JobRequest,
     join: JoinRequest,
     inputs: Sides<Input>,
+    marks: Marks,
     resources: WorkerResources,
     is_dry_run: bool,
     /// Tells a retry into a folder from another job of its name. It is known once the inputs are attached.
@@ -284,7 +293,8 @@ impl Standalone {
         for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || !is_self_join) {
             let folder = self.inputs[side].attached();
             let other_side = (side == Side::Right).then(|| tables.left.clone());
-            let options = self.join.attach_options(|it| tables[it] == tables[side], other_side);
+            let options =
+                self.join.attach_options(|it| tables[it] == tables[side], other_side, self.marks);
             // The only worker is in this process, so none can be missing.
             let options = AttachOptions { min_copies: Some(1), ..options };
             let attach = self.inner_job(&tables[side], Work::Attach { folder, options });
@@ -525,6 +535,10 @@ fn in_user_terms(error: Error, inputs: &Sides<Input>) -> CliError {
         }
         Failure::InTable { folder, format } => {
             return Error::from(Failure::InTable { folder: user_path(&folder), format }).into();
+        }
+        Failure::Marked { file, mark } => {
+            let file = if Url::is_meant_by(&file) { file } else { user_path(&file) };
+            return Error::from(Failure::Marked { file, mark }).into();
         }
         Failure::UnfitValue { file, reason } => {
             Failure::UnfitValue { file: user_path(&file), reason }.to_string()

@@ -118,6 +118,7 @@ impl From<PathError> for Error {
             PathFault::Outside => Failure::PathEscapes(shown).into(),
             PathFault::NotParquet => Failure::NotParquet(shown).into(),
             PathFault::InTable(format) => Failure::InTable { folder: shown, format }.into(),
+            PathFault::Marked(mark) => Failure::Marked { file: shown, mark }.into(),
             PathFault::Unclear(reason) => Error::reading(path)(io::Error::other(reason)),
             PathFault::Io(cause) => Error::reading(path)(cause),
         }

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lazyjoin_model::Address;
+use lazyjoin_model::{Address, Marks};
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::recovery::RecoveryStep;
 use lazyjoin_protocol::session::DOWN_AFTER;
@@ -63,6 +63,8 @@ pub struct Client {
     pub(crate) security: Security,
     /// See [`Client::with_full_timeout`].
     uses_full_timeout: bool,
+    /// See [`Client::with_marks`].
+    pub(crate) marks: Marks,
     /// The connection that gave the last answer.
     leader: Mutex<Option<(Address, Connection)>>,
 }
@@ -92,13 +94,18 @@ impl Timeouts {
 impl Client {
     /// Connects to nothing yet. Any one live coordinator is enough to find the rest.
     pub fn new(coordinators: Vec<Address>, security: Security) -> Client {
-        let (members, leader) = Default::default();
-        Client { coordinators, members, security, uses_full_timeout: false, leader }
+        let (members, marks, leader) = Default::default();
+        Client { coordinators, members, security, uses_full_timeout: false, marks, leader }
     }
 
     /// Gives a request all of its stall timeout, even if no coordinator has ever answered.
     pub fn with_full_timeout(self) -> Client {
         Client { uses_full_timeout: true, ..self }
+    }
+
+    /// Says how to list the inputs that a join names by their URLs.
+    pub fn with_marks(self, marks: Marks) -> Client {
+        Client { marks, ..self }
     }
 
     /// Whether every other coordinator would reject this key too. One coordinator's word that the

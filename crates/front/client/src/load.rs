@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Failure, FileStats, JobRequest, Outcome, PartitionValues, Schema, Summary, TableFile, Work,
-    digest_of,
+    Failure, FileStats, JobRequest, Marks, Outcome, PartitionValues, Schema, Summary, TableFile,
+    Work, digest_of,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
 use lazyjoin_rows::{
@@ -35,8 +35,8 @@ pub struct Files {
 
 impl Files {
     /// Each path is a file, or a folder that is searched for Parquet files.
-    pub async fn inspect(paths: &[PathBuf]) -> Result<Files, Error> {
-        let (found, below): (Vec<_>, Vec<_>) = find(paths)?.into_iter().unzip();
+    pub async fn inspect(paths: &[PathBuf], marks: Marks) -> Result<Files, Error> {
+        let (found, below): (Vec<_>, Vec<_>) = find(paths, marks)?.into_iter().unzip();
 
         let read = |path: PathBuf| tokio::task::spawn_blocking(|| (describe(&path), path));
         let mut descriptions = stream::iter(found).map(read).buffered(READS_AT_ONCE);
@@ -45,6 +45,8 @@ impl Files {
             let (description, path) = read.expect("describing a file does not panic");
             let description =
                 description.map_err(|cause| Error::BadFile { path: path.clone(), cause })?;
+            let file = path.display().to_string();
+            description.mark.check(&file, marks).map_err(|mark| Failure::Marked { file, mark })?;
             let table = table.get_or_insert_with(|| Files {
                 schema: description.schema.clone(),
                 files: vec![],
@@ -102,7 +104,7 @@ impl Files {
 
 /// The Parquet files under `paths`, each as the user would spell it, and relative to the folder that
 /// holds all of `paths`.
-fn find(paths: &[PathBuf]) -> Result<Vec<(PathBuf, String)>, Error> {
+fn find(paths: &[PathBuf], marks: Marks) -> Result<Vec<(PathBuf, String)>, Error> {
     let absolute = |path: &PathBuf| {
         Error::require_local(path)?;
         path.metadata().and_then(|_| without_parent_steps(path)).map_err(Error::reading(path))
@@ -113,7 +115,7 @@ fn find(paths: &[PathBuf]) -> Result<Vec<(PathBuf, String)>, Error> {
         return Ok(Vec::new());
     };
     let roots = Roots::everywhere();
-    let mut search = Search::below(&roots, base)?;
+    let mut search = Search::below(&roots, base, marks)?;
     for (start, path) in starts.iter().zip(paths) {
         let below = start.strip_prefix(base).expect("the base holds it").to_str();
         let not_text = || Error::reading(path)(io::Error::other("its path is not UTF-8"));

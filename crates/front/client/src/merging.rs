@@ -4,7 +4,8 @@
 //! groups are mostly copied without being decoded, so this costs little more than one more write.
 //!
 //! The files of a table whose files differ are first written again in the table's columns and types,
-//! since most readers of a folder go by its first file.
+//! since most readers of a folder go by its first file. So is a loaded file that bears a table format's mark,
+//! since the folder would otherwise not be read as plain Parquet.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,8 +17,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
-    ExecContext, JoinError, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
-    encodings_of, evolved_column, is_mergeable, merge_files, rewrite_file, scratch_in_memory,
+    ExecContext, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
+    encodings_of, evolved_column, is_mergeable, merge_files, parse_footer, rewrite_file,
+    scratch_in_memory,
 };
 
 use crate::{Error, Exported, Part, Staging};
@@ -39,6 +41,12 @@ impl Drop for Cancellation {
     }
 }
 
+/// A file that cannot be parsed is left for [`Staging::check`].
+fn is_marked(path: &Path) -> bool {
+    let footer = File::open(path).ok().and_then(|file| parse_footer(&file).ok());
+    footer.is_some_and(|it| matches!(Mark::of(it.file_metadata()), Mark::Of(_)))
+}
+
 impl Staging {
     /// Merges the small files, and then makes the [check](Staging::check) that allows publishing.
     /// The folder must have the files of `table` as its parts, in order. `asked_bytes` is the user's
@@ -47,10 +55,7 @@ impl Staging {
         let parts = table.files.iter().enumerate().map(|(index, file)| {
             Ok(Part::new(self.partitioned_part(&file.partition_values, index)?, file.stats))
         });
-        let mut parts = parts.collect::<Result<_, Error>>()?;
-        if let Ok(Some(_)) = evolved_column(&table.schema) {
-            parts = self.rewrite_parts(table, parts).await?;
-        }
+        let parts = self.rewrite_parts(table, parts.collect::<Result<_, Error>>()?).await?;
         let (parts, obstacle) = self.merge_small_parts(table, parts, asked_bytes).await?;
         let warnings =
             Vec::from_iter(obstacle.map(|why| format!("some small files were not merged: {why}")));
@@ -61,10 +66,14 @@ impl Staging {
     /// rows that were written.
     async fn rewrite_parts(&self, table: &Table, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
         let cancellation = Cancellation::default();
+        let has_evolved = matches!(evolved_column(&table.schema), Ok(Some(_)));
         let rewrites = stream::iter(parts.into_iter().zip(&table.files)).map(|(part, file)| {
             let (schema, values) = (table.schema.clone(), file.partition_values.clone());
             let cancelled = cancellation.0.clone();
             let rewrite = move || {
+                if !has_evolved && !is_marked(&part.path) {
+                    return Ok(part);
+                }
                 let sums = part.verify(&cancelled).map_err(JoinError::Read)?;
                 let new = part.path.with_extension("rewritten");
                 let written =

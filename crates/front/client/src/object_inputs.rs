@@ -114,7 +114,7 @@ impl Client {
             write: Default::default(),
             work: Work::Attach {
                 folder: folder.to_string(),
-                options: work.attach_options(is_read_by, other_side),
+                options: work.attach_options(is_read_by, other_side, self.marks),
             },
             ..join.clone()
         };

@@ -42,7 +42,7 @@ impl ObjectStorage {
                     origin: None,
                 })
             }
-            StorageRequest::Describe(objects) => {
+            StorageRequest::Describe(objects, _) => {
                 let footers = objects.iter().map(|it| (self.inputs[it.object.url.as_str()], 0));
                 let (schemas, footers) = (vec![data::schema()], footers.collect());
                 StorageResponse::Described { schemas, footers }

@@ -194,7 +194,7 @@ impl StandIn {
 
     fn answer(&self, question: Question) -> Answer {
         match question {
-            Question::Describe { folder } => {
+            Question::Describe { folder, .. } => {
                 let files = self.input.iter().filter(|it| it.path.starts_with(&folder));
                 let (schemas, files) = (vec![data::schema()], files.cloned().collect());
                 Answer::Described(Described { schemas, files, ..Described::default() })

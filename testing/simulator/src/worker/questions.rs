@@ -16,10 +16,10 @@ pub fn answer(
     env: &mut Environment,
 ) -> Answer {
     let answer = match question {
-        Question::Describe { folder } => {
+        Question::Describe { folder, .. } => {
             hardware.try_read(env).and_then(|()| describe(&folder, hardware))
         }
-        Question::List { folder } => hardware.try_read(env).map(|()| {
+        Question::List { folder, .. } => hardware.try_read(env).map(|()| {
             let files = hardware.disk.inputs.iter().filter(|(path, _)| path.starts_with(&folder));
             let sizes = files.map(|(path, file)| (path.clone(), file.content.stats.bytes));
             Answer::Listed(sizes.collect())

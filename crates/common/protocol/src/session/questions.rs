@@ -1,7 +1,8 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
 use lazyjoin_model::{
-    Address, Estimate, Fact, FileStats, JobId, KeySample, SegmentId, WitnessedPosition, WorkerId,
+    Address, Estimate, Fact, FileStats, JobId, KeySample, Marks, SegmentId, WitnessedPosition,
+    WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +23,9 @@ pub enum Question {
 
     // Input
     /// Lists the Parquet files under a folder of `--input`, and reads each to its end.
-    Describe { folder: String },
+    Describe { folder: String, marks: Marks },
     /// Lists the same files with their sizes, and reads none.
-    List { folder: String },
+    List { folder: String, marks: Marks },
     /// Reads these files under `--input` against their checksums.
     VerifyInputs(Vec<(String, FileStats)>),
 

@@ -87,6 +87,7 @@ impl HedgedRequest {
         match fault {
             Fault::FailsJob(failure) => Err(*failure),
             Fault::Changed => Err(Failure::ObjectChanged(url.to_string())),
+            Fault::Marked(mark) => Err(Failure::Marked { file: url.to_string(), mark }),
             Fault::NotParquet => Err(Failure::NotParquet(url.to_string())),
             Fault::Unreadable(reason) => Err(Failure::BadObject { url, reason }),
             Fault::StorageRefused(reason) => {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
-    AttachOptions, Failure, FileStats, JobId, Location, Object, Origin, Summary, Table, TableFile,
-    Url, WorkerId,
+    AttachOptions, Failure, FileStats, JobId, Location, Marks, Object, Origin, Summary, Table,
+    TableFile, Url, WorkerId,
 };
 use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -29,6 +29,7 @@ pub(crate) struct Listing {
     folder: Url,
     filter: Option<String>,
     other_side: Option<String>,
+    marks: Marks,
     pub timer: StallTimer,
     /// The request that lists the folder. It is `None` once that has been answered.
     lister: Option<HedgedRequest>,
@@ -61,6 +62,7 @@ impl Listing {
             folder,
             filter,
             other_side: options.other_side.clone(),
+            marks: options.marks,
             timer,
             lister,
             awaits_client,
@@ -88,16 +90,19 @@ impl Listing {
                 folder: folder.clone(),
                 filter: filter.clone(),
                 pinned,
+                marks: self.marks,
             });
         }
         if self.awaits_client && self.timer.has_expired(cluster) {
             let obstacle = "the client has not sent its list of files".into();
             return self.timer.give_up(vec![obstacle], cluster);
         }
+        // A table's files bear its marks.
+        let marks = if self.schemas.snapshot.is_some() { Marks::Ignored } else { self.marks };
         let batches_max = BATCHES_PER_WORKER * cluster.fleet.live().count();
         for (&number, Batch { request, objects }) in self.batches.iter_mut().take(batches_max) {
             let topic = Topic::Job(self.job, Subject::Footers(number));
-            request.send(topic, cluster, |_| StorageRequest::Describe(objects.clone()));
+            request.send(topic, cluster, |_| StorageRequest::Describe(objects.clone(), marks));
         }
         let awaited = self.lister.as_ref().or(self.batches.values().next().map(|it| &it.request));
         if let Some(request) = awaited.filter(|_| self.timer.has_expired(cluster)) {

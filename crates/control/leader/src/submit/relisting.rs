@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    AttachOptions, FileStats, JobRequest, Location, Table, TableFile, Url, Work, WorkerId,
+    AttachOptions, FileStats, JobRequest, Location, Marks, Table, TableFile, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
@@ -74,7 +74,7 @@ impl Relistings {
         let verdict = relisting.verdict(request, options, &version.table, cluster);
         match verdict {
             Some(_) => self.stop(id, cluster),
-            None => relisting.ask(folder, id, cluster),
+            None => relisting.ask(folder, options.marks, id, cluster),
         }
         verdict
     }
@@ -125,14 +125,14 @@ impl Relisting {
             && self.unread.get(&worker).is_none_or(|it| !it.is_empty() && !self.unproven.is_empty())
     }
 
-    fn ask(&mut self, folder: &str, id: Ticket, cluster: &mut Cluster) {
+    fn ask(&mut self, folder: &str, marks: Marks, id: Ticket, cluster: &mut Cluster) {
         let topic = Topic::Submission(id, Inquiry::Relisting);
         for worker in Vec::from_iter(cluster.fleet.live()) {
             if !self.is_awaited(worker) || cluster.outbox.is_asking(worker, |it| *it == topic) {
                 continue;
             }
             let question = match self.unread.get_mut(&worker) {
-                None => Question::List { folder: folder.to_owned() },
+                None => Question::List { folder: folder.to_owned(), marks },
                 Some(unread) => {
                     unread.retain(|path| self.unproven.contains_key(path));
                     let next = unread.iter().take(FILES_AT_ONCE);

@@ -130,7 +130,7 @@ fn of_question(question: &Question) -> Option<Suspect> {
         Question::Sample(look) | Question::SizeEstimate(look) => return Some(of_scan(&look.scan)),
         Question::Describe { folder, .. } => folder.as_str(),
         // A listing is always cut into the same batches.
-        Question::StorageRequest(StorageRequest::Describe(objects)) => {
+        Question::StorageRequest(StorageRequest::Describe(objects, _)) => {
             objects.first()?.object.url.as_str()
         }
         Question::StorageRequest(request) => request.table_opened()?.as_str(),

@@ -218,7 +218,7 @@ fn many_large_schemas_are_unified_a_few_at_each_tick() {
     let footers = (0..8).map(|at| (stats, at)).collect();
     in_store.feed([submit("t", Work::attach("s3://b/t"))]);
     let lists = |it: &_| matches!(it, Question::StorageRequest(StorageRequest::List { .. }));
-    let describes = |it: &_| matches!(it, Question::StorageRequest(StorageRequest::Describe(_)));
+    let describes = |it: &_| matches!(it, Question::StorageRequest(StorageRequest::Describe(..)));
     in_store.answer_all(lists, Answer::Storage(StorageResponse::Listed(listed(objects, None))));
     in_store
         .answer_all(describes, Answer::Storage(StorageResponse::Described { schemas, footers }));

@@ -15,9 +15,7 @@ use lazyjoin_model::TableFormat;
 
 use super::mounts::Mounts;
 use super::roots::real_names;
-use super::{
-    PathError, PathFault, Roots, at, none_if_missing, open_real_file, without_parent_steps,
-};
+use super::{PathError, PathFault, Roots, at, none_if_missing, without_parent_steps};
 
 /// A table may have a folder for each of a million files.
 const CHECKED_MAX: usize = 4096;
@@ -32,15 +30,12 @@ pub struct FormatCheck<'a> {
     /// The symbolic links that were found not to lead through any table.
     followed: HashSet<PathBuf>,
     mounts: Mounts,
-    /// The mount points that lie in a folder whose parent this machine does not show, each with the format
-    /// that keeps its files in a folder of such a name.
-    cut_off: HashSet<(PathBuf, TableFormat)>,
 }
 
 impl FormatCheck<'_> {
     pub fn within(roots: &Roots) -> FormatCheck<'_> {
-        let (checked, followed, cut_off) = Default::default();
-        FormatCheck { roots, checked, followed, mounts: Mounts::of_this_process(), cut_off }
+        let (checked, followed) = Default::default();
+        FormatCheck { roots, checked, followed, mounts: Mounts::of_this_process() }
     }
 
     /// Checks `path` and every folder above it, as written and after each symbolic link on the way.
@@ -60,11 +55,6 @@ impl FormatCheck<'_> {
                 real.ancestors().try_for_each(|folder| self.check_folder(folder))?;
                 if real != step && self.roots.contains(&real) {
                     self.check_link(step)?;
-                }
-                for (mount, format) in &self.cut_off {
-                    if real.starts_with(mount) && self.roots.contains(&real) {
-                        check_writer(&real, *format)?;
-                    }
                 }
             }
         }
@@ -120,17 +110,10 @@ impl FormatCheck<'_> {
     }
 
     /// If `real` is a mount point, checks the folders above it on its volume.
-    fn check_volume(&mut self, real: &Path) -> Result<(), PathError> {
+    fn check_volume(&self, real: &Path) -> Result<(), PathError> {
         for (origin, views) in self.mounts.above(real) {
             check_names(origin)?;
             views.iter().try_for_each(|folder| check_outside(folder))?;
-            let format = match &*origin.file_name().unwrap_or_default().to_string_lossy() {
-                _ if !views.is_empty() => continue,
-                "data" => TableFormat::Iceberg,
-                partition if partition.contains('=') => TableFormat::Delta,
-                _ => continue,
-            };
-            self.cut_off.insert((real.to_owned(), format));
         }
         Ok(())
     }
@@ -195,36 +178,6 @@ fn check_inner(entry: &Path, name: &OsStr) -> Result<(), PathError> {
         Some(_) => Ok(()),
         None => check_names(&entry.join(name)),
     }
-}
-
-/// Refuses a file that was written for a table of this format. Iceberg's writers give each column an id, and
-/// either leave their schema in the footer or put a UUID in the file's name. Of Delta's, only `deltalake` leaves
-/// a mark. A file that cannot be parsed is left for its reader to refuse.
-fn check_writer(real: &Path, format: TableFormat) -> Result<(), PathError> {
-    let name = real.file_name().unwrap_or_default().to_string_lossy();
-    if !lazyjoin_model::is_named_parquet(&name) {
-        return Ok(());
-    }
-    let Some(file) = none_if_missing(open_real_file(real)).map_err(at(real))? else {
-        return Ok(());
-    };
-    let Ok(footer) = crate::parse_footer(&file) else { return Ok(()) };
-    let about = footer.file_metadata();
-    let has_ids = about.schema().get_fields().iter().all(|it| it.get_basic_info().has_id());
-    let has_schema =
-        about.key_value_metadata().into_iter().flatten().any(|it| it.key == "iceberg.schema");
-    let lengths = Vec::from_iter(name.split(['-', '.']).map(str::len));
-    let is_marked = match format {
-        TableFormat::Delta => about.created_by().is_some_and(|it| it.starts_with("delta-rs ")),
-        _ => has_ids && (has_schema || lengths.windows(4).any(|it| it == [4, 4, 4, 12])),
-    };
-    if is_marked {
-        return Err(at(real)(PathFault::Unclear(format!(
-            "it was written for {format}, and only a part of its volume is mounted here, so it may \
-             hold deleted rows; mount the table's own folder, or one above it"
-        ))));
-    }
-    Ok(())
 }
 
 fn check_names(path: &Path) -> Result<(), PathError> {

@@ -6,6 +6,7 @@
 mod formats;
 mod glob;
 mod linked;
+mod marks;
 mod mounts;
 mod roots;
 mod search;
@@ -17,6 +18,7 @@ use lazyjoin_model::TableFormat;
 
 pub use self::formats::{FormatCheck, check_above_links};
 pub use self::glob::{Glob, GlobMatch};
+pub use self::marks::{Mark, Markers};
 pub use self::roots::{Roots, open_real_file, open_real_folder};
 pub use self::search::{Search, without_parent_steps};
 
@@ -35,6 +37,8 @@ pub enum PathFault {
     NotParquet,
     /// The path is the root of a table with a log.
     InTable(TableFormat),
+    /// The path is a file beside the [`Markers`] that this text names.
+    Marked(String),
     /// It is not clear which rows the folder has, for this reason.
     Unclear(String),
     Io(io::Error),

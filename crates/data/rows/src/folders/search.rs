@@ -16,14 +16,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use lazyjoin_model::{
-    MARKER_BYTES, PartitionValues, STORE_CLAIM, WORKER_STAMP, is_left_out, is_named_parquet,
+    MARKER_BYTES, Marks, PartitionValues, STORE_CLAIM, WORKER_STAMP, is_left_out, is_named_parquet,
     is_parquet, is_table_file,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::linked::{Found, PackedFiles};
 use super::roots::{open_real_file, real_metadata, real_names};
-use super::{FormatCheck, Glob, GlobMatch, PathError, PathFault, Roots, at, none_if_missing};
+use super::{
+    FormatCheck, Glob, GlobMatch, Markers, PathError, PathFault, Roots, at, none_if_missing,
+};
 use crate::list_bytes_max;
 
 /// How many names may be met again by way of links. A few dozen links can make billions of paths.
@@ -33,11 +35,16 @@ const NAMES_AT_ONCE: usize = 4096;
 /// The files behind links are judged in groups whose paths take about so much memory.
 const GROUP_BYTES: usize = 1 << 20;
 const GROUPS_MAX: usize = 256;
+/// The markers of so many folders are remembered.
+const MARKED_FOLDERS_MAX: usize = 1024;
 
 /// A search for the files of one table.
 pub struct Search<'a> {
     roots: &'a Roots,
     formats: FormatCheck<'a>,
+    marks: Marks,
+    /// By hashes of the folders' real paths.
+    markers: HashMap<u128, Markers>,
     /// Only the folders below this one give partition values.
     base: &'a Path,
     real_base: PathBuf,
@@ -68,7 +75,7 @@ impl Roots {
     /// it does not exist.
     pub fn list(&self, path: &Path) -> Result<Vec<PathBuf>, PathError> {
         let mut files = Vec::new();
-        self.visit(path, &|| true, &mut |file| files.push(file))?;
+        self.visit(path, Marks::Refused, &|| true, &mut |file| files.push(file))?;
         files.sort();
         files.dedup();
         Ok(files)
@@ -79,6 +86,7 @@ impl Roots {
     pub fn visit(
         &self,
         path: &Path,
+        marks: Marks,
         go_on: &dyn Fn() -> bool,
         visit: &mut dyn FnMut(PathBuf),
     ) -> Result<(), PathError> {
@@ -91,7 +99,7 @@ impl Roots {
         }
         let glob = Glob::parse(&pattern).map_err(PathFault::Unclear).map_err(at(path))?;
         let mut search =
-            Search { glob, go_on, visit: Some(&mut *visit), ..Search::below(self, base)? };
+            Search { glob, go_on, visit: Some(&mut *visit), ..Search::below(self, base, marks)? };
         search.add("")?;
         search.finish_in_groups()
     }
@@ -114,13 +122,15 @@ impl Roots {
 }
 
 impl<'a> Search<'a> {
-    pub fn below(roots: &'a Roots, base: &'a Path) -> Result<Search<'a>, PathError> {
+    pub fn below(roots: &'a Roots, base: &'a Path, marks: Marks) -> Result<Search<'a>, PathError> {
         let real_base = roots.resolve(base).map_err(at(base))?;
         let (glob, found, listed, repeated_names) = Default::default();
         let formats = FormatCheck::within(roots);
         Ok(Search {
             roots,
             formats,
+            marks,
+            markers: HashMap::new(),
             base,
             real_base,
             glob,
@@ -167,8 +177,11 @@ impl<'a> Search<'a> {
             } else if matched == GlobMatch::Whole {
                 let name = path.file_name().unwrap_or_default();
                 let file = about.is_file().then_some(&*real);
-                if is_wanted(&name.to_string_lossy(), file, below == start).map_err(at(&path))? {
-                    let entry = trail[depth - 1].join(name);
+                let entry = trail[depth - 1].join(name);
+                if is_wanted(&name.to_string_lossy(), file, below == start).map_err(at(&path))?
+                    && self.markers_admit(&entry).map_err(at(&path))?
+                    && (entry == real || self.markers_admit(&real).map_err(at(&path))?)
+                {
                     match &mut self.visit {
                         Some(visit) if entry == real && real == join(&self.real_base, &below) => {
                             self.visited.push(hash(&real));
@@ -186,6 +199,45 @@ impl<'a> Search<'a> {
             }
         }
         Ok(self.found.count - before)
+    }
+
+    /// Whether the markers beside a file let it belong to the table. Its folder's path has no links.
+    fn markers_admit(&mut self, file: &Path) -> Result<bool, PathFault> {
+        let (folder, name) = (file.parent().unwrap_or(file), file.file_name().unwrap_or_default());
+        let (key, name) = (hash(folder), name.to_string_lossy());
+        if !self.markers.contains_key(&key) {
+            if self.markers.len() >= MARKED_FOLDERS_MAX {
+                self.markers.clear();
+            }
+            let markers = match self.markers_in(folder) {
+                // A file may be named in a folder that cannot be listed.
+                Err(PathFault::Outside) if !Markers::are_expected_by(&name) => return Ok(true),
+                Err(PathFault::Io(error))
+                    if error.kind() == io::ErrorKind::PermissionDenied
+                        && !Markers::are_expected_by(&name) =>
+                {
+                    return Ok(true);
+                }
+                markers => markers?,
+            };
+            self.markers.insert(key, markers);
+        }
+        self.markers[&key].check(self.marks).map_err(PathFault::Marked)?;
+        Ok(!self.markers[&key].excludes(&name))
+    }
+
+    fn markers_in(&self, folder: &Path) -> Result<Markers, PathFault> {
+        let mut markers = Markers::default();
+        for name in real_names(&self.roots.resolve(folder)?)? {
+            (self.go_on)().then_some(()).ok_or(io::Error::from(io::ErrorKind::Interrupted))?;
+            let name = name?.to_string_lossy().into_owned();
+            if markers.add_name(&name) {
+                let (file, mut contents) = (self.roots.open(&folder.join(&name))?, Vec::new());
+                file.take(list_bytes_max() as u64).read_to_end(&mut contents)?;
+                markers.add_commit(&name, &contents);
+            }
+        }
+        Ok(markers)
     }
 
     /// The files' paths relative to the base, in the order in which they were found.

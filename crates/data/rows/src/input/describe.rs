@@ -14,6 +14,7 @@ use super::{
     page_spiller_in_memory,
 };
 use crate::column::{Kind, SLOT_BYTES};
+use crate::folders::Mark;
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::resolved::Shipped;
 use crate::schema;
@@ -34,6 +35,7 @@ pub struct Description {
     pub stats: FileStats,
     pub schema: Schema,
     pub sums: ChunkSums,
+    pub mark: Mark,
 }
 
 /// Checksums a whole Parquet file, and decodes its footer and its first rows.
@@ -61,7 +63,7 @@ pub fn describe_with(file: &dyn DiskFile, page_spiller: &PageSpiller) -> Result<
     if input.file.read(0..4)? != b"PAR1" {
         return Err(super::lacks_marker());
     }
-    let schema = checked_schema(&input)?;
+    let (schema, mark) = (checked_schema(&input)?, Mark::of(input.footer.file_metadata()));
     let groups = &input.row_groups;
     let rows: u64 = groups.iter().map(|group| group.rows as u64).sum();
     let stored_bytes = groups.iter().flat_map(|group| &group.chunks);
@@ -80,12 +82,12 @@ pub fn describe_with(file: &dyn DiskFile, page_spiller: &PageSpiller) -> Result<
     });
     let decoded_bytes = cap_estimate(stored_bytes.max(row_bytes * rows as f64), sums.bytes());
     let stats = sums.file_stats(rows, decoded_bytes, parts_max);
-    Ok(Description { stats, schema, sums })
+    Ok(Description { stats, schema, sums, mark })
 }
 
 /// Describes a file in object storage. It reads only the footer and any categorical columns, so
 /// there is no checksum.
-pub fn describe_remote(remote: &Rc<dyn Remote>) -> Result<(FileStats, Schema)> {
+pub fn describe_remote(remote: &Rc<dyn Remote>) -> Result<(FileStats, Schema, Mark)> {
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, crate::MEMORY_BYTES_MIN);
     let input = Input::open(Origin::Remote(remote))?;
     let leaves = input.footer.file_metadata().schema_descr().columns();
@@ -102,7 +104,7 @@ pub fn describe_remote(remote: &Rc<dyn Remote>) -> Result<(FileStats, Schema)> {
         parts_max: input.non_empty_groups().len().max(1) as u32,
         checksum: Checksum::default(),
     };
-    Ok((stats, checked_schema(&input)?))
+    Ok((stats, checked_schema(&input)?, Mark::of(input.footer.file_metadata())))
 }
 
 /// Returns a function that estimates the stats of a table's file from its bytes and rows, for a

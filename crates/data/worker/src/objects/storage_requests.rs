@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryFutureExt, stream};
-use lazyjoin_model::{Origin, Url};
+use lazyjoin_model::{Marks, Origin, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -38,11 +38,11 @@ pub async fn run_storage_request(
         trial.await?;
     }
     Ok(Answer::Storage(match request {
-        StorageRequest::List { folder, filter, pinned } => {
-            StorageResponse::Listed(list(node, &folder, filter, pinned, parts).await?)
+        StorageRequest::List { folder, filter, pinned, marks } => {
+            StorageResponse::Listed(list(node, &folder, filter, pinned, marks, parts).await?)
         }
-        StorageRequest::Describe(objects) => {
-            return Ok(describe(node, objects, is_suspect, watch).await);
+        StorageRequest::Describe(objects, marks) => {
+            return Ok(describe(node, objects, marks, is_suspect, watch).await);
         }
         StorageRequest::Prepare(write) => {
             // The first connection to a store blocks, so it is made on a thread that may.
@@ -103,6 +103,7 @@ async fn clean_up(
 async fn describe(
     node: &Arc<Node>,
     objects: Vec<ListedObject>,
+    marks: Marks,
     is_suspect: bool,
     watch: &InputWatch,
 ) -> Answer {
@@ -114,7 +115,10 @@ async fn describe(
                 let input = Input::Remote(&remote);
                 try_isolated(&shared, input, Work::Describe, cancelled, &steps)?;
             }
-            lazyjoin_rows::describe_remote(&remote).map_err(file_fault)
+            let (stats, schema, mark) =
+                lazyjoin_rows::describe_remote(&remote).map_err(file_fault)?;
+            mark.check(object.url.as_str(), marks).map_err(Fault::Marked)?;
+            Ok((stats, schema))
         });
         described.map_err(|fault| (url, fault))
     };
@@ -139,6 +143,7 @@ async fn list(
     name: &Url,
     filter: Option<String>,
     pinned: Option<Origin>,
+    marks: Marks,
     parts: &mut Parts,
 ) -> Result<Listed, Fault> {
     let (buckets, (mut found, mut files)) = (&node.objects.buckets, Found::channel());
@@ -151,7 +156,7 @@ async fn list(
         let bucket = bucket(node, name).await?;
         match list_delta(buckets, &bucket, name, filter, pinned, &mut found).await? {
             Some(table) => Ok(table),
-            None => bucket.list(name, found).await,
+            None => bucket.list(name, marks, found).await,
         }
     };
     let sending = async {

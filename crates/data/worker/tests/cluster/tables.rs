@@ -41,7 +41,9 @@ impl Job {
                 let numbers = (file.into()..rows[side]).step_by(FILES[side] as usize).collect();
                 write(&input.join(format!("{side}/{file}.parquet")), side, numbers, padding);
             }
-            let answer = session.ask(Question::Describe { folder: side.to_string() }).await;
+            let answer = session
+                .ask(Question::Describe { folder: side.to_string(), marks: Default::default() })
+                .await;
             let Answer::Described(mut described) = answer else { panic!("{answer:?}") };
             schemas[side] = described.schemas.remove(0);
             scans.extend((0..).zip(described.files).map(

@@ -78,6 +78,7 @@ mod statistics;
 mod synthetic_overview;
 mod table_formats;
 mod table_logs;
+mod table_marks;
 mod table_obligations;
 mod transfers;
 mod trials;

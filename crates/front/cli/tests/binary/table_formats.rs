@@ -207,7 +207,7 @@ fn a_mounted_part_of_a_table_is_refused_in_namespaces() {
         assert!(error.contains(format), "{folder}: {error}");
     }
     let error = join_mounted(&shell, "tables/iceberg/t/data", true);
-    assert!(error.contains("written for an Iceberg table"), "{error}");
+    assert!(error.contains("a file of an Iceberg table"), "{error}");
     let error = join_mounted(&shell, "tables/delta/t/day=a", true);
     assert!(error.contains("written for a Delta table"), "{error}");
 
@@ -215,37 +215,6 @@ fn a_mounted_part_of_a_table_is_refused_in_namespaces() {
         &shell.path("tables/plain/data/part-0-01970000-aaaa-7bbb-8ccc-0123456789ab.parquet"),
     );
     assert_eq!(join_mounted(&shell, "tables/plain/data", true), "");
-    copy_folder(&shell.path("tables/iceberg/t/data"), &shell.path("tables/copied/data"));
-    assert_eq!(join_mounted(&shell, "tables/copied/data", false), "");
-    copy_folder(&shell.path("tables/delta/t/day=a"), &shell.path("tables/kept/day=a"));
-    assert_eq!(join_mounted(&shell, "tables/kept/day=a", false), "");
-    assert_eq!(join_mounted(&shell, "tables/kept", true), "");
-
-    write_rows(&shell.path("tables/converted/day=a/0.parquet"));
-    assert_eq!(join_mounted(&shell, "tables/converted/day=a", true), "");
-    write_note(&shell.path("tables/converted/_delta_log/00000000000000000000.json"));
-    let error = join_mounted(&shell, "tables/converted/day=a", true);
-    lazyjoin_testbed::known_issue("Defect 1", "it was read", || {
-        assert!(!error.is_empty(), "it was read")
-    });
-}
-
-/// Nothing tells these files from ones that were rightly copied out of a table.
-#[test]
-fn data_that_a_table_keeps_outside_its_folder_is_refused() {
-    let lake = Lake::alone();
-    let code = r#"
-rows = pa.table({"id": [1, 2, 3]})
-table = catalog.create_table("n.t", rows.schema, properties={"write.data.path": f"{here}/apart"})
-table.append(rows)
-table.delete("id = 2")
-"#;
-    write_iceberg(&lake, code);
-    let join = lake.shell.command("join apart ids.parquet --on id --into out").output().unwrap();
-    assert!(matches!(join.status.code(), Some(0 | 2)), "{join:?}");
-    lazyjoin_testbed::known_issue("Defect 1", "it was read", || {
-        assert!(!join.status.success(), "it was read")
-    });
 }
 
 #[test]

@@ -59,7 +59,8 @@ impl Attach {
 
         for &worker in &awaited {
             if !cluster.outbox.is_asking_about(worker, self.job) {
-                let question = Question::Describe { folder: self.folder.clone() };
+                let question =
+                    Question::Describe { folder: self.folder.clone(), marks: self.options.marks };
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
         }
@@ -174,6 +175,7 @@ impl Attach {
                 Err(match fault {
                     Fault::Escapes => Failure::PathEscapes(file),
                     Fault::NotParquet => Failure::NotParquet(file),
+                    Fault::Marked(mark) => Failure::Marked { file, mark },
                     Fault::InTable(format) => Failure::InTable { folder: file, format },
                     Fault::Disk(reason) if is_lack_of_descriptors(&reason) => {
                         Failure::IncompleteInput(format!(
