@@ -65,6 +65,15 @@ def test_a_scan_follows_equality_deletes(spark):
     assert compare(spark, query) == Joins(completed=1)
 
 
+def test_a_scan_stays_in_spark_if_it_reads_a_member_that_partitions_its_table(spark):
+    table = "ice.db.by_member"
+    rows = "SELECT parcel_id, named_struct('zone', parcel_id % 2) AS place FROM ice.db.scans"
+    spark.sql(f"CREATE TABLE {table} USING iceberg PARTITIONED BY (place.zone) AS {rows}")
+    join = f"FROM {table} JOIN ice.db.parcels USING (parcel_id)"
+    assert compare(spark, f"SELECT place, city {join}") == Joins()
+    assert compare(spark, f"SELECT city {join}") == Joins(completed=1)
+
+
 def test_tables_are_created_and_changed_in_one_snapshot_each(spark):
     def write(table):
         partitions = "bucket(2, parcel_id), days(seen), truncate(8, city)"

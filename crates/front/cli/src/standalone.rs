@@ -524,7 +524,9 @@ fn in_user_terms(error: Error, inputs: &Sides<Input>) -> CliError {
     };
     CliError::bad_input(match failure {
         Failure::NoFiles(folder) => Error::NoFiles(user_path(&folder).into()).to_string(),
-        Failure::BadObject { url, reason } if url.store() == StoreKind::SharedFolder => {
+        Failure::BadObject { url, reason }
+            if url.store() == StoreKind::SharedFolder && !url.scheme().is_empty() =>
+        {
             format!("cannot use `{}`: {reason}", user_path(url.key()))
         }
         Failure::BadFile { file, reason, .. } => {

@@ -65,7 +65,9 @@ fn a_catalog_that_restricts_readers_or_plans_their_scans_is_refused_by_name() {
         lake.shell.env = vec![("PYICEBERG_CATALOG__C__URI".into(), serve_catalog(defaults, table))];
         match refusal {
             "" => assert_eq!(lake.shell.json(&join("iceberg:c.n.t"))["rows"], 2),
-            refusal => drop(lake.shell.fails(&join("iceberg:c.n.t"), 2, &[refusal])),
+            refusal => {
+                drop(lake.shell.fails(&join("iceberg:c.n.t"), 2, &["`iceberg:c.n.t`", refusal]))
+            }
         }
     }
 }
