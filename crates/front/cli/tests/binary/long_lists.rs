@@ -136,7 +136,7 @@ import json, os, random, pyarrow as pa, pyarrow.parquet as pq
 from deltalake import DeltaTable, write_deltalake
 write_deltalake("t", pa.table({"id": [1]}))
 def add(n, padding=""):
-    stats = json.dumps({"numRecords": n, "padding": padding})
+    stats = json.dumps({"numRecords": n + 1, "padding": padding})
     return {"add": dict(path=f"{n}.parquet", size=1000, stats=stats, partitionValues={}, modificationTime=0, dataChange=True)}
 def remove(n):
     return {"remove": dict(path=f"{n}.parquet", dataChange=True)}
@@ -157,7 +157,7 @@ commit(4, map(add, range(0, 7000, 3)))
     let live = Vec::from_iter((0..7000).filter(|n| n % 2 == 1 || n % 3 == 0));
     let attached = shell.json(&format!("attach t {url}/t"));
     assert_eq!(attached["files"], 1 + live.len());
-    assert_eq!(attached["rows"], 1 + live.iter().sum::<u64>());
+    assert_eq!(attached["rows"], 1 + live.iter().map(|n| n + 1).sum::<u64>());
     assert_within_memory(&cluster);
 }
 
@@ -388,14 +388,14 @@ for table, repeats in [("ascending", []), ("shuffled", range(1799, 0, -3))]:
     rows = actions.to_pylist()
     first = next(it for it in rows if it["add"])
     for name, n in enumerate([*range(1800), *repeats]):
-        stats = json.dumps({"numRecords": n, "padding": f"{n:08}" * 2500})
+        stats = json.dumps({"numRecords": n + 1, "padding": f"{n:08}" * 2500})
         rows.append(first | {"add": first["add"] | dict(path=f"{name}.parquet", stats=stats)})
     actions = pa.Table.from_pylist(rows, actions.schema)
     pq.write_table(actions, checkpoint, compression="zstd", dictionary_pagesize_limit=1 << 30, write_statistics=False)
 "#;
     let (cluster, shell, url) = after_python(code);
     let attached = shell.json(&format!("attach t {url}/ascending"));
-    assert_eq!((&attached["files"], &attached["rows"]), (&1801.into(), &(1 + 1799 * 900).into()));
+    assert_eq!((&attached["files"], &attached["rows"]), (&1801.into(), &(1 + 1801 * 900).into()));
     shell.fails(&format!("attach u {url}/shuffled"), 2, &["shuffled", "than --memory allows"]);
     assert_within_memory(&cluster);
 }
