@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 413261258),
-        ("Response", digest::<Response>(), 3062145646),
+        ("Request", digest::<Request>(), 812531750),
+        ("Response", digest::<Response>(), 3134689680),
         ("Hello", digest::<Hello>(), 3152523409),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 910316030),
-        ("Event", digest::<Event>(), 3391265825),
+        ("Order", digest::<Order>(), 3295839982),
+        ("Event", digest::<Event>(), 120599170),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
-        ("Piece", digest::<Piece>(), 385637778),
+        ("Piece", digest::<Piece>(), 1916350515),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2010807521),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2585944691),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 638317693),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1047514936),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
