@@ -210,7 +210,9 @@ open("t/metadata/version-hint.text", "w").write("1")
 "#;
     let (cluster, shell, url) = after_python(&format!("{ICEBERG_TABLES}{code}"));
     let inputs = format!("{url}/new.parquet {url}/ids.parquet --on id");
-    shell.ok(&format!("join {inputs} --into {url}/t --format iceberg --replace-partitions"));
+    shell.ok(&format!(
+        "join {inputs} --into {url}/t --format iceberg --sole-writer --replace-partitions"
+    ));
     assert_within_memory(&cluster);
     let check = r#"
 import os
