@@ -18,7 +18,6 @@ mod sessions;
 mod term;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -121,13 +120,9 @@ impl Coordinator {
             true => listener.local_address(),
             false => Address(config.listen),
         });
-        // The kernel gives a loopback address to one process at a time. A host that replaces a
-        // coordinator begins a new cluster.
-        let is_loopback = |it: SocketAddr| it.ip().is_loopback();
-        let holds_loopback =
-            address == listener.local_address() && address.0.parse().is_ok_and(is_loopback);
         let member = lazyjoin_quorum::Config {
-            may_have_standby: !holds_loopback && !config.is_hosted,
+            // A host that replaces a coordinator begins a new cluster, and a single process has no other.
+            may_have_standby: !config.is_hosted && !config.one_copy,
             address: address.clone(),
             peers: config.peers,
             build: config.build,

@@ -56,10 +56,6 @@ async fn admit(node: &Node, hello: Hello) -> Outcome {
     let position = hello.witnessed_position.filter(|_| !node.is_hosted);
     let place = hello.incarnation.place();
     let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place };
-    // A loopback address rules out a standby only while the workers call no other, such as a relay's.
-    if !node.is_hosted && hello.sole_coordinator.as_ref() != Some(&node.address) {
-        node.quorum.note_possible_standby();
-    }
     node.quorum.witness(hello.address.clone(), report);
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that

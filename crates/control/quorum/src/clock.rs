@@ -61,10 +61,4 @@ mod tests {
         assert!(!is_sure_at(|it| it + 5 * SECOND));
         assert!(is_sure_at(|it| it + SECOND) && is_sure_at(|it| it - 3600 * SECOND));
     }
-
-    #[test]
-    fn a_sleep_that_no_clock_shows_ends_the_lease() {
-        let check = || assert!(!is_sure_at(|it| it + SECOND), "it is sure");
-        lazyjoin_testbed::known_issue("N6", "it is sure", check);
-    }
 }

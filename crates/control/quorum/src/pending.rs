@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
@@ -253,7 +252,7 @@ pub(crate) async fn await_start<M: StateMachine>(
             together = (company, Instant::now());
         }
         let may_be_standby = match is_lone {
-            true => supervisor.may_have_standby.load(SeqCst),
+            true => supervisor.may_have_standby,
             false => ids.len() < more_than_majority(members.count()),
         };
         let must_wait = may_be_standby && together.1.elapsed() < BARE_MAJORITY_WAIT;

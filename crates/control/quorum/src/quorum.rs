@@ -5,7 +5,6 @@ use std::fmt::Debug;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -80,7 +79,7 @@ pub struct Config {
     pub peers: Vec<Address>,
     pub data: PathBuf,
     pub build: Build,
-    /// Whether another process could serve this cluster at `address` while this one lives. If not, a
+    /// Whether another process could take this one's seat while it lives, at any address. If not, a
     /// lone coordinator needs no worker after a pause.
     pub may_have_standby: bool,
 }
@@ -315,11 +314,6 @@ impl<M: StateMachine> Quorum<M> {
     /// since it read that position, or the report could be out of date.
     pub fn witness(&self, worker: Address, report: WorkerReport) {
         self.supervisor.witness(worker, report);
-    }
-
-    /// Records that [`Config::may_have_standby`] is true after all.
-    pub fn note_possible_standby(&self) {
-        self.supervisor.may_have_standby.store(true, SeqCst);
     }
 
     /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use lazyjoin_model::WitnessedPosition;
@@ -195,7 +194,7 @@ impl<M: StateMachine> RaftNode<M> {
         let peers =
             Vec::from_iter(members.peers().filter_map(Peer::prompt_status).filter_map(as_heard));
         let have_vouched = |since| {
-            if self.is_alone && !supervisor.may_have_standby.load(SeqCst) {
+            if self.is_alone && !supervisor.may_have_standby {
                 return true;
             }
             let Some(applied) = self.applied() else { return false };

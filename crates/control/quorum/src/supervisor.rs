@@ -16,7 +16,6 @@ use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -65,7 +64,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     /// The number of members, which no replacement changes.
     pub size: usize,
     /// See [`Config`](crate::Config).
-    pub may_have_standby: AtomicBool,
+    pub may_have_standby: bool,
     pub membership: LocalMembership,
     pub member_state: watch::Sender<MemberState>,
     pub stop: CancellationToken,
@@ -150,7 +149,7 @@ impl<M: StateMachine> Supervisor<M> {
         let size = membership.current().count();
         Self {
             size,
-            may_have_standby: may_have_standby.into(),
+            may_have_standby,
             membership,
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),

@@ -202,21 +202,6 @@ fn two_restart_while_the_third_and_two_workers_of_five_are_gone_and_wait_for_one
     cluster.recovers();
 }
 
-/// Of the two witnesses of a commit, one is away. The other is resumed from a snapshot of its machine's
-/// memory, so it is the same process in the same place, with an earlier position.
-#[test]
-fn a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log() {
-    let mut cluster = Cluster::formed(1, 3);
-    let (backup, mut earlier) = (cluster.back_up(0), cluster.workers.clone());
-    cluster.commit();
-    cluster.kill(0);
-    cluster.restore(0, &backup);
-    earlier.pop_first();
-    cluster.workers = earlier;
-    cluster.start(0);
-    lazyjoin_testbed::known_issue("N6", "none votes", || stays_leaderless(&cluster));
-}
-
 #[test]
 fn emptied_workers_do_not_vouch_for_an_old_log() {
     let (mut cluster, [a, b, c], _) = one_commit_on_two_disks();

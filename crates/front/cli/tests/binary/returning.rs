@@ -190,22 +190,16 @@ fn a_restart_waits_for_absent_witnesses_until_an_operator_recovers_without_them(
     shell.ok("load parcels parcels --stall-timeout 10m");
 }
 
-/// One worker also calls a second address, so the loopback address does not rule out a standby. What the
-/// workers had sent before they died lies in the coordinator's sockets when it wakes, and must not vouch.
+/// The workers may have been restarted with the address of a copy of it. What they had sent before they
+/// died lies in the coordinator's sockets when it wakes, and must not vouch.
 #[test]
-fn a_lone_coordinator_that_slept_waits_for_its_workers_if_one_calls_another_address() {
+fn a_lone_coordinator_that_slept_waits_for_its_workers_even_on_loopback() {
     let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 1, ..spec(3) });
     let coordinator = Node::Coordinator(0);
-    let caller = shell.start_worker(&format!(
-        "--listen 127.0.0.1:0 --data data --coordinators {},127.0.0.1:1",
-        cluster.address(coordinator)
-    ));
-    wait_until(|| shell.json("status")["workers"].as_array().unwrap().len() == 4);
     shell.ok("load parcels parcels --stall-timeout 10m");
     cluster.pause(coordinator);
     // Longer than the lease. Any longer pause has the same outcome.
     std::thread::sleep(std::time::Duration::from_secs(5));
-    drop(caller);
     cluster.workers().for_each(|node| cluster.kill(node));
     cluster.resume(coordinator);
     wait_until(|| waits_for(&cluster, &[]).contains("; start worker"));
