@@ -98,6 +98,8 @@ That shows whatever `CLOCK_BOOTTIME` would, and also the pause of a virtual mach
 
 ## What is still open
 
+[A later entry](a-coordinator-that-runs-twice.md) settles each of these.
+
 In the first two cases, old answers and a second run of a `--job-id` remain possible until enough workers have called. Each has a test that is expected to fail.
 
 - **A lone coordinator or a majority that is cut off together,** and keeps running, while the other side gives the address of one to a standby. Take two histories. In the first the workers and any other coordinators die, and the majority must still list its tables and fail its jobs.

@@ -242,14 +242,18 @@ impl<M: StateMachine> Quorum<M> {
         }
     }
 
-    /// Returns the current epoch's number if it was bootstrapped without enough workers' reports,
-    /// and this late report shows that the log it began from lacked a witnessed entry.
+    /// Returns the current epoch's number if this late report shows that the log it began from lacks a
+    /// witnessed entry. One report does if too few workers vouched for that log. Otherwise it takes as
+    /// many as confirm a commit, so pass it to [`witness`](Self::witness) first.
     pub fn bootstrap_disproved_by(&self, witnessed: WitnessedPosition) -> Option<u64> {
-        let epoch_info = self.supervisor.raft_node()?.epoch_info.clone();
+        let node = self.supervisor.raft_node()?;
+        let epoch_info = &node.epoch_info;
         let is_missing = witnessed.cluster == epoch_info.base.cluster
             && LogPosition::from(witnessed).epoch() != epoch_info.epoch
             && !epoch_info.base.contains(witnessed.into());
-        (epoch_info.is_unverified && is_missing).then_some(epoch_info.epoch.0)
+        let is_proof =
+            || epoch_info.is_unverified || self.supervisor.has_seen_predecessor_run_on(&node);
+        (is_missing && is_proof()).then_some(epoch_info.epoch.0)
     }
 
     pub fn member_state(&self) -> watch::Receiver<MemberState> {

@@ -38,8 +38,8 @@ use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
 use crate::rules::{
-    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport, is_replaced,
-    is_vouched_for, majority,
+    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport,
+    has_predecessor_run_on, is_replaced, is_vouched_for, majority,
 };
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
@@ -413,6 +413,13 @@ impl<M: StateMachine> Supervisor<M> {
             .map(|(worker, _)| worker.clone())
             .collect();
         !later.is_empty() && is_replaced(&node.state.read(M::witnesses), &later)
+    }
+
+    /// Whether the workers' reports show a commit that the epoch before confirmed behind this node's back.
+    pub fn has_seen_predecessor_run_on(&self, node: &RaftNode<M>) -> bool {
+        let (EpochInfo { epoch, base, .. }, memory) = (&*node.epoch_info, self.memory.lock());
+        let position_of = |worker: &Address| memory.witnessed.get(worker)?.position;
+        has_predecessor_run_on(*epoch, base, &node.base_witnesses, position_of)
     }
 
     fn searching_workers(&self) -> usize {

@@ -12,6 +12,7 @@ pub use bootstrap::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogReport,
     WorkerReport, choose_bootstrapper, may_lend,
 };
+pub use epoch_end::has_predecessor_run_on;
 pub(crate) use epoch_end::{
     LeaderContact, ReachableMember, can_elect, epoch_has_ended, is_replaced,
 };

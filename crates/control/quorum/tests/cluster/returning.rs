@@ -202,6 +202,26 @@ fn two_restart_while_the_third_and_two_workers_of_five_are_gone_and_wait_for_one
     cluster.recovers();
 }
 
+/// The workers vouch for a standby, and then confirm a commit with the original, which has run on.
+#[test]
+fn a_standby_notices_that_the_original_has_confirmed_a_commit_since_the_workers_vouched() {
+    let mut cluster = Cluster::formed(1, 3);
+    let (backup, vouching) = (cluster.back_up(0), cluster.workers.clone());
+    cluster.commit();
+    cluster.kill(0);
+    cluster.restore(0, &backup);
+    let later = std::mem::replace(&mut cluster.workers, vouching);
+    cluster.start(0);
+    cluster.leader();
+
+    // One witness of three confirms nothing, and may rightly know of an entry that was lost.
+    for ((worker, position), is_proof) in later.into_iter().zip([false, true]) {
+        cluster.workers.insert(worker, position);
+        cluster.leader();
+        assert_eq!(cluster.quorum(0).bootstrap_disproved_by(position.unwrap()).is_some(), is_proof);
+    }
+}
+
 #[test]
 fn emptied_workers_do_not_vouch_for_an_old_log() {
     let (mut cluster, [a, b, c], _) = one_commit_on_two_disks();

@@ -10,6 +10,7 @@
 
 mod outage;
 mod past;
+mod ran_on;
 mod release_0_1;
 
 use outage::Loss;
