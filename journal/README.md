@@ -255,6 +255,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [New: ordinary files were refused, though they can be joined rightly](bug-new-ordinary-files-refused.md)
 - [A test hung because its paused workers had died](bug-new-paused-nodes-die-with-the-shell.md)
 - [The records of drops and job ids left with the workers that had witnessed them](bug-new-records-leave-with-their-workers.md)
+- [Workers ask for the records of drops that they lack](pulling-the-records-of-drops.md)
 - [`retire` called a worker safe to switch off that had the last copy of a file](bug-new-retiring-what-the-catalog-does-not-name.md)
 - [Schemas and lists of files could freeze or kill every leader in turn](bug-new-schemas-freeze-the-leader.md)
 - [New: a write that is partitioned by a float failed only with the Spark plugin](bug-new-spark-both-zeros.md)

@@ -53,7 +53,7 @@ An independent review started a real worker on a full disk and mended it: after 
 On disks with no free inode, the retry took the inodes that 40 drops had freed, and the next load exited with 3, so it now waits until 1,000 would be left; the same run then passed, and the records came once there was room, but no test shows that.
 By reading, thousands of records could also hold up a witness, so they are now written in the background.
 
-The slow link, and a disk that is wiped under a worker that keeps no manifest, are the known issue "Records of drops". No fix was tried for them.
+The slow link, and a disk that is wiped under a worker that keeps no manifest, are the known issue "Records of drops". [A later entry](pulling-the-records-of-drops.md) fixes both.
 `earlier_records_return_to_a_disk_that_is_wiped_under_a_running_worker` is expected to fail for the wiped disk, and no test shows the slow link.
 
 Its verdict is that the repeated command is sound. A client that has sent its request twice cannot tell that the forgotten job is not its own, so exit code 3 is right. Only that case gives both that code and the refusal's text, and a client that always doubted would never end the wait.

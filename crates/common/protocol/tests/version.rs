@@ -14,11 +14,11 @@ fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 812531750),
         ("Response", digest::<Response>(), 3134689680),
-        ("Hello", digest::<Hello>(), 3152523409),
+        ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 3295839982),
-        ("Event", digest::<Event>(), 120599170),
+        ("Order", digest::<Order>(), 575049562),
+        ("Event", digest::<Event>(), 2490808596),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 1916350515),
         // A coordinator refuses a command or a snapshot with a name that it does not know.

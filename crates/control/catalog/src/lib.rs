@@ -212,10 +212,20 @@ impl Catalog {
 
     /// The records that a worker takes over if it lacks them, so that they outlast the disks that
     /// witnessed them. A recovery has put the names that it found among the forgotten ones.
-    pub fn earlier_records(&self) -> Vec<Fact> {
-        let names = self.jobs.forgotten.committed().map(Fact::Spent);
-        let facts = self.recovery.recorded_drops().chain(names);
-        self.mark_generated(facts.take(EARLIER_RECORDS_MAX).collect())
+    ///
+    /// This is one `page` of those up to the sequence `until`, for a worker that has those up to `after`.
+    pub fn earlier_records(
+        &self,
+        after: Option<u64>,
+        until: u64,
+        page: std::ops::Range<usize>,
+    ) -> Vec<Fact> {
+        let names = after.is_none().then(|| self.jobs.forgotten.committed().map(Fact::Spent));
+        let drops = self.recovery.drops_between(after.unwrap_or(0), until);
+        let facts = drops.chain(names.into_iter().flatten());
+        self.mark_generated(
+            facts.take(page.end.min(EARLIER_RECORDS_MAX)).skip(page.start).collect(),
+        )
     }
 
     fn mark_generated(&self, mut facts: Vec<Fact>) -> Vec<Fact> {

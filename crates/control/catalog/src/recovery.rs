@@ -81,10 +81,15 @@ impl Recovery {
             .collect()
     }
 
-    /// The drops that a majority of the workers has recorded, latest first.
-    pub(crate) fn recorded_drops(&self) -> impl Iterator<Item = Fact> {
-        let recorded = self.dropped.iter().rev().filter(|it| it.sequence <= self.drops_recorded);
-        recorded.flat_map(Dropped::facts)
+    /// A majority of the workers has recorded the drops up to this sequence.
+    pub fn drops_recorded(&self) -> u64 {
+        self.drops_recorded
+    }
+
+    /// The drops after one sequence and up to another, latest first.
+    pub(crate) fn drops_between(&self, after: u64, until: u64) -> impl Iterator<Item = Fact> {
+        let later = self.dropped.iter().rev().take_while(move |it| it.sequence > after);
+        later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts)
     }
 
     pub fn has_unrecorded_revocation(&self) -> bool {

@@ -22,7 +22,7 @@ use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::workers::departures::Departures;
 use crate::workers::heartbeats::Heartbeats;
-use crate::workers::sessions::{Sessions, earlier_records, members};
+use crate::workers::sessions::{Sessions, members};
 use crate::workers::suspects::ReadsInFlight;
 use crate::{Action, Cluster, Input, Settings, Ticket, recovery};
 
@@ -312,15 +312,8 @@ impl Leader {
             Event::InputHistory(history) => {
                 recovery::recall_input(worker, history, &self.sessions, cluster)
             }
-            Event::ManifestLost => {
-                // The whole disk may have been wiped. That is reported once for each manifest.
-                if !cluster.outbox.is_asking(worker, |topic| *topic == Topic::Manifests)
-                    && let Some(order) = earlier_records(cluster.catalog())
-                {
-                    cluster.outbox.order(worker, order);
-                }
-                self.keepers.ask_for_list(worker, cluster)
-            }
+            Event::ManifestLost => self.keepers.ask_for_list(worker, cluster),
+            Event::RecordsWanted(cursor) => self.sessions.send_records(worker, cursor, cluster),
             Event::Lost(segment) => self.lost(worker, [segment]),
             Event::Uploaded(job) if jobs.get(job).is_some() => {}
             Event::Uploaded(job) => maintenance.sweep_soon(job, worker, cluster),

@@ -17,7 +17,7 @@ use crate::clients::keys::revocations;
 use crate::jobs::attach::set_history;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
-use crate::workers::sessions::{Sessions, earlier_records};
+use crate::workers::sessions::Sessions;
 
 /// A worker has witnessed a later state than the quorum's `epoch` was founded on, so the
 /// coordinators' disks were old. Returns whether that is news.
@@ -63,10 +63,7 @@ pub fn take_step(
             for worker in cluster.outbox.sessions() {
                 maintenance.take_first_inventory(worker);
             }
-            // A worker that lost its disk with the coordinators has found none in the catalog until now.
-            if let Some(order) = earlier_records(cluster.catalog()) {
-                cluster.outbox.broadcast(order);
-            }
+            sessions.note_recovery(cluster.catalog());
         }
     }
     Ok(Response::RecoveryStepTaken)

@@ -75,9 +75,6 @@ pub async fn answer(
                 shared.witness.sync(position)?;
                 shared.members.save(position.cluster);
                 shared.mount.restore_history(&shared.disk);
-                // There may be thousands to write, and the leader does not wait long for a witness.
-                let store = shared.store.clone();
-                shared.disk.file_ops.detach(move || store.drop_records.catch_up());
                 recorded
             };
             file_ops.run(witness).await.map(synced)

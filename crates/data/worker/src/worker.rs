@@ -89,10 +89,6 @@ impl Worker {
             has_witnessed: false,
             capacity: node.budget.capacity(),
             input_path: node.mount.path(),
-            sole_coordinator: match &config.coordinators[..] {
-                [sole] => Some(sole.clone()),
-                _ => None,
-            },
         };
         tracing::debug!(budget = ?node.budget, "starting");
         let (node, coordinators) = (Arc::new(node), config.coordinators);

@@ -131,7 +131,6 @@ pub fn hello(setting: &Setting, number: usize) -> Hello {
     Hello {
         build: Default::default(),
         input_path: None,
-        sole_coordinator: None,
         address: Address(format!("worker-{number:04}.joins.example:7400")),
         site: setting.site(number),
         incarnation: Incarnation(number as u64),

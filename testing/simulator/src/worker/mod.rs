@@ -217,7 +217,6 @@ impl Process {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
-            sole_coordinator: None,
             address: address(spec.number),
             site: spec.site.clone(),
             incarnation: self.incarnation,

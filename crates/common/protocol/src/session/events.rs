@@ -43,4 +43,8 @@ pub enum Event {
     Input(InputState),
     /// What the worker's own disk remembers of its input. It comes before a session's first `Input`.
     InputHistory(InputHistory),
+
+    // Records of drops
+    /// Asks for the records of drops that its disk lacks. The next is sent only after the answer.
+    RecordsWanted(super::RecordsCursor),
 }

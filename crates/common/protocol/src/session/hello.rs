@@ -19,8 +19,6 @@ pub struct Hello {
     pub capacity: Capacity,
     /// `HOSTNAME:PATH` of its `--input`, if it has one.
     pub input_path: Option<String>,
-    /// Its `--coordinators`, if that is one address. Any other may lead it to a standby.
-    pub sole_coordinator: Option<Address>,
 }
 
 impl Hello {

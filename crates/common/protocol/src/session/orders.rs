@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, Fact, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,8 +95,8 @@ pub enum Order {
     },
 
     // What a disk may have forgotten
-    /// For a worker whose disk may be empty or old: what others have witnessed, to be recorded if there is room.
-    EarlierRecords(Vec<Fact>),
+    /// The answer to [`Event::RecordsWanted`](super::Event::RecordsWanted).
+    EarlierRecords(super::RecordsPage),
     /// What the catalog knows of the worker's input, if the worker's disk has forgotten some of that.
     InputHistory(InputHistory),
 }

@@ -3,6 +3,7 @@
 mod addresses;
 pub mod departures;
 pub mod heartbeats;
+mod records;
 mod remaining_copies;
 pub mod sessions;
 pub mod suspects;

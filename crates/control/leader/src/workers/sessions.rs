@@ -8,13 +8,14 @@
 //! A session begins only when the worker has reported what it holds of running jobs. Until then it
 //! is sent no orders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Catalog, WorkerCommand};
 use lazyjoin_model::{Address, Incarnation, Site, WorkerId, WorkerRecord};
-use lazyjoin_protocol::session::{Capacity, Hello, HelloReply, Order};
+use lazyjoin_protocol::session::{Capacity, Hello, HelloReply, Order, RecordsCursor};
 
 use super::addresses::Addresses;
+use super::records;
 use crate::Cluster;
 use crate::clients::keys::revocations;
 use crate::handover::coordinators;
@@ -22,8 +23,9 @@ use crate::handover::coordinators;
 #[derive(Default)]
 pub(crate) struct Sessions {
     /// The workers that were welcomed, and have yet to report what they hold.
-    /// Each comes with whether it has just started, on a disk that may be empty or old.
-    welcomed: BTreeMap<WorkerId, (Capacity, bool)>,
+    welcomed: BTreeMap<WorkerId, Capacity>,
+    /// The workers that have not asked for records since a recovery added some to the catalog.
+    lacking_records: BTreeSet<WorkerId>,
     /// The quorum's epoch that each worker had last witnessed when it said hello, or else 0.
     epochs: BTreeMap<WorkerId, u64>,
     /// The members of the roster whose addresses the workers in session do not know yet.
@@ -70,7 +72,7 @@ impl Sessions {
     }
 
     pub fn welcome(&mut self, worker: WorkerId, hello: Hello, cluster: &mut Cluster) {
-        self.welcomed.insert(worker, (hello.capacity, !hello.has_witnessed));
+        self.welcomed.insert(worker, hello.capacity);
         self.epochs.insert(worker, hello.witnessed_position.map_or(0, |it| it.epoch()));
         cluster.builds.insert(worker, hello.build);
         self.addresses.assign(worker, hello.input_path, cluster);
@@ -79,7 +81,7 @@ impl Sessions {
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
     pub fn begin(&mut self, worker: WorkerId, cluster: &mut Cluster) -> bool {
-        let Some((capacity, has_started)) = self.welcomed.remove(&worker) else { return false };
+        let Some(capacity) = self.welcomed.remove(&worker) else { return false };
         self.announce_newcomers(cluster);
         // A hosted worker retires because it was down. One that means to leave asks again.
         if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
@@ -103,11 +105,20 @@ impl Sessions {
         if let Some(order) = catalog.membership().map(coordinators) {
             outbox.order(worker, order);
         }
-        if has_started && let Some(order) = earlier_records(catalog) {
-            outbox.order(worker, order);
-        }
         log.send_position(worker, outbox);
         true
+    }
+
+    pub fn send_records(&mut self, worker: WorkerId, cursor: RecordsCursor, cluster: &mut Cluster) {
+        let cursor =
+            if self.lacking_records.remove(&worker) { RecordsCursor::default() } else { cursor };
+        let page = records::next_page(cursor, cluster.catalog());
+        cluster.outbox.order(worker, Order::EarlierRecords(page));
+    }
+
+    /// A recovery on a working catalog can recall job names, and begins no new epoch to show that.
+    pub fn note_recovery(&mut self, catalog: &Catalog) {
+        self.lacking_records = catalog.roster().iter().map(|(worker, _)| worker).collect();
     }
 
     /// Whether this is the worker's first session since the catalog was last lost.
@@ -134,10 +145,6 @@ impl Sessions {
 pub(crate) fn members(catalog: &Catalog) -> Order {
     let all = catalog.roster().iter().map(|(id, it)| (id, it.address.clone())).collect();
     if catalog.needs_recovery() { Order::Peers(all) } else { Order::Members(all) }
-}
-
-pub(crate) fn earlier_records(catalog: &Catalog) -> Option<Order> {
-    Some(catalog.earlier_records()).filter(|it| !it.is_empty()).map(Order::EarlierRecords)
 }
 
 fn peers(catalog: &Catalog, workers: impl Iterator<Item = WorkerId>) -> Order {

@@ -16,7 +16,7 @@ use crate::trimming::{SOUND, verifies, wait};
 use crate::{confirms, keeps, uploaded};
 
 /// Workers 0 and 1 hold a table of one file, and worker 2 has just come.
-fn loaded() -> (Script, SegmentId) {
+pub fn loaded() -> (Script, SegmentId) {
     let (mut script, segment) = uploaded();
     script.answer_all(confirms, SOUND);
     script.connect(2, RetainedWork::default());
@@ -25,7 +25,7 @@ fn loaded() -> (Script, SegmentId) {
 }
 
 /// Lets some time pass, and answers all that is not about stored files.
-fn settle(script: &mut Script) {
+pub fn settle(script: &mut Script) {
     let job = script.last_job();
     for _ in 0..2 {
         wait(script);
@@ -375,19 +375,4 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
     script.logged.iter().for_each(|batch| assert!(catalog.apply_batch(batch.clone())));
     assert_eq!(catalog.tables().name_of(segment.job), Some("t"));
     assert_eq!(catalog.tables().name_of(lost), Some(&*fallback_name("t", lost)));
-}
-
-#[test]
-fn the_earlier_records_go_to_all_after_a_recovery_and_once_to_a_worker_that_loses_manifests() {
-    let (mut script, _) = loaded();
-    let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
-    let recall = RecoveryStep::Recall(vec![Fact::Spent(([7; 16], 0))]);
-    script.feed([step(recall), step(RecoveryStep::Finish { is_complete: true }), Input::Tick]);
-    settle(&mut script);
-    assert!([0, 1].iter().all(|&it| script.reminded.contains(&WorkerId(it))));
-
-    script.reminded.clear();
-    script.feed([(); 2].map(|()| Input::Event(WorkerId(1), Event::ManifestLost)));
-    settle(&mut script);
-    assert_eq!(script.reminded, [WorkerId(1)]);
 }

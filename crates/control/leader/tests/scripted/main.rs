@@ -5,6 +5,7 @@ mod heavy_joins;
 mod hostile;
 mod merging;
 mod objects;
+mod records;
 mod script;
 mod stalls;
 mod times;

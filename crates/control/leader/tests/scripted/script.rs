@@ -11,7 +11,7 @@ use lazyjoin_model::*;
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{
     Answer, Capacity, Event, Heartbeat, Hello, JobDescriptor, JobOrder, Order, Question,
-    RetainedWork,
+    RecordsPage, RetainedWork,
 };
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -34,12 +34,12 @@ pub struct Script {
     pub trimmed: Vec<WorkerId>,
     /// The jobs whose files workers were ordered to delete.
     pub deleted: BTreeSet<JobId>,
-    /// The workers that were sent the earlier records.
-    pub reminded: Vec<WorkerId>,
     /// The joins that workers were ordered to open.
     pub opened: BTreeMap<JobId, Arc<JobDescriptor>>,
     /// What the workers that connect from now on say of themselves.
     pub task_bytes_max: u64,
+    /// The pages of earlier records that workers were sent.
+    pub pages: Vec<RecordsPage>,
     /// Whether the leader waits for [`Input::Confirmed`].
     is_confirming: bool,
 }
@@ -85,7 +85,7 @@ impl Script {
             is_confirming,
             trimmed,
             deleted,
-            reminded: Vec::new(),
+            pages: Vec::new(),
             opened: BTreeMap::new(),
             task_bytes_max: GIB,
         };
@@ -104,7 +104,6 @@ impl Script {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
-            sole_coordinator: None,
             address: Address(format!("m{worker}:1")),
             site: Site { machine: format!("m{worker}"), rack: None },
             incarnation,
@@ -142,7 +141,7 @@ impl Script {
                 }
                 Action::Reply(_, reply) => self.reply = Some(*reply),
                 Action::Order(worker, Order::Trim(..)) => self.trimmed.push(worker),
-                Action::Order(worker, Order::EarlierRecords(_)) => self.reminded.push(worker),
+                Action::Order(_, Order::EarlierRecords(page)) => self.pages.push(page),
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
                 Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job, join),
                 Action::Confirm => self.is_confirming = true,

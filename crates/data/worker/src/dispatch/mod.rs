@@ -216,15 +216,11 @@ impl Dispatcher {
                     node.disk.file_ops.detach(move || shared.members.save(position.cluster));
                 }
             }
-            Order::EarlierRecords(facts) => {
-                let shared = node.clone();
-                node.disk.file_ops.detach(move || shared.store.drop_records.take_over(&facts));
-            }
             Order::InputHistory(history) => node.mount.recall(history),
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,
-            // The session has already applied it.
-            Order::Revoked(_) => {}
+            // The session has already applied these.
+            Order::Revoked(_) | Order::EarlierRecords(_) => {}
             Order::AllowReads { version, files } => node.authorizer.allow_reads(version, files),
             Order::RevokeReads(version) => node.authorizer.revoke_reads(version),
             Order::Authorization { number, is_allowed } => {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{Address, WorkerId};
-use lazyjoin_protocol::session::{Event, Hello, Order, RetainedWork};
+use lazyjoin_protocol::session::{Event, Hello, Order, RecordsPage, RetainedWork};
 use lazyjoin_protocol::sizes::frames;
 use lazyjoin_wire::{Meter, Receiver, Security, Sender, WireError};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 use crate::WorkerError;
 use crate::node::Node;
+use crate::store::follow_earlier_records;
 use search::{Search, Welcome};
 
 /// After this much silence, the worker asks the other coordinators whether one of them leads.
@@ -110,11 +111,15 @@ impl Sessions {
         let (sender, receiver) = connection.split();
         let (retained_work, held) = oneshot::channel();
         let (events, queued) = mpsc::channel(EVENTS_QUEUED_MAX);
+        let (pages, received_pages) = mpsc::channel(1);
+        // The sender is weak, because the dispatcher ends a session by dropping its own.
+        let records = follow_earlier_records(&self.search.node, events.downgrade(), received_pages);
         self.signals.send(Signal::Began { me, retained_work, events }).await.ok()?;
         let heartbeat_interval = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {
             ended = send_events(sender, held.await.ok()?, queued) => ended,
-            ended = self.listen(receiver, &heartbeat_interval) => ended,
+            ended = self.listen(receiver, &heartbeat_interval, pages) => ended,
+            never = records => never,
             offer = self.await_successor(&leader, &meter, &heartbeat_interval) => return offer,
         };
         tracing::info!(%leader, reason = ended.err().map(|error| error.to_string()), "session ended");
@@ -125,6 +130,7 @@ impl Sessions {
         &self,
         mut receiver: Receiver,
         heartbeat_interval: &watch::Sender<Duration>,
+        pages: mpsc::Sender<RecordsPage>,
     ) -> Result<(), WireError> {
         loop {
             let orders: Vec<Order> = receiver.recv().await?;
@@ -134,6 +140,7 @@ impl Sessions {
                         heartbeat_interval.send_replace(*every);
                     }
                     Order::Revoked(keys) => self.search.security.set_revoked(keys.iter().copied()),
+                    Order::EarlierRecords(page) => drop(pages.try_send(page.clone())),
                     _ => {}
                 }
             }

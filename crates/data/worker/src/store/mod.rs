@@ -6,6 +6,7 @@
 //! store/JOB/manifest.json                    the table's manifest, on a few workers
 //! dropped/JOB                                a record that this version was dropped
 //! spare-records/NUMBER                       a spare file, to be renamed into such a record
+//! records-receipt.lazyjoin                   how far other workers' records have been taken over
 //! ```
 //!
 //! The folder is the only record, so it may be wiped or replaced at any time. A file gets its name
@@ -15,6 +16,7 @@
 mod confirmation;
 mod direct;
 mod draft;
+mod earlier_records;
 mod inventory;
 mod manifests;
 mod names;
@@ -34,6 +36,7 @@ use tokio::sync::{Notify, mpsc};
 
 pub use confirmation::{confirm, has, verify};
 pub use draft::Draft;
+pub use earlier_records::follow_earlier_records;
 pub use lazyjoin_protocol::session::StoredCopy;
 pub use names::{make_private, segment_path};
 pub use scrub::{ScrubConfig, scrub};

@@ -27,7 +27,7 @@ const SPARES: usize = 64;
 /// A disk that was full before it had a reserve may take an empty file but no folder, so stand-ins then
 /// lie in `--data` itself. Many would leave that folder no room to rename the worker's mark.
 const LOOSE_STAND_INS_MAX: usize = 8;
-/// Earlier records that are written late must not take the few inodes that drops have just freed.
+/// Records that are taken over must not take the few inodes that drops have just freed.
 const INODES_LEFT_MIN: u64 = 1_000;
 
 pub struct DropRecords {
@@ -37,15 +37,13 @@ pub struct DropRecords {
     is_stocked: AtomicBool,
     /// A listing could miss a record that is being moved.
     moving: Mutex<()>,
-    /// The leader's last list of earlier records, if the disk refused some of it.
-    owed: Mutex<Vec<Fact>>,
 }
 
 impl DropRecords {
     pub(super) fn new(disk: Arc<Disk>) -> DropRecords {
         let reserve = disk.data.join("spare-records");
-        let (is_stocked, moving, owed) = Default::default();
-        DropRecords { disk, reserve, is_stocked, moving, owed }
+        let (is_stocked, moving) = Default::default();
+        DropRecords { disk, reserve, is_stocked, moving }
     }
 
     /// It succeeds only if every fact would survive a power cut. Call it with none too, which fills the reserve.
@@ -66,41 +64,32 @@ impl DropRecords {
 
     /// Records what other workers have witnessed, latest first. Nothing waits for that, so it uses up no
     /// spare. Nor does it ever displace a record of this worker's own.
-    pub fn take_over(&self, facts: &[Fact]) {
-        for kind in names::FACT_FOLDERS {
-            if let Err(error) = self.fill_up(kind, facts) {
-                tracing::warn!(%error, kind, "cannot record the earlier drops");
-                *lock(&self.owed) = facts.to_vec();
-            }
+    pub fn take_over(&self, facts: &[Fact]) -> io::Result<()> {
+        if facts.is_empty() {
+            return Ok(());
         }
+        self.leave_inodes(facts.len())?;
+        // One folder that fails must not keep the records of the others off the disk.
+        names::FACT_FOLDERS.map(|kind| self.fill_up(kind, facts)).into_iter().collect()
     }
 
-    /// Tries again to write the earlier records that the disk refused, since the leader sends them only once.
-    pub fn catch_up(&self) {
-        let owed = std::mem::take(&mut *lock(&self.owed));
-        if owed.is_empty() {
-            return;
-        }
-        let is_refused = |kind: &&str| self.fill_up(kind, &owed).is_err();
+    /// Fails if so many new files would leave the disk short of inodes.
+    pub(super) fn leave_inodes(&self, files: usize) -> io::Result<()> {
         // Some file systems have no count of inodes, and report none at all.
         let is_short = rustix::fs::statvfs(&self.disk.data)
-            .is_ok_and(|it| it.f_files > 0 && it.f_favail < owed.len() as u64 + INODES_LEFT_MIN);
-        if is_short || names::FACT_FOLDERS.into_iter().filter(is_refused).count() > 0 {
-            let mut latest = lock(&self.owed);
-            if latest.is_empty() {
-                *latest = owed;
-            }
-        }
+            .is_ok_and(|it| it.f_files > 0 && it.f_favail < files as u64 + INODES_LEFT_MIN);
+        if is_short { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn fill_up(&self, kind: &str, facts: &[Fact]) -> io::Result<()> {
-        let present = HashSet::<_>::from_iter(names::facts(&self.disk.data, kind)?);
-        let is_missing = |it: &&Fact| !present.contains(it) && names::of_fact(**it).0 == kind;
-        let room = DROPPED_MAX.saturating_sub(present.len());
-        let missing = Vec::from_iter(facts.iter().filter(is_missing).take(room));
         let folder = self.disk.data.join(kind);
-        for (age, &&fact) in missing.iter().enumerate() {
-            let path = folder.join(names::of_fact(fact).1);
+        let names = facts.iter().map(|&fact| names::of_fact(fact)).filter(|it| it.0 == kind);
+        let missing = Vec::from_iter(names.map(|it| folder.join(it.1)).filter(|it| !it.exists()));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let room = DROPPED_MAX.saturating_sub(names::facts(&self.disk.data, kind)?.len());
+        for (age, path) in missing.iter().take(room).enumerate() {
             // These dates have them forgotten before all others, and the earliest first.
             let date = UNIX_EPOCH + Duration::from_secs((room - age) as u64);
             self.disk.watch(|| {
@@ -108,7 +97,7 @@ impl DropRecords {
                 File::create(path).map(|file| drop(file.set_modified(date)))
             })?;
         }
-        if missing.is_empty() { Ok(()) } else { self.disk.sync_upwards(&folder) }
+        self.disk.sync_upwards(&folder)
     }
 
     pub fn list(&self) -> io::Result<Vec<Fact>> {
@@ -298,7 +287,8 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let (records, latest) = (start(data.path()), DROPPED_MAX + 1);
         records.record(&[dropped(latest)]).unwrap();
-        records.take_over(&Vec::from_iter((0..latest).rev().map(dropped)));
+        let earlier = Vec::from_iter((0..latest).rev().map(dropped));
+        earlier.chunks(DROPPED_MAX / 3).for_each(|page| records.take_over(page).unwrap());
         assert!(listed(data.path()).into_iter().eq((2..=latest).map(dropped)));
         records.record(&[dropped(latest + 1)]).unwrap();
         assert!(listed(data.path()).into_iter().eq((3..=latest + 1).map(dropped)));
@@ -309,26 +299,12 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let (records, folder) = (start(data.path()), data.path().join("dropped"));
         obstruct(&folder);
-        records.take_over(&[dropped(2), dropped(1)]);
-        records.catch_up();
+        assert!(records.take_over(&[dropped(2), dropped(1)]).is_err());
         assert_eq!(listed(data.path()), []);
 
         fs::remove_file(&folder).unwrap();
-        records.catch_up();
+        records.take_over(&[dropped(2), dropped(1)]).unwrap();
         assert_eq!(listed(data.path()), [dropped(1), dropped(2)]);
-    }
-
-    #[test]
-    fn earlier_records_return_to_a_disk_that_is_wiped_under_a_running_worker() {
-        let data = tempfile::tempdir().unwrap();
-        let records = start(data.path());
-        records.take_over(&[dropped(1)]);
-        fs::remove_dir_all(data.path().join("dropped")).unwrap();
-        records.record(&[]).unwrap();
-        records.catch_up();
-        lazyjoin_testbed::known_issue("Records of drops", "the record is gone", || {
-            assert_eq!(listed(data.path()), [dropped(1)], "the record is gone");
-        });
     }
 
     #[test]

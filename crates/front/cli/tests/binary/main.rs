@@ -59,6 +59,7 @@ mod random_joins;
 mod random_predicates;
 mod random_tables;
 mod reading;
+mod records_of_drops;
 mod recovering;
 mod replacing;
 mod restoring;

@@ -99,7 +99,7 @@ fn copies(cluster: &Cluster, version: &str) -> BTreeMap<PathBuf, Vec<PathBuf>> {
 
 /// The command is refused with exit code 2. One that had to send its request twice, as after a stall, rightly
 /// exits with 3, since its own first copy could be the job that has committed. It is then repeated.
-fn assert_is_spent(shell: &Shell, command: &str, job: &str) {
+pub fn assert_is_spent(shell: &Shell, command: &str, job: &str) {
     wait_until(|| {
         let outcome = shell.spawn(&format!("{command} --json")).wait();
         let refusal = format!("`{job}` committed");

@@ -1,0 +1,75 @@
+//! Which records of drops a worker is sent.
+
+use lazyjoin_leader::{Input, Ticket};
+use lazyjoin_model::*;
+use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::recovery::RecoveryStep;
+use lazyjoin_protocol::session::{Event, RecordsCursor, RecordsMark};
+
+use crate::copies::{loaded, settle};
+use crate::script::{Script, ask};
+
+/// Plays one round of a worker that has the records up to a mark, and returns the pages.
+fn round(script: &mut Script, has: &mut Option<RecordsMark>) -> Vec<Vec<Fact>> {
+    assert_eq!(script.pages, [], "a page was sent unasked");
+    let (mut cursor, mut pages) = (RecordsCursor { has: *has, taking: None }, Vec::new());
+    while pages.is_empty() || cursor.taking.is_some() {
+        script.feed([Input::Event(WorkerId(1), Event::RecordsWanted(cursor))]);
+        let page = script.pages.pop().expect("it was answered");
+        cursor = page.next;
+        pages.push(page.facts);
+    }
+    *has = cursor.has;
+    pages
+}
+
+fn recover(script: &mut Script, facts: &[Fact]) {
+    let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
+    let finish = RecoveryStep::Finish { is_complete: true };
+    script.feed([step(RecoveryStep::Recall(facts.to_vec())), step(finish), Input::Tick]);
+    settle(script);
+}
+
+fn names(count: u32) -> Vec<Fact> {
+    (0..count).map(|number| Fact::Spent(([7; 16], number))).collect()
+}
+
+#[test]
+fn a_worker_is_sent_each_record_once_in_small_pages_and_none_under_the_next_leader() {
+    let ((mut script, _), mut has) = (loaded(), None);
+    recover(&mut script, &names(2048));
+    let pages = round(&mut script, &mut has);
+    assert!(pages.iter().all(|page| page.len() <= 512));
+    assert_eq!(pages.concat(), names(2048));
+
+    let mut script = script.with_next_leader();
+    assert_eq!(round(&mut script, &mut has), [[]]);
+    assert_eq!(round(&mut script, &mut None).concat(), names(2048));
+}
+
+#[test]
+fn a_worker_is_sent_a_drop_that_it_missed_but_only_once_a_majority_has_recorded_it() {
+    let ((mut script, segment), mut has) = (loaded(), None);
+    round(&mut script, &mut has);
+    let drop = Request::Drop { table: "t".into(), version: segment.job, token: 1 };
+    script.feed([ask(drop), Input::Tick]);
+    assert_eq!(round(&mut script, &mut has), [[]]);
+
+    settle(&mut script);
+    assert!(round(&mut script, &mut has).concat().contains(&Fact::Dropped(segment.job)));
+    assert_eq!(round(&mut script, &mut has), [[]]);
+}
+
+#[test]
+fn a_worker_is_sent_what_a_recovery_has_recalled() {
+    let ((mut script, _), mut has) = (loaded(), None);
+    round(&mut script, &mut has);
+    recover(&mut script, &names(1));
+    assert_eq!(round(&mut script, &mut has).concat(), names(1));
+
+    // The worker asks in the middle of this one, and is then away until another coordinator leads.
+    script.leader.note_stale_founding(9);
+    assert_eq!(round(&mut script, &mut has), [[]]);
+    recover(&mut script, &names(2));
+    assert_eq!(round(&mut script.with_next_leader(), &mut has).concat(), names(2));
+}
