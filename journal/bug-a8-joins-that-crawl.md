@@ -34,7 +34,7 @@ takes up to ten times as long, and in a crowd it also carries the overhead of hu
 `even_placement_is_not_held_up_by_a_slow_link` is expected to fail. It shows the first of those causes, with six workers, and not the second.
 
 The first cause cannot be removed while `even` is the control of the benchmarks. A worker with a full share and a tenth of the link needs ten times as long for it,
-and [the benchmarks](../docs/benchmarks.md#the-even-split) require `even` to take at least five times as long on such a night. Seed 803000648 is the same with a slow disk.
+and [the benchmarks](benchmarks-of-release-0-1.md#the-even-split) require `even` to take at least five times as long on such a night. Seed 803000648 is the same with a slow disk.
 
 ## The cost
 

@@ -27,7 +27,7 @@ testbed night calm late --size crowd --workers 40 --input-per-worker 2MB --seed 
 
 Two more nights are on record as past the bound, and neither is shown to be mended:
 
-- [400 workers](../docs/benchmarks.md#crowd), on release 0.1. One run of `late` at `7be2e74` took 113.0 s, or 1.25 times its calm run. Release 0.1 also had runs like that.
+- [400 workers](benchmarks-of-release-0-1.md#crowd), on release 0.1. One run of `late` at `7be2e74` took 113.0 s, or 1.25 times its calm run. Release 0.1 also had runs like that.
 - [`tight`, on one shared disk](disks.md). Its calm run took 83 s at `7be2e74`. The slowed run was cut off by a time limit on the whole measurement, and gave no figure.
 
 ## The cause

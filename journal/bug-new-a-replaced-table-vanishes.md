@@ -119,4 +119,4 @@ A sixth review tried to break that fix, on tmpfs disks with one coordinator, and
 - By reading, the scrub and `--delete-leftovers` never look at spares, and no spare's name parses as a record. A stand-in is given up only after its record is synced, and a repeated question syncs a stand-in again. No power cut was tried.
 
 The three changed checks are at least as strict as those that they replace, and reading found no way for a stall of the whole machine to fail them. The two process tests and `a_drop_that_no_worker_can_record_is_not_confirmed`
-passed eleven times each on a loaded machine, and the chaos fault once. The outside audit [found nothing](../docs/audit.md#commit-64fe49b) in 15 rounds of full disks.
+passed eleven times each on a loaded machine, and the chaos fault once. The outside audit [found nothing](audits.md#commit-64fe49b) in 15 rounds of full disks.

@@ -358,7 +358,7 @@ It also found three things that the guarantees overstated: the waiting jobs are 
 
 ### Its runs
 
-Each failure led to a mend, and each mend to the whole audit again, with new seeds and those that had failed. [The audit](../docs/audit.md#release-01) has the commands.
+Each failure led to a mend, and each mend to the whole audit again, with new seeds and those that had failed. [The audit](audits.md#release-01) has the commands.
 
 | Commit | Seeds of `chaos run` | Joins | Committed | Exports compared | Violations | `delta` | Planted bugs caught |
 |---|---|--:|--:|--:|---|---|--:|
@@ -495,7 +495,7 @@ The leader swept a job's files when the job ended, and a worker's when it connec
 
 ## The seventh audit
 
-It was of 06c1707, and [the audit](../docs/audit.md#release-01) has its figures. Audits of 69dd343 and 0be58e9 had been cut short, the first by [a leader that could not be relieved](handing-over.md#a-leader-that-could-not-be-relieved).
+It was of 06c1707, and [the audit](audits.md#release-01) has its figures. Audits of 69dd343 and 0be58e9 had been cut short, the first by [a leader that could not be relieved](handing-over.md#a-leader-that-could-not-be-relieved).
 A new list of promises added 72 to 76. The chaos run had 3,777 joins and no violation, and every other check passed.
 
 In the power loss at 58%, the new leader found 339 segments in the ledger, of 791 in the end. In the other, power went within a second of the commit.

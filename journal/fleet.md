@@ -58,7 +58,7 @@ With the mended driver, two `late` nights on eight machines declared nobody down
 
 ## Full speed again
 
-The same size at commit 269437b, on other machines of the same kind. [docs/benchmarks.md](../docs/benchmarks.md#full-speed) has every run.
+The same size at commit 269437b, on other machines of the same kind. [docs/benchmarks.md](benchmarks-of-release-0-1.md#full-speed) has every run.
 Nothing was tuned for this size in between. Placement had changed a good deal: links are judged against what typical links carry, popular keys are joined where
 they lie, and copies are bound late. These runs cannot tell those apart, nor from a difference between the machines.
 

@@ -12,7 +12,7 @@ An independent review decided this once, on the code of commit f34bb84. **Nothin
 | Ray | The five tests of `python/tests/test_ray.py` passed on a real Ray. | Separate machines |
 | Helm | Helm rendered the chart in both modes, the objects passed the schemas, and the pods' own commands formed a cluster and ran a join. | `testing/kubernetes/run`, so the only evidence from real kubelets is [the earlier trial](hosted-clusters.md#kubernetes-one-indexed-job) |
 
-Several parts missed their aims for speed, which is no reason to remove them: [the disk path](disks.md#what-is-left), [joins in S3](s3-waves.md#results) and [the Spark plugin](../docs/benchmarks.md#the-spark-plugin).
+Several parts missed their aims for speed, which is no reason to remove them: [the disk path](disks.md#what-is-left), [joins in S3](s3-waves.md#results) and [the Spark plugin](benchmarks-of-release-0-1.md#the-spark-plugin).
 
 ## Claims that went beyond the measurements
 

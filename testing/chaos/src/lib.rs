@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Both sides know the engine only by its documents and its binary, and link none of its crates.
-//! `docs/audit.md` numbers the promises. [`delta`] is a separate series, for results in S3.
+//! `testing/chaos/README.md` numbers the promises. [`delta`] is a separate series, for results in S3.
 
 pub mod check;
 mod common;

@@ -1,4 +1,4 @@
-//! Judges a history against the promises numbered in `docs/audit.md`. It reads nothing else, and does no I/O.
+//! Judges a history against the promises numbered in `testing/chaos/README.md`. It reads nothing else, and does no I/O.
 
 pub(crate) mod answers;
 mod jobs;
@@ -18,7 +18,7 @@ use crate::history::{Call, End, Entry, Fault, Goal, PublishingJob, Request, Wait
 /// How much a worker's peak memory may exceed its `--memory`.
 const MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
 
-/// The promises, with their numbers in `docs/audit.md`.
+/// The promises, with their numbers in `testing/chaos/README.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     ExactResult = 1,

@@ -1,6 +1,6 @@
-"""Draws the plot of docs/benchmarks.md from records that `testbed scenario --record` wrote.
+"""Draws the plot of journal/benchmarks-of-release-0-1.md from records that `testbed scenario --record` wrote.
 
-python3 docs/runs/plot.py docs/runs/{spark,even,calm-and-pause}.jsonl > docs/nights.svg
+python3 journal/runs/plot.py journal/runs/{spark,even,calm-and-pause}.jsonl > journal/runs/nights.svg
 
 A night and a contender are taken from the first file that has them.
 """
