@@ -45,6 +45,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The leader runs ahead of its log](leader-ahead-of-the-log.md)
 - [Breaking the leader into parts](leader-in-parts.md)
 - [The quorum](quorum.md)
+- [Stored formats that can grow](stored-formats.md)
 - [Coordinators that return](returning-coordinators.md)
 - [Recovering the catalog](recovering-the-catalog.md)
 - [Witnesses that fail](witnesses-that-fail.md)

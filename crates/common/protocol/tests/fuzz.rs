@@ -1,9 +1,8 @@
-//! No bytes make the decoder of a message, a manifest or the quorum's state panic or hoard memory.
+//! No bytes make the decoder of a message panic or hoard memory.
 //!
 //! Random bytes seldom get past the first field. So they are drawn mostly from the small numbers
 //! that tags and lengths are, and whatever decodes is encoded, damaged and decoded again.
 
-use lazyjoin_catalog::{Batch, Catalog};
 use lazyjoin_model::Table;
 use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::data::{DataRequest, Piece};
@@ -20,7 +19,7 @@ const HUGE_LENGTH: [u8; 7] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
 
 fn fuzz<T: Serialize + DeserializeOwned>() {
     let byte = prop_oneof![12 => 0..2u8, 4 => 0..16u8, 1 => any::<u8>()];
-    // The catalog has so many fields that only a sparse input gets through all of them.
+    // Some messages have so many fields that only a sparse input gets through all of them.
     let sparse = prop_oneof![20 => Just(0), 1 => byte.clone()];
     let bytes = prop_oneof![3 => vec(byte, 0..300), 1 => vec(sparse, 0..300)];
     let inputs = (0..24u8, bytes, vec((any::<Index>(), any::<Option<u8>>()), 16));
@@ -70,8 +69,6 @@ fn fuzz_messages_of_transfers() {
 }
 
 #[test]
-fn fuzz_manifests_and_the_catalog() {
+fn fuzz_tables() {
     fuzz::<Table>();
-    fuzz::<Batch>();
-    fuzz::<Catalog>();
 }

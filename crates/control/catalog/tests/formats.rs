@@ -68,3 +68,25 @@ fn the_types_of_format_4_are_frozen() {
         [582905005, 3626283967]
     );
 }
+
+#[test]
+fn no_bytes_make_the_decoder_panic_or_hoard_memory() {
+    fn damage<T: Serialize + DeserializeOwned>() {
+        // MessagePack's longest list, map, text and bytes, and a marker that means nothing.
+        let markers = [0xdd, 0xdf, 0xdb, 0xc6, 0xc1].into_iter().cycle();
+        for (number, sample) in samples::<T>().iter().enumerate() {
+            let sound = encode(&sample.value);
+            let (header, plain) = (&sound[..3], zstd::decode_all(&sound[3..]).unwrap());
+            for (at, marker) in (number % 31..plain.len()).step_by(31).zip(markers.clone()) {
+                let read = |plain: &[u8]| {
+                    decode::<T>(&[header, &zstd::bulk::compress(plain, 1).unwrap()].concat())
+                };
+                assert!(read(&plain[..at]).is_err());
+                read(&[&plain[..at], &[marker, 0xff, 0xff, 0xff, 0xff], &plain[at + 1..]].concat())
+                    .ok();
+            }
+        }
+    }
+    damage::<Batch>();
+    damage::<Catalog>();
+}

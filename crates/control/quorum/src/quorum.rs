@@ -272,7 +272,10 @@ impl<M: StateMachine> Quorum<M> {
         command: M::Command,
     ) -> Result<(M::Outcome, WitnessedPosition), ProposeError> {
         let raft_node = self.leader_of(term).ok_or(ProposeError::NotLeading)?;
-        let proposal = Proposal { term, command: lazyjoin_stored::encode(&command).into() };
+        // A table of a million files takes most of a second.
+        let encoding = off_runtime(move || Ok(lazyjoin_stored::encode(&command)));
+        let command = encoding.await.map_err(|_| ProposeError::NotLeading)?.into();
+        let proposal = Proposal { term, command };
         let bytes = proposal.command.len();
         if bytes > COMMAND_BYTES_MAX {
             return Err(ProposeError::TooLarge { bytes, bytes_max: COMMAND_BYTES_MAX });

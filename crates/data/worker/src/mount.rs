@@ -215,3 +215,15 @@ fn is_empty(folder: &Path) -> io::Result<bool> {
 pub fn counts_as_content(name: &OsStr) -> bool {
     name != "lost+found" && !is_hidden(&name.to_string_lossy())
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_saved_history_keeps_its_shape() {
+        let digest = lazyjoin_shapes::digest::<super::InputHistory>();
+        assert_eq!(
+            digest, 4061169704,
+            "unless only a name has changed, every worker would forget its own"
+        );
+    }
+}

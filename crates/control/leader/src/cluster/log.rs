@@ -36,8 +36,8 @@ use crate::Action;
 use crate::cluster::outbox::{Outbox, Topic};
 
 const BATCH_COMMANDS_MAX: usize = 10_000;
-/// Commands that take no more than this as messages are sure to fit an entry of the log, whose encoding
-/// is usually smaller and never four times as large.
+/// Commands that take no more than this as messages fit an entry of the log. Its encoding is usually
+/// the smaller one, and 1.4 times as large in the worst case of `journal/stored-formats.md`.
 const UNMEASURED_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 
 /// Applies commands, and follows them until they are durable. Call [`Log::advance`] before the
@@ -482,5 +482,23 @@ fn logged_bytes(command: &Command) -> usize {
             bytes.max(lazyjoin_stored::encode(command).len())
         }
         bytes => bytes,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_catalog::JobCommand;
+    use lazyjoin_model::{Schema, Table};
+    use rand::RngCore;
+
+    use super::*;
+
+    #[test]
+    fn a_large_command_counts_with_the_larger_of_its_two_encodings() {
+        let mut noise = vec![0; UNMEASURED_BYTES_MAX];
+        rand::rng().fill_bytes(&mut noise);
+        let table = Table::new(JobId(1), Schema(noise), Vec::new());
+        let command = JobCommand::Publish { table, summary: Box::default() }.into();
+        assert!(logged_bytes(&command) > encoded_bytes(&command));
     }
 }

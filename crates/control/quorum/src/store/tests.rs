@@ -169,3 +169,24 @@ fn the_records_around_the_state_keep_their_shapes() {
         "unless only a name has changed, users' stores need a migration; see docs/formats.md"
     );
 }
+
+#[tokio::test]
+async fn a_store_that_cannot_be_read_or_migrated_is_refused_and_left_alone() {
+    let later = lazyjoin_stored::encode(&std::collections::BTreeMap::from([("unknown", 1)]));
+    for (snapshot, reason) in [(later, "a later release"), (vec![1, 2, 3], "not in format 4")] {
+        let folder = TempDir::new().unwrap();
+        let (thread, mut log, _) = enter(folder.path(), 1).await;
+        let last_log_id = Some(LogId::new_term_index(1, 0));
+        let meta = SnapshotMeta { last_log_id, ..Default::default() };
+        log.begin_with(&Snapshot { meta, snapshot: snapshot.clone().into() });
+        log.blocking_append([entry(1, 1, "!")]).await.unwrap();
+        thread.finish().await.unwrap();
+
+        let stored = || Disk::open(folder.path()).unwrap().1.unwrap();
+        let migrated = Migration::prepare::<Text>(folder.path(), 4, &Address("c:1".into()), &[])
+            .and_then(Migration::write);
+        let error = migrated.and_then(|()| replay::<Text>(&stored()).map(drop)).unwrap_err();
+        assert!(error.to_string().contains(reason), "{error}");
+        assert_eq!((stored().snapshot.snapshot, stored().entries.len()), (snapshot.into(), 1));
+    }
+}

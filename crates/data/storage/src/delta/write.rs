@@ -453,3 +453,18 @@ fn next(latest: Option<u64>) -> u64 {
 fn conflict(write: &TableWrite, version: u64, reason: &str) -> Fault {
     Failure::CommitConflict { table: write.table.clone(), version, reason: reason.into() }.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_base_in_the_log_keeps_its_shape() {
+        let digests = [lazyjoin_shapes::digest::<Base>(), lazyjoin_shapes::digest::<OldJob>()];
+        assert_eq!(
+            digests,
+            [3078559068, 1043730815],
+            "unless only a name has changed, a job that was running at an upgrade would misread these"
+        );
+    }
+}

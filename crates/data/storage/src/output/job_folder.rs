@@ -656,4 +656,17 @@ mod tests {
             assert_eq!(twins.has_file(2).await, listed == 2);
         }
     }
+
+    #[test]
+    fn what_a_job_keeps_in_its_folder_keeps_its_shape() {
+        use lazyjoin_shapes::digest;
+        // The name of an intent's claim is a hash of its bytes.
+        let digests =
+            [digest::<IndexEntry>(), digest::<DataFile>(), digest::<lazyjoin_model::Intent>()];
+        assert_eq!(
+            digests,
+            [87023520, 2147004850, 2751468777],
+            "unless only a name has changed, a job that was running at an upgrade would misread these"
+        );
+    }
 }
