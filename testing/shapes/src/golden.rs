@@ -21,10 +21,10 @@ pub fn check_golden<T: DeserializeOwned>(
 ) {
     let mut text = fs::read_to_string(&file).unwrap();
     let mut covered = BTreeSet::new();
-    for line in text.lines() {
+    for (number, line) in (1..).zip(text.lines()) {
         let (members, bytes) = line.rsplit_once(' ').unwrap();
         if let Err(why) = check(&hex::decode(bytes).unwrap()) {
-            panic!("stored data with {members} would be misread: {why}; see docs/formats.md");
+            panic!("golden line {number} is misread (see docs/formats.md): {why}");
         }
         covered.extend(members.split(' ').map(String::from));
     }

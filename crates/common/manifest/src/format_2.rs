@@ -9,7 +9,7 @@ use lazyjoin_model::{
     FileStats, JobId, Location, Object, Origin, PartitionValues, Redundancy, Schema, SegmentId,
     Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
 };
-use lazyjoin_stored::decode_whole;
+use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
 
 use crate::{Manifest, ManifestError, damaged};
@@ -227,7 +227,7 @@ impl TryFrom<Contents> for Manifest {
             order: CommitOrder { epoch, sequence },
             table: Table { job, schema, files, delete_files, origin },
             workers: workers.into_iter().map(|it| it.map(worker)).collect(),
-            redundancy: contents.copies_across.as_deref().and_then(parse_redundancy),
+            redundancy: contents.copies_across.as_deref().map(parse_redundancy).transpose()?,
             request: decode_whole(contents.request).ok(),
             input_digests,
         })
@@ -308,8 +308,9 @@ fn redundancy_name(redundancy: Redundancy) -> Option<&'static str> {
     REDUNDANCY_NAMES.iter().find(|(it, _)| *it == redundancy).map(|&(_, name)| name)
 }
 
-fn parse_redundancy(name: &str) -> Option<Redundancy> {
-    REDUNDANCY_NAMES.iter().find(|(_, it)| *it == name).map(|&(redundancy, _)| redundancy)
+fn parse_redundancy(name: &str) -> Result<Redundancy, StoredError> {
+    let known = REDUNDANCY_NAMES.iter().find(|(_, it)| *it == name).map(|it| it.0);
+    known.ok_or_else(|| StoredError::Later(format!("copies across `{name}`")))
 }
 
 fn number(hexadecimal: &str) -> Result<u64, ManifestError> {

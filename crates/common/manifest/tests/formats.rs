@@ -93,6 +93,7 @@ fn what_a_later_release_has_added_is_refused_and_is_no_damage() {
     for (from, to, name) in [
         (r#""rows":8"#, r#""rows":8,"bucket":3"#, "bucket"),
         (r#"{"input":"#, r#"{"inherited":"#, "inherited"),
+        (r#""machines""#, r#""zones""#, "zones"),
     ] {
         let later = resealed(&sample(), from, to);
         assert!(Manifest::is_intact(&later));
@@ -159,4 +160,11 @@ fn every_field_and_variant_of_a_table_has_golden_bytes() {
         bytes
     };
     check_golden("tests/golden/tables.txt", encode, read_whole);
+}
+
+#[test]
+fn every_rule_for_copies_has_golden_bytes() {
+    let encode =
+        |&rule: &Redundancy| Manifest { redundancy: Some(rule), ..sample() }.encode().into();
+    check_golden("tests/golden/redundancy.txt", encode, read_whole);
 }
