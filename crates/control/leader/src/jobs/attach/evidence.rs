@@ -202,7 +202,8 @@ mod tests {
             (0..4).filter(move |bit| set >> bit & 1 == 1).map(|bit| Address(format!("w{bit}:1")))
         };
         let seen = files.iter().map(|file| (file & !down & !unmounted).count_ones() as usize);
-        let copies = seen.clone().filter(|&copies| copies > 0).map(|it| (it, FileCount::default()));
+        let one = FileCount { files: 1, example: "t/0.parquet".into() };
+        let copies = seen.clone().filter(|&copies| copies > 0).map(|it| (it, one.clone()));
         let evidence = Evidence {
             gaps: workers(down).map(Gap::Down).collect(),
             empty: workers(unmounted).collect(),
