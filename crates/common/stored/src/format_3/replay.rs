@@ -132,7 +132,7 @@ impl Catalog {
             plan,
             intent: None,
         });
-        self.running.push(Job { id, request, redundancy, join, handovers: 0 });
+        self.running.push(Job { id, request, redundancy, join, _handovers: 0 });
         Some(())
     }
 

@@ -155,7 +155,7 @@ fn interruption(job: &old::Job) -> Outcome {
 }
 
 fn ended_job(job: old::Job, past: Past, versions: &BTreeMap<JobId, old::Version>) -> Job {
-    let old::Job { id, request, redundancy, handovers, .. } = job;
+    let old::Job { id, request, redundancy, .. } = job;
     // A load numbered its files in the order in which they were given.
     let mut digest = Xxh3::new();
     for file in versions.get(&id).iter().flat_map(|version| &version.table.files) {
@@ -163,7 +163,7 @@ fn ended_job(job: old::Job, past: Past, versions: &BTreeMap<JobId, old::Version>
         digest.update(format!("{bytes} {checksum} {}\n", file.partition_values).as_bytes());
     }
     let request = request.translated(digest.digest());
-    Job { id, request, redundancy, join: None, input_digests: None, handovers, past }
+    Job { id, request, redundancy, join: None, input_digests: None, handovers: 0, past }
 }
 
 /// The holders of attached files have had an `--input`, so an attach must notice if theirs is gone.

@@ -90,7 +90,7 @@ pub struct Job {
     pub request: JobRequest,
     pub redundancy: Redundancy,
     pub join: Option<Join>,
-    pub handovers: u8,
+    pub _handovers: u8,
 }
 
 #[derive(Deserialize)]
