@@ -66,6 +66,10 @@ coordinators were killed every few seconds and some stores were wiped. It then c
 | 7819989 | 14 | 2,056 | 19, 3, 8 | 0 | 6.4 s |
 | d6c88c6 | 15 | 2,364 | 19, 3, 8 | 0 | 2.4 s |
 
+Real logs have few denied commands, so the frozen rules were also run, once, against the `catalog` crate of 7819989 itself. It applied 1.2 million random commands, of which 464,000 were denied,
+with some entries logged twice. At 20,093 points, an earlier snapshot with its log was migrated, and so was the real catalog's snapshot of that moment. The bytes differed at first, in an ended job's count of handovers,
+which the replay ignores. With that set to zero they never did. Job histories were not in that run.
+
 One guess in a test was wrong: that no folder of a deleted job stays on a worker. 0.1 had left an empty one, which nothing removes.
 
 ## The build's name

@@ -15,11 +15,9 @@ pub struct JobRequest {
     /// The user's `--job-id`. A second request with the same name refers to the first one's job.
     pub name: String,
     /// Nobody chose the name, so the cluster need not remember it for good.
-    #[serde(default)]
     pub is_name_generated: bool,
     /// Drawn at random for each submission, and the same in every copy of it. It tells a request
     /// that its client has sent again from a command that a user has repeated.
-    #[serde(default)]
     pub token: Option<NonZeroU64>,
     /// The name of the table to make, or the URL of a Delta table.
     pub into: String,
@@ -114,14 +112,11 @@ pub struct AttachOptions {
     pub allows_absent: bool,
     /// The table is made for one join, which wants only the rows that pass this predicate. So a
     /// table format may leave out the files that cannot have any.
-    #[serde(default)]
     pub filter: Option<String>,
     /// The client names the files itself, so the folder only names the table in messages.
-    #[serde(default)]
     pub is_listed_by_client: bool,
     /// The table that was attached for the join's other side. If the folder turns out to be another
     /// name for the same Delta or Iceberg table, it is listed at the same version.
-    #[serde(default)]
     pub other_side: Option<String>,
     #[serde(default)]
     pub marks: Marks,

@@ -76,7 +76,6 @@ pub struct Traffic {
     /// Segments received from other workers.
     pub copied_bytes: u64,
     /// Second copies that were not sent, because their worker had joined the same rows itself.
-    #[serde(default)]
     pub recomputed_bytes: u64,
 }
 
