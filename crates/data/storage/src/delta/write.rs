@@ -280,15 +280,22 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
     let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
     let (own_bucket, own) = (bucket.clone(), write.clone());
-    let commit = blocking(move || {
+    let found = blocking(move || {
         let log = Log::in_bucket(&own_bucket, &own.table, latest, action_bytes)?;
-        Ok(log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own)))
+        let commit = log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own));
+        Ok((commit, commit.is_none() && log.old_jobs()?.contains(&own.job_name)))
     });
-    let commit = commit.await?;
+    let (commit, is_recorded_from_0_1) = found.await?;
     if let Some(commit) = commit {
         secure(bucket, &write.table, &write.job_name, commit.version).await?;
+        return Ok(Some(commit));
     }
-    Ok(commit)
+    // Release 0.1 left no receipt. A job with a reported version has its totals in the catalog.
+    let Some(version) = write.reported_version else { return Ok(None) };
+    let is_there = is_recorded_from_0_1
+        || matches!(author(bucket, &write.table, version).await?,
+            Author::Lazyjoin { job, name_in_0_1: Some(_), .. } if job == write.job.to_string());
+    Ok(is_there.then_some(Commit { version, ..Commit::default() }))
 }
 
 /// Makes a commit that was seen in the log durable, and records it. Whoever reports one calls this first.
