@@ -66,6 +66,8 @@ pub struct Setup {
     pub copies_across_machines: bool,
     /// Whether the input and the result are in an S3 server, which the workers reach over their own links.
     pub in_s3: bool,
+    /// Whether that server has S3's latency, faults and request rates, of which each worker gets a 400th. Only the testbed obeys it.
+    pub realistic_store: bool,
     /// The speed of every worker's disk. Without this, the disks are not limited.
     pub disk: Option<DiskSpeed>,
 }
@@ -261,6 +263,7 @@ impl Default for Setup {
             racks: None,
             copies_across_machines: false,
             in_s3: false,
+            realistic_store: false,
             disk: None,
         }
     }

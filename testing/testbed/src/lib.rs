@@ -23,6 +23,7 @@ pub mod s3;
 mod seaweedfs;
 pub mod shim;
 mod spark;
+pub mod store_proxy;
 mod trials;
 mod wait;
 mod workdir;

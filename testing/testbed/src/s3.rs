@@ -3,6 +3,7 @@
 //! The same process has the `deltalake` package, so tests can read and write Delta tables with an independent library.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write, pipe};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Mutex;
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 
 use crate::error::Doing;
 use crate::process::Process;
+use crate::store_proxy::{StoreLimits, StoreProxy};
 use crate::{Error, Result, python};
 
 const SCRIPT: &str = include_str!("../s3/server.py");
@@ -130,6 +132,12 @@ impl S3 {
             ("SSL_CERT_DIR", "/dev/null"),
         ];
         pairs.map(|(name, value)| (name.into(), value.into())).into()
+    }
+
+    /// Starts a proxy before this server, which gives it the limits of a real store.
+    pub fn proxy(&self, limits: StoreLimits) -> Result<StoreProxy> {
+        let on_loopback = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        StoreProxy::start(on_loopback(0), on_loopback(self.port), limits)
     }
 
     /// Adds the Iceberg catalog `lake`, with the namespace `db`, and returns the variables that point a

@@ -3,6 +3,7 @@
 //! The server in [`crate::s3`] can inject faults, but it is too slow to fill the workers' links.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -45,15 +46,23 @@ impl<'a> SeaweedFs<'a> {
             "-webdav=false",
             "-admin.ui=false",
         ]);
-        command.envs(Self::env(host)).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        command
+            .envs(Self::env(Self::address(host)))
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log);
         let server = Self { network, host, python, _process: Process::spawn(command)? };
         server.run_client(&["wait", BUCKET])?;
         Ok(server)
     }
 
-    /// The variables that point a process at a server on `host`.
-    pub fn env(host: Host) -> Vec<(String, String)> {
-        let endpoint = format!("http://{}:{PORT}", Network::address(host));
+    pub fn address(host: Host) -> SocketAddr {
+        (Network::address(host), PORT).into()
+    }
+
+    /// The variables that point a process at a server, or at a proxy before it.
+    pub fn env(address: SocketAddr) -> Vec<(String, String)> {
+        let endpoint = format!("http://{address}");
         let pairs = [
             ("AWS_ENDPOINT_URL", endpoint.as_str()),
             ("AWS_ACCESS_KEY_ID", "AKIATESTBED"),
@@ -79,7 +88,7 @@ impl<'a> SeaweedFs<'a> {
 
     fn run_client(&self, arguments: &[&str]) -> Result<()> {
         let mut command = self.network.command(self.host, &self.python);
-        command.arg("-").args(arguments).envs(Self::env(self.host));
+        command.arg("-").args(arguments).envs(Self::env(Self::address(self.host)));
         run_tool(command, |_| Ok(CLIENT.into())).map(drop)
     }
 }

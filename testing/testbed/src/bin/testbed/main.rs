@@ -15,6 +15,7 @@ mod figures;
 mod injector;
 mod options;
 mod plot;
+mod proxy;
 mod report;
 mod test_data;
 mod timed_join;
@@ -114,6 +115,8 @@ enum Command {
     },
     /// Limit a process to this many cores' worth of CPU time, until standard input closes.
     LimitCpu { process: u32, cores: f64 },
+    /// Give an S3 server a real store's latency, rates and faults. Prints its address, and then its counts for each line of standard input.
+    StoreProxy(proxy::ProxyOptions),
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
     Scenario(Box<options::Options>),
 }
@@ -172,6 +175,7 @@ fn main() -> anyhow::Result<ExitCode> {
                 json!({ "baseline": baseline, "setup": scenario.setup, "faults": faults, "steps": steps, "capacity": capacity })
             );
         }
+        Command::StoreProxy(options) => proxy::serve(options)?,
         Command::LimitCpu { process, cores } => {
             let _limit = CpuLimit::start(process, cores)?;
             std::io::read_to_string(std::io::stdin())?;

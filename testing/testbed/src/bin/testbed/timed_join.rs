@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use lazyjoin_scenarios::{Fault, Plan, Scenario, Workers};
 use lazyjoin_testbed::network::{Host, Links, Network};
 use lazyjoin_testbed::shim::{DiskCalls, MeteredDisk};
+use lazyjoin_testbed::store_proxy::{StoreCounts, StoreLimits};
 use lazyjoin_testbed::{
     Checker, Cluster, ClusterSpec, Node, RoleUsage, SeaweedFs, Spark, SparkSettings, SparkSpec,
     Usage, Workdir,
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use crate::injector::FaultInjector;
 use crate::options::{Options, Size};
+use crate::proxy::HostedProxy;
 use crate::test_data::TestData;
 use crate::timeline::Timeline;
 
@@ -80,6 +82,8 @@ pub struct Measured {
     pub load_average: Option<f64>,
     /// The size of the result's Parquet files, or `None` if the result was not checked.
     pub result_bytes: Option<u64>,
+    /// The requests that a realistic store has had, those of the attach or the warm-up included.
+    pub store: Option<StoreCounts>,
     /// The summary that `lazyjoin join --json` printed, or the name of Spark's options.
     pub engine: String,
 }
@@ -100,6 +104,7 @@ impl TimedJoin<'_> {
         let disks = disks.collect::<Result<Vec<_>, _>>()?;
         let cluster = cluster.launch()?;
         let network = cluster.network().expect("scenarios run on shaped links");
+        let mut proxy = self.start_proxy(network, cluster.client_host())?;
         let s3 = setup.in_s3.then(|| self.attach_from_s3(&cluster, network)).transpose()?;
         let holders = match s3 {
             Some(_) => Vec::new(),
@@ -127,6 +132,7 @@ impl TimedJoin<'_> {
         let observed = self.observe(&injector, cluster.dir(), usage, join);
         cluster.ensure_none_ended()?;
         let mut observed = observed?;
+        observed.measured.store = proxy.as_mut().map(HostedProxy::counts).transpose()?;
         if self.test_data.expected.is_some() {
             injector.lift_faults()?;
             let download = cluster.dir().join(RESULT);
@@ -150,6 +156,7 @@ impl TimedJoin<'_> {
         let s3_host = workers + Spark::OTHER_HOSTS;
         let (network, dir) =
             (Network::new(s3_host + 1, self.links())?, Workdir::new_in(&self.options.work)?);
+        let mut proxy = self.start_proxy(&network, s3_host)?;
         let s3 = setup.in_s3.then(|| self.start_s3(&network, s3_host, dir.path())).transpose()?;
         let url = |table: &str| SeaweedFs::url(table).replace("s3:", "s3a:");
         let mut spark = Spark::start(SparkSpec {
@@ -163,7 +170,7 @@ impl TimedJoin<'_> {
             }),
             key: &data.key,
             into_s3: setup.in_s3.then(|| url(RESULT)),
-            env: SeaweedFs::env(s3_host),
+            env: self.s3_env(s3_host),
             heap_bytes: (16 * self.size.input_per_worker.0).max(HEAP_BYTES_MIN),
             plugin_jar: &self.options.plugin_jar,
             plugin_memory_bytes: self.size.memory.0,
@@ -178,6 +185,7 @@ impl TimedJoin<'_> {
         let join = || Ok(spark.join(self.timeout()).map(|()| settings.name())?);
         let mut observed = self.observe(&injector, spark.dir(), || spark.usage(), join)?;
         spark.stop();
+        observed.measured.store = proxy.as_mut().map(HostedProxy::counts).transpose()?;
         if let Some(s3) = &s3 {
             s3.download(RESULT, &spark.result_dir())?;
         }
@@ -199,6 +207,19 @@ impl TimedJoin<'_> {
         let s3 = SeaweedFs::start(network, host, &dir.join("s3"))?;
         self.test_data.data.tables().iter().try_for_each(|it| s3.upload(&it.dir, &it.name))?;
         Ok(s3)
+    }
+
+    fn start_proxy(&self, network: &Network, host: Host) -> Result<Option<HostedProxy>> {
+        let limits = StoreLimits::for_workers(self.size.workers, self.seed);
+        let start = || HostedProxy::start(network, host, limits);
+        self.scenario.setup.realistic_store.then(start).transpose()
+    }
+
+    fn s3_env(&self, host: Host) -> Vec<(String, String)> {
+        SeaweedFs::env(match self.scenario.setup.realistic_store {
+            true => HostedProxy::address(host),
+            false => SeaweedFs::address(host),
+        })
     }
 
     /// Each worker's rack, or its own number if the network is flat.
@@ -230,7 +251,7 @@ impl TimedJoin<'_> {
         }
         if self.scenario.setup.in_s3 {
             // The client's host is numbered after those of all the nodes.
-            spec.env.extend(SeaweedFs::env(spec.workers + spec.coordinators));
+            spec.env.extend(self.s3_env(spec.workers + spec.coordinators));
         }
         spec
     }
@@ -317,6 +338,7 @@ impl TimedJoin<'_> {
                 .map(|(after, before)| after - before),
             load_average: load_average(),
             result_bytes: None,
+            store: None,
             engine,
         };
         Ok(Observed {
