@@ -125,7 +125,9 @@ fn classify(text: &str, cause: &str) -> Fault {
         _ => code.or(status).unwrap_or(cause.split('<').next().unwrap_or_default()).to_owned(),
     };
     let reason = first_line(&reason);
-    let is_transient = matches!(code, Some("RequestTimeout" | "NoSuchUpload" | "ExpiredToken"));
+    // A part that was sent twice is invalid if the copy whose answer was not awaited has landed last.
+    let is_transient =
+        matches!(code, Some("RequestTimeout" | "NoSuchUpload" | "InvalidPart" | "ExpiredToken"));
     match number {
         Some(400..=407 | 501) if !is_transient => Fault::StorageRefused(reason),
         _ => Fault::StorageUnavailable(reason),

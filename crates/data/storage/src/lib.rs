@@ -37,6 +37,7 @@ pub use output::{
     declare_that_jobs_have_no_copy, parse_layout,
 };
 pub use steps::counting_steps;
+pub use stores::persistence::uploading;
 pub use stores::shared_folders::{
     real_path, set_threads_for_shared_folders, set_umask_of_tables, sync_upwards,
 };

@@ -2,12 +2,15 @@
 //! memory.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lazyjoin_model::{StoreKind, Url, is_job_folder};
-use object_store::{MultipartUpload, ObjectStoreExt};
+use object_store::retry::{RetryContext, RetryFailure, RetryPolicy};
+use object_store::{MultipartUpload, ObjectStoreExt, PutMultipartOptions};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
@@ -15,14 +18,20 @@ use tokio::time::{Instant, sleep_until};
 use crate::bucket::path;
 use crate::fault::fault;
 use crate::steps::step;
-use crate::{Bucket, Result};
+use crate::{Bucket, Result, uploading};
 
 /// S3's limits, which are the strictest of any store.
 const PART_BYTES_MIN: u64 = 5 << 20;
 const PARTS_MAX: u64 = 10_000;
 
-/// One connection carries about 50 MB a second, so this many fill any likely link.
-const PARTS_AT_ONCE_MAX: u64 = 12;
+/// The memory is handed out in at most so many shares, and each request takes whole ones.
+const SHARES_MAX: u64 = 24;
+const SHARE_BYTES_MIN: u64 = PART_BYTES_MIN / 2;
+/// Stores limit requests and not bytes, so parts grow once there is room for this many. At 75 MB a
+/// second each, they carry 3 Gbit/s.
+const PARTS_AT_ONCE: u64 = 6;
+/// Each attempt has the library's retries in it.
+const PART_ATTEMPTS_MAX: usize = 3;
 const STILL_MIN: Duration = Duration::from_secs(5);
 
 /// Bounds the parts that all of a process's uploads have in memory, and so in flight.
@@ -33,7 +42,9 @@ const STILL_MIN: Duration = Duration::from_secs(5);
 /// Parts whose store hangs keep their room. While none has moved for [`STILL_MIN`], any other job may
 /// have one part in flight without room.
 pub struct UploadMemory {
-    half_parts: Semaphore,
+    shares: Semaphore,
+    share_bytes: u64,
+    part_bytes: u64,
     flights: watch::Sender<Flights>,
 }
 
@@ -57,15 +68,17 @@ impl UploadMemory {
 
     /// One part is allowed even if it is larger than `bytes`.
     pub fn new(bytes: u64) -> UploadMemory {
-        let parts = (bytes / PART_BYTES_MIN).clamp(1, PARTS_AT_ONCE_MAX);
+        let share_bytes = (bytes / SHARES_MAX).max(SHARE_BYTES_MIN);
+        let shares = (bytes / share_bytes).max(2);
+        let part_bytes = (shares / PARTS_AT_ONCE).max(2) * share_bytes;
         let flights = watch::Sender::new(Flights { jobs: Vec::new(), moved_at: Instant::now() });
-        UploadMemory { half_parts: Semaphore::new(2 * parts as usize), flights }
+        UploadMemory { shares: Semaphore::new(shares as usize), share_bytes, part_bytes, flights }
     }
 
     async fn reserve<'a>(&'a self, url: &'a Url, bytes: u64) -> Flight<'a> {
         let job = url.key().rsplit('/').find(|it| is_job_folder(it)).unwrap_or_default();
-        let half_parts = if bytes <= PART_BYTES_MIN / 2 { 1 } else { 2 };
-        let mut room = pin!(self.half_parts.acquire_many(half_parts));
+        let shares = bytes.clamp(1, self.part_bytes).div_ceil(self.share_bytes);
+        let mut room = pin!(self.shares.acquire_many(shares as u32));
         let mut changes = self.flights.subscribe();
         loop {
             let still_at = changes.borrow_and_update().moved_at + STILL_MIN;
@@ -100,8 +113,8 @@ impl Drop for Flight<'_> {
 }
 
 impl Bucket {
-    /// Uploads an object of `size` bytes. Each call of `read(n)` must return its next `n` bytes, or
-    /// the rest, with a guard that is dropped once they have been sent. Each part is counted in
+    /// Uploads an object of `size` bytes. Each call of `read(n)` must return its next `n` bytes,
+    /// with a guard that is dropped once they have been sent. Each part is counted in
     /// `memory` until then. The object appears only if every read succeeds.
     ///
     /// Returns the ETag of what was written. A shared folder has none to give, since no server has
@@ -111,23 +124,35 @@ impl Bucket {
         url: &Url,
         size: u64,
         memory: &UploadMemory,
+        read: impl FnMut(usize) -> Part,
+    ) -> Result<Option<String>> {
+        uploading(self.send(url, size, memory, read)).await
+    }
+
+    async fn send<Guard, Part: Future<Output = Result<(Vec<u8>, Guard)>>>(
+        &self,
+        url: &Url,
+        size: u64,
+        memory: &UploadMemory,
         mut read: impl FnMut(usize) -> Part,
     ) -> Result<Option<String>> {
-        let (path, part_bytes) = (path(url)?, size.div_ceil(PARTS_MAX).max(PART_BYTES_MIN));
+        let (path, part_bytes) = (path(url)?, size.div_ceil(PARTS_MAX).max(memory.part_bytes));
         if size <= part_bytes {
             let _permit = memory.reserve(url, size).await;
-            let (whole, _guard) = read(part_bytes as usize).await?;
+            let (whole, _guard) = read(size as usize).await?;
             let stored = self.store.put(&path, whole.into()).await.map_err(fault)?;
             step();
             return Ok(stored.e_tag);
         }
-        let mut open = Unfinished(Some(self.store.put_multipart(&path).await.map_err(fault)?));
+        let options = PutMultipartOptions::default().with_retry_policy(Arc::new(PartRetries));
+        let begun = self.store.put_multipart_opts(&path, options).await.map_err(fault)?;
+        let mut open = Unfinished(Some(begun));
         let upload = open.0.as_mut().expect("it was just begun");
         let mut sending = FuturesUnordered::new();
-        for _ in 0..size.div_ceil(part_bytes) {
-            let mut next = pin!(async {
-                (memory.reserve(url, part_bytes).await, read(part_bytes as usize).await)
-            });
+        for start in (0..size).step_by(part_bytes as usize) {
+            let bytes = part_bytes.min(size - start);
+            let mut next =
+                pin!(async { (memory.reserve(url, bytes).await, read(bytes as usize).await) });
             // The parts in flight must be polled meanwhile, because they hold the permits that the
             // next one waits for.
             let (permit, part) = loop {
@@ -150,6 +175,20 @@ impl Bucket {
             StoreKind::Hdfs => Ok(self.store.head(&path).await.map_err(fault)?.e_tag),
             _ => Ok(etag),
         }
+    }
+}
+
+/// Sends a part again, with a new signature, since its failure would cost all the other parts.
+#[derive(Debug)]
+struct PartRetries;
+
+#[async_trait]
+impl RetryPolicy for PartRetries {
+    async fn retry(&self, RetryContext { failure, attempt, .. }: RetryContext) -> bool {
+        // Status 400 may be for an expired token, or for a connection that was idle too long.
+        let is_final =
+            matches!(failure, RetryFailure::Status(it) if (401..=407).contains(&it.as_u16()));
+        !is_final && attempt < PART_ATTEMPTS_MAX
     }
 }
 

@@ -16,7 +16,9 @@ mod aws_profile;
 mod azure;
 mod gcs;
 pub(crate) mod levels;
+mod pace;
 mod pages;
+pub(crate) mod persistence;
 mod s3;
 mod sending;
 pub(crate) mod shared_folders;
@@ -40,7 +42,8 @@ use crate::Result;
 
 const RETRIES_MAX: usize = 6;
 const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
-const RETRYING_MAX: Duration = Duration::from_secs(30);
+/// It is longer than [`READ_TIMEOUT`], or a request that has timed out would never be sent again.
+const RETRYING_MAX: Duration = READ_TIMEOUT.saturating_add(Duration::from_secs(30));
 /// A large transfer on a slow link has no overall deadline, but may not stall for longer than this.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(15);

@@ -13,6 +13,7 @@ use object_store::client::{
 use object_store::{ClientOptions, Result};
 use quick_xml::events::Event;
 
+use super::persistence::Persistent;
 use super::sending::Sending;
 use crate::fault::refusal;
 use crate::steps::step;
@@ -70,7 +71,7 @@ struct Checked(HttpClient);
 
 impl HttpConnector for WholeListings {
     fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
-        Ok(HttpClient::new(Checked(Sending::connect(options)?)))
+        Ok(HttpClient::new(Checked(Persistent::around(Sending::connect(options)?))))
     }
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{SegmentId, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Piece, ResolvedLayout};
-use lazyjoin_storage::{IndexEntry, JobFolder, Place};
+use lazyjoin_storage::{IndexEntry, JobFolder, Place, uploading};
 
 use super::bucket;
 use super::upload::{Stretch, upload};
@@ -70,5 +70,5 @@ pub async fn upload_pieces(
             *etag = etags.remove(&folder.data_url(path)).flatten();
         }
     }
-    folder.write_index(segment.serial, &index).await
+    uploading(folder.write_index(segment.serial, &index)).await
 }

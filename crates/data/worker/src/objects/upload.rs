@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{Checksum, Url};
+use lazyjoin_model::{Checksum, MIB, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::Checksummer;
 use lazyjoin_storage::counting_steps;
@@ -118,18 +118,14 @@ impl PartReader {
     /// The end of a stretch is returned only if all of it has its checksum, so that a damaged segment
     /// never appears in object storage. Blocks.
     fn read(&mut self, bytes_max: usize) -> Result<Vec<u8>, Fault> {
-        let mut part = Vec::new();
+        let mut part = Vec::with_capacity(bytes_max);
         while part.len() < bytes_max
             && let Some(Stretch { range, checksum }) = self.unread.front_mut()
         {
-            let end = range.end.min(range.start + (bytes_max - part.len()) as u64);
+            let end = range.end.min(range.start + MIB.min((bytes_max - part.len()) as u64));
             let bytes = self.draft.read(std::mem::replace(&mut range.start, end)..end)?;
             self.sums.update(&bytes);
-            if part.is_empty() {
-                part = bytes
-            } else {
-                part.extend(bytes)
-            }
+            part.extend(bytes);
             if range.is_empty() {
                 if std::mem::take(&mut self.sums).finish().checksum() != *checksum {
                     return Err(Fault::Disk(

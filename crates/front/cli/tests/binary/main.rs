@@ -81,6 +81,7 @@ mod table_formats;
 mod table_logs;
 mod table_marks;
 mod table_obligations;
+mod throttling;
 mod transfers;
 mod trials;
 mod upgrading;

@@ -1,0 +1,279 @@
+//! Keeps transfers moving when a store throttles or loses requests.
+//!
+//! The requests of uploads keep [one pace](Pace), and one that is throttled is sent again for minutes.
+//! The library's own retries last seconds, know nothing of each other, and cannot complete an upload twice.
+//!
+//! A ranged read or an upload's request that has gone silent is hedged: it is sent a second time, and the
+//! first answer counts. No other request is, since a commit or a flag must not land twice.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::Fuse;
+use http::{Method, StatusCode, header};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::pace::Pace;
+use crate::steps::{counting_steps, step};
+
+/// A signature is good for 15 minutes.
+const THROTTLED_MAX: Duration = Duration::from_secs(300);
+/// Bytes that leave again and again only to be refused are no progress, and must not hold off the stall timeout.
+const TRIES_WITH_STEPS: u32 = 3;
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// Each accepted request earns one credit. So a store that is only slow gets 3% more requests, and not twice as many.
+const HEDGE_CREDITS: u32 = 32;
+const CREDITS_MAX: u32 = 4 * HEDGE_CREDITS;
+
+tokio::task_local! {
+    static UPLOADING: ();
+}
+
+/// Treats the requests of `work` as those of an upload. It must do no harm if one of them lands twice, or late.
+pub fn uploading<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    UPLOADING.scope((), work)
+}
+
+#[derive(Debug)]
+pub(super) struct Persistent {
+    client: HttpClient,
+    pace: Mutex<Pace>,
+    /// When the last request of an upload began. Its lock is the queue of the next ones.
+    began_at: tokio::sync::Mutex<Instant>,
+    /// Each request of an upload holds a clone while it is in flight.
+    flights: Arc<()>,
+    credits: AtomicU32,
+}
+
+type Outcome = Result<HttpResponse, HttpError>;
+
+#[async_trait]
+impl HttpService for Persistent {
+    async fn call(&self, request: HttpRequest) -> Outcome {
+        if UPLOADING.try_with(|()| ()).is_ok() {
+            self.upload(&request).await
+        } else if request.method() == Method::GET && request.headers().contains_key(header::RANGE) {
+            self.hedged(&request, true).await
+        } else {
+            self.client.execute(request).await
+        }
+    }
+}
+
+impl Persistent {
+    pub fn around(client: HttpClient) -> HttpClient {
+        HttpClient::new(Persistent {
+            client,
+            pace: Mutex::default(),
+            began_at: Instant::now().into(),
+            flights: Arc::default(),
+            credits: CREDITS_MAX.into(),
+        })
+    }
+
+    fn pace(&self) -> MutexGuard<'_, Pace> {
+        self.pace.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn upload(&self, request: &HttpRequest) -> Outcome {
+        let (first_at, mut tries) = (Instant::now(), 0);
+        loop {
+            let (gap, began_at) = self.take_turn().await;
+            let flight = self.flights.clone();
+            let others_before = Arc::strong_count(&flight) - 2;
+            tries += 1;
+            let response = match completes_an_upload(request) {
+                true => self.client.execute(request.clone()).await?,
+                false => self.hedged(request, tries <= TRIES_WITH_STEPS).await?,
+            };
+            let status = response.status();
+            if status.is_success() {
+                self.pace().note_accepted();
+            }
+            if !is_throttling(status) || first_at.elapsed() >= THROTTLED_MAX {
+                return Ok(response);
+            }
+            let in_flight = 1 + others_before.max(Arc::strong_count(&flight) - 2);
+            self.pace().note_throttled(gap, began_at.elapsed() / in_flight as u32);
+            tracing::debug!(%status, tries, gap = ?self.pace().gap(), "the store throttles an upload");
+        }
+    }
+
+    /// Returns the gap that was kept, and the time.
+    async fn take_turn(&self) -> (Duration, Instant) {
+        let mut began_at = self.began_at.lock().await;
+        loop {
+            let (gap, now) = (self.pace().gap(), Instant::now());
+            if now >= *began_at + gap {
+                *began_at = now;
+                return (gap, now);
+            }
+            sleep_until(*began_at + gap).await;
+        }
+    }
+
+    /// With `takes_steps`, the caller sees a step whenever some of the body has left.
+    async fn hedged(&self, request: &HttpRequest, takes_steps: bool) -> Outcome {
+        let moves = Arc::new(AtomicU64::new(0));
+        let send = || counting_steps(&moves, self.client.execute(request.clone()));
+        let (mut first, mut second) = (pin!(send()), pin!(Fuse::terminated()));
+        let (mut moved_at, mut is_hedged) = (Instant::now(), false);
+        let response = loop {
+            tokio::select! {
+                outcome = &mut first => break outcome?,
+                outcome = &mut second => match outcome as Outcome {
+                    Ok(response) if response.status().is_success() => break response,
+                    // The first may yet succeed.
+                    _ => {}
+                },
+                () = sleep(WATCH_INTERVAL) => {}
+            }
+            if moves.swap(0, Relaxed) > 0 {
+                moved_at = Instant::now();
+                takes_steps.then(step);
+            }
+            let spend = |credits: u32| credits.checked_sub(HEDGE_CREDITS);
+            if !is_hedged
+                && moved_at.elapsed() >= SILENCE_MAX
+                && self.credits.fetch_update(Relaxed, Relaxed, spend).is_ok()
+            {
+                second.set(send().fuse());
+                is_hedged = true;
+            }
+        };
+        let earn = |credits| (credits < CREDITS_MAX).then_some(credits + 1);
+        response.status().is_success().then(|| self.credits.fetch_update(Relaxed, Relaxed, earn));
+        Ok(response)
+    }
+}
+
+fn is_throttling(status: StatusCode) -> bool {
+    matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+}
+
+/// Such a request may rightly be silent for long, while the store joins the parts.
+fn completes_an_upload(request: &HttpRequest) -> bool {
+    let query = request.uri().query().unwrap_or_default();
+    request.method() == Method::POST && query.contains("uploadId=")
+        || query.contains("comp=blocklist")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    /// Its script gives the nth request, which comes at some second, the seconds that it takes and its status.
+    struct Store<Script> {
+        script: Mutex<Script>,
+        requests: Arc<AtomicU64>,
+        start: Instant,
+    }
+
+    impl<Script> std::fmt::Debug for Store<Script> {
+        fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("a scripted store")
+        }
+    }
+
+    #[async_trait]
+    impl<Script: FnMut(u64, f64) -> (f64, u16) + Send + 'static> HttpService for Store<Script> {
+        async fn call(&self, _: HttpRequest) -> Outcome {
+            let (nth, at) = (self.requests.fetch_add(1, Relaxed), self.start.elapsed());
+            let (seconds, status) = (self.script.lock().unwrap())(nth, at.as_secs_f64());
+            sleep(Duration::from_secs_f64(seconds)).await;
+            Ok(http::Response::builder().status(status).body(Vec::new().into()).unwrap())
+        }
+    }
+
+    fn store(
+        script: impl FnMut(u64, f64) -> (f64, u16) + Send + 'static,
+    ) -> (HttpClient, Arc<AtomicU64>) {
+        let (requests, start) = (Arc::<AtomicU64>::default(), Instant::now());
+        let store = Store { script: script.into(), requests: requests.clone(), start };
+        (Persistent::around(HttpClient::new(store)), requests)
+    }
+
+    async fn ask(client: &HttpClient, request: http::request::Builder) -> u16 {
+        client.execute(request.body(Vec::new().into()).unwrap()).await.unwrap().status().as_u16()
+    }
+
+    /// Six at a time. Returns the seconds on the simulated clock.
+    async fn upload(client: &HttpClient, parts: usize) -> f64 {
+        let (start, part) = (Instant::now(), |_| ask(client, http::Request::put("/part")));
+        let statuses = stream::iter(0..parts).map(part).buffer_unordered(6);
+        assert!(uploading(statuses.all(async |it| it == 200)).await);
+        start.elapsed().as_secs_f64()
+    }
+
+    /// Takes `rate(second)` requests a second, and a second's worth at once.
+    fn limit(rate: impl Fn(f64) -> f64) -> impl FnMut(u64, f64) -> (f64, u16) {
+        let (mut left, mut last) = (rate(0.0).max(1.0), 0.0);
+        move |_, now| {
+            left = (left + rate(now) * (now - std::mem::replace(&mut last, now)))
+                .min(rate(now).max(1.0));
+            let is_taken = left >= 1.0;
+            left -= f64::from(is_taken);
+            (0.5, if is_taken { 200 } else { 503 })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttled_uploads_waste_under_a_tenth_and_use_most_of_the_rate() {
+        for rate in [0.6, 1.0, 2.5, 5.0, 8.75] {
+            let (client, requests) = store(limit(move |_| rate));
+            let seconds = upload(&client, 500).await;
+            let (sent, used) = (requests.load(Relaxed), 500.0 / seconds / rate);
+            println!("at {rate} a second: {sent} requests, {used:.2} of the rate");
+            assert!(sent <= 550 && used >= 0.6);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_outlasts_minutes_of_refusals_and_then_regains_its_speed() {
+        let (client, _) = store(limit(|second| if second < 240.0 { 0.0 } else { 1e6 }));
+        upload(&client, 150).await;
+        assert!(upload(&client, 120).await < 11.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_is_always_throttled_fails_in_the_end() {
+        let (client, requests) = store(|_, _| (0.1, 429));
+        assert_eq!(uploading(ask(&client, http::Request::put("/part"))).await, 429);
+        assert!(requests.load(Relaxed) < 160);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_request_that_may_land_twice_is_hedged() {
+        use http::Request;
+        let cases = [
+            (true, Request::put("/o?partNumber=1&uploadId=u"), true),
+            (true, Request::post("/o?uploads"), true),
+            (false, Request::get("/o").header("range", "bytes=0-9"), true),
+            (true, Request::post("/o?uploadId=u"), false),
+            (true, Request::put("/o?comp=blocklist"), false),
+            (false, Request::put("/commit"), false),
+        ];
+        for (is_upload, request, is_hedged) in cases {
+            let (client, _) = store(|nth, _| if nth == 0 { (60.0, 408) } else { (0.1, 200) });
+            let asking = ask(&client, request);
+            let status = if is_upload { uploading(asking).await } else { asking.await };
+            assert_eq!(status == 200, is_hedged);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_only_slow_gets_few_hedges_and_their_failures_do_not_count() {
+        let (client, requests) = store(|_, _| (10.0, 200));
+        upload(&client, 320).await;
+        assert!(requests.load(Relaxed) <= 320 + 14);
+        upload(&store(|nth, _| if nth == 0 { (10.0, 200) } else { (0.1, 500) }).0, 1).await;
+    }
+}
