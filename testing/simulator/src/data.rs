@@ -179,7 +179,12 @@ pub fn output(
     write: &lazyjoin_protocol::objects::TableWrite,
 ) -> std::sync::Arc<lazyjoin_model::Output> {
     let (schema, partition_by) = (write.result.clone(), Vec::new());
-    let layout = lazyjoin_model::Layout { schema, partition_by, stores_partition_columns: false };
+    let layout = lazyjoin_model::Layout {
+        schema,
+        partition_by,
+        stores_partition_columns: false,
+        spreads_files: false,
+    };
     let (folder, base, warnings) = (write.table.clone(), Vec::new(), Vec::new());
     lazyjoin_model::Output { folder, layout, base, warnings }.into()
 }

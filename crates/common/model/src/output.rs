@@ -21,6 +21,9 @@ pub struct Layout {
     pub partition_by: Vec<PartitionField>,
     /// Whether files also hold the columns by which they are partitioned, as Iceberg's do.
     pub stores_partition_columns: bool,
+    /// Whether the table wants its files spread over the prefixes of an object store.
+    #[serde(default)]
+    pub spreads_files: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

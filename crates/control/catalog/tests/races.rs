@@ -146,6 +146,7 @@ fn ready_to_publish() -> Catalog {
         schema: Schema::default(),
         partition_by: Vec::new(),
         stores_partition_columns: false,
+        spreads_files: false,
     };
     let (folder, (base, warnings)) = (Url::parse("s3://lake/out").unwrap(), Default::default());
     let output = Output { folder, layout, base, warnings }.into();

@@ -346,7 +346,12 @@ mod tests {
                 is_dry_run: false,
             });
             let (schema, partition_by, base, warnings) = Default::default();
-            let layout = Layout { schema, partition_by, stores_partition_columns: false };
+            let layout = Layout {
+                schema,
+                partition_by,
+                stores_partition_columns: false,
+                spreads_files: false,
+            };
             let output = Output { folder: table.clone(), layout, base, warnings }.into();
             let lists = FileLists { run: 0, count: 0 };
             let it = Publication { write, output, lists, matches: Default::default() };

@@ -72,8 +72,12 @@ impl Script {
 
     pub fn work_up_to_merge(&mut self) {
         self.work_until(prepares);
-        let layout =
-            Layout { schema: schema(), partition_by: Vec::new(), stores_partition_columns: false };
+        let layout = Layout {
+            schema: schema(),
+            partition_by: Vec::new(),
+            stores_partition_columns: false,
+            spreads_files: false,
+        };
         let (folder, (base, warnings)) =
             (Url::parse("s3://bucket/out").unwrap(), Default::default());
         let output = Output { folder, layout, base, warnings }.into();

@@ -52,6 +52,7 @@ struct Parts {
     columns: Vec<Field>,
     partitions: Vec<PartitionColumn>,
     stores_partition_columns: bool,
+    spreads_files: bool,
     /// The columns that files store, under their physical names.
     stored: Vec<Field>,
     /// For each leaf of those, its position among the leaves of `columns`, and its kind in memory.
@@ -96,13 +97,17 @@ pub fn plain_layout(
         }
     }
     let schema = schema::encode(&columns).map_err(|_| schema::SchemaError::Malformed)?;
-    Ok(Layout { schema, partition_by, stores_partition_columns: false })
+    Ok(Layout { schema, partition_by, stores_partition_columns: false, spreads_files: false })
 }
 
 impl ResolvedLayout {
     /// For a caller that writes no file, and so does not care about encodings.
     pub fn new(layout: &Layout) -> Result<ResolvedLayout, LayoutError> {
         ResolvedLayout::with_encodings(layout, Encodings::default())
+    }
+
+    pub fn spreads_files(&self) -> bool {
+        self.0.spreads_files
     }
 
     pub fn with_encodings(layout: &Layout, encodings: Encodings) -> Result<Self, LayoutError> {
@@ -144,6 +149,7 @@ impl ResolvedLayout {
             columns,
             partitions,
             stores_partition_columns: layout.stores_partition_columns,
+            spreads_files: layout.spreads_files,
             stored,
             stored_leaves,
             kinds,

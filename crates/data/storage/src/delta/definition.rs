@@ -183,6 +183,8 @@ impl Definition {
             schema: declare_target(&schema.to_string(), self.has_column_mapping)?,
             partition_by: self.partition_keys()?.into_iter().map(field).collect::<Result<_>>()?,
             stores_partition_columns: self.protocol.has("materializePartitionColumns"),
+            spreads_files: (self.metadata["configuration"]["delta.randomizeFilePrefixes"].as_str())
+                .is_some_and(|it| it.eq_ignore_ascii_case("true")),
         })
     }
 }

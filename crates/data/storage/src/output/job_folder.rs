@@ -10,6 +10,10 @@
 //!     _staging/flags/NAME               says that a commit or a deletion is under way
 //! ```
 //!
+//! A table in an object store may ask for its files to be spread over prefixes. They are then in the 16
+//! *shards* `0/lazyjoin-JOB/` to `f/lazyjoin-JOB/`. Stores raise their rates for each prefix, and these
+//! prefixes outlast the job. A clean-up may not know the table's properties, so it always lists them.
+//!
 //! No reader sees any of it until a table names the files. A serial is never used twice, and a list is
 //! written only if it is absent, so no object changes once another step may have read it.
 //! Staged objects have no extension, because a bucket for Iceberg tables may refuse those that it does
@@ -19,10 +23,11 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Checksum, ColumnStats, Commit, DELTA_LOG_FOLDER, DataFile, FILE_LIST_NAME, Failure, FileLists,
-    Intent, JobId, OrphanObjects, PartitionTuple, Url,
+    Intent, JobId, OrphanObjects, PartitionTuple, StoreKind, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
@@ -30,7 +35,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::files::has_other_file_list;
 use crate::bucket::{Entry, path};
@@ -46,6 +51,7 @@ const OBJECT_BYTES_MAX: usize = 512 << 20;
 pub(super) const READS_AT_ONCE: usize = 16;
 /// Each holds one piece of a file in memory.
 const READ_BACKS_AT_ONCE: usize = 4;
+const SHARDS: u64 = 16;
 
 #[derive(Clone)]
 pub struct JobFolder {
@@ -85,9 +91,30 @@ impl JobFolder {
     }
 
     /// The path of a data file in a partition's `folders`, relative to the output's folder.
-    pub fn data_path(&self, folders: &str, serial: u64, number: usize) -> String {
+    pub fn data_path(&self, folders: &str, serial: u64, number: usize, is_spread: bool) -> String {
+        let name = format!("{serial:016x}-{number}.parquet");
+        let shard = (is_spread && self.has_shards()).then(|| xxh3_64(name.as_bytes()) % SHARDS);
+        format!("{}/{folders}{name}", self.own_path(shard))
+    }
+
+    fn has_shards(&self) -> bool {
+        !matches!(self.url.store(), StoreKind::Hdfs | StoreKind::SharedFolder)
+    }
+
+    fn own_path(&self, shard: Option<u64>) -> String {
         let own = self.url.relative_to(&self.parent).expect("it was made inside that");
-        format!("{own}/{folders}{serial:016x}-{number}.parquet")
+        shard.map_or_else(|| own.into(), |shard| format!("{shard:x}/{own}"))
+    }
+
+    /// All that the job has stored, in its folder and in its shards. Names are relative to those.
+    pub(super) async fn entries(&self) -> Result<Vec<Entry>> {
+        let mut stored: Vec<Entry> = self.bucket.entries(&self.url)?.try_collect().await?;
+        let shards = (0..SHARDS).filter(|_| self.has_shards()).map(|shard| async move {
+            let entries = self.bucket.entries(&self.parent.join(&self.own_path(Some(shard))))?;
+            entries.try_collect::<Vec<_>>().await
+        });
+        stored.extend(try_join_all(shards).await?.into_iter().flatten());
+        Ok(stored)
     }
 
     pub fn data_url(&self, path: &str) -> Url {
@@ -167,14 +194,12 @@ impl JobFolder {
     }
 
     async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
-        let stored = self.bucket.entries(&self.url)?;
-        let stored =
-            stored.map_ok(|it| (self.url.join(&it.relative), (it.meta.size, it.meta.e_tag)));
-        let stored: HashMap<Url, _> = stored.try_collect().await?;
+        let stored = self.entries().await?.into_iter().map(|it| it.meta);
+        let stored: HashMap<_, _> = stored.map(|it| (it.location, (it.size, it.e_tag))).collect();
         let mut in_doubt = Vec::new();
         for file in &mut files {
             let url = self.data_url(&file.path);
-            let (bytes, etag) = stored.get(&url).ok_or(Failure::ObjectLost(url))?;
+            let (bytes, etag) = stored.get(&path(&url)?).ok_or(Failure::ObjectLost(url))?;
             let etags = etag.as_ref().zip(file.etag.as_ref());
             // A store may quote an ETag in one kind of answer and not in another.
             let is_same = etags.is_some_and(|(a, b)| a.trim_matches('"') == b.trim_matches('"'));
@@ -260,7 +285,7 @@ impl Bucket {
         let folder = JobFolder::new(self.clone(), parent, *job);
         // The listing has all that is left of the files of these notices.
         let flags = folder.flags().await?;
-        let stored: Vec<Entry> = self.entries(&folder.url)?.try_collect().await?;
+        let stored = folder.entries().await?;
         let (staged, mut files): (Vec<_>, Vec<_>) =
             stored.into_iter().partition(|it| it.relative.starts_with(STAGING));
         let (mut lists, mut unwanted): (Vec<_>, Vec<_>) =
@@ -280,8 +305,8 @@ impl Bucket {
             if let Some(digest) = files_digest.filter(|_| lists.iter().all(is_own))
                 && let Some(kept) = folder.published_files(own, digest).await?
             {
-                files.retain(|Entry { relative, .. }| {
-                    relative.ends_with(".parquet") && !kept.contains(&folder.url.join(relative))
+                files.retain(|Entry { relative, meta }| {
+                    relative.ends_with(".parquet") && !kept.contains(&meta.location)
                 });
                 unwanted.append(&mut files);
             }
@@ -325,7 +350,7 @@ impl Bucket {
 
 impl JobFolder {
     /// The files of a job that has committed, unless it may have committed others than these lists name.
-    async fn published_files(&self, lists: FileLists, sum: u64) -> Result<Option<HashSet<Url>>> {
+    async fn published_files(&self, lists: FileLists, sum: u64) -> Result<Option<HashSet<Path>>> {
         // The lists go last, so if one is missing, no unpublished data file is left to find. A
         // worker that lost a race may write its own list in the gap, which names other files.
         let files = match self.read_lists(lists).await {
@@ -336,7 +361,9 @@ impl JobFolder {
         let is_published = digest(&files) == sum
             && !has_other_file_list(self, &files).await?
             && !self.has_mark().await?;
-        Ok(is_published.then(|| files.iter().map(|it| self.data_url(&it.path)).collect()))
+        is_published
+            .then(|| files.iter().map(|it| path(&self.data_url(&it.path))).collect())
+            .transpose()
     }
 
     /// The lists of several merges stay. If one cluster's went first, the other would take its own for
@@ -384,7 +411,7 @@ mod tests {
     use crate::Buckets;
 
     fn data_file(folder: &JobFolder, serial: u64) -> [DataFile; 1] {
-        let (path, partition, columns) = (folder.data_path("", serial, 0), vec![], vec![]);
+        let (path, partition, columns) = (folder.data_path("", serial, 0, false), vec![], vec![]);
         [DataFile {
             path,
             rows: 1,

@@ -6,7 +6,6 @@
 
 use std::collections::HashSet;
 
-use futures::TryStreamExt;
 use lazyjoin_model::{ICEBERG_PREFIX, OutputFormat};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ForgottenWrite;
@@ -45,7 +44,7 @@ impl Buckets {
         }
         let folder = JobFolder::new(self.of(&write.folder)?, &write.folder, write.job);
         let flags = folder.flags().await?;
-        let stored: Vec<Entry> = folder.bucket.entries(&folder.url)?.try_collect().await?;
+        let stored = folder.entries().await?;
         let (lists, others): (Vec<_>, Vec<_>) =
             stored.into_iter().partition(|it| it.relative.starts_with(LISTS));
         let (staged, mut files): (Vec<_>, Vec<_>) =

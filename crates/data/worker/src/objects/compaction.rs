@@ -128,7 +128,8 @@ async fn rewrite(
     let downloaded = &Arc::new(download(node, folder, merges).await?);
     let (serial, steps) = (rand::random(), watch.steps());
     let write = |(number, (partition, sources)): (usize, Merge)| async move {
-        let path = folder.data_path(&layout.folders(&partition), serial, number);
+        let path =
+            folder.data_path(&layout.folders(&partition), serial, number, layout.spreads_files());
         let (shared, layout, downloaded) = (node.clone(), layout.clone(), downloaded.clone());
         let (merge_steps, in_line) = (steps.clone(), watch.join_line());
         let merging = node.compute.run_in(Lane::InOrder, move |cancelled| {

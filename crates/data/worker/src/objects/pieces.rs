@@ -45,7 +45,12 @@ pub async fn upload_pieces(
         let place = match columns {
             Some(columns) => {
                 let folders = destination.layout.folders(&partition);
-                let path = folder.data_path(&folders, segment.serial, objects.len());
+                let path = folder.data_path(
+                    &folders,
+                    segment.serial,
+                    objects.len(),
+                    destination.layout.spreads_files(),
+                );
                 objects.push((folder.data_url(&path), vec![stretch]));
                 Place::Alone { path, columns, etag: None }
             }

@@ -73,6 +73,7 @@ mod samples;
 mod scrubbing;
 mod shared_folders;
 mod spark_types;
+mod spreading;
 mod stall_timeout;
 mod standalone;
 mod statistics;

@@ -27,7 +27,7 @@ const EARLIER_FILES_MAX: usize = 100;
 
 pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Found<Output>> {
     let table = destination(write).await?;
-    let mut warnings = Vec::new();
+    let (mut warnings, mut spreads_files) = (Vec::new(), false);
     let (base, data_path) = match table.load(buckets).await? {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
@@ -45,7 +45,10 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
             rivals::check_hint(buckets, write, &table).await?;
-            (base, metadata.table.properties().get("write.data.path").cloned())
+            let property = |name| metadata.table.properties().get(name);
+            spreads_files = property("write.object-storage.enabled")
+                .is_some_and(|it| it.eq_ignore_ascii_case("true"));
+            (base, property("write.data.path").cloned())
         }
         None => (new_table(buckets, write, &table).await?, None),
     };
@@ -60,6 +63,7 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
         partition_by: definition::partition_fields(&base.spec, &base.schema)
             .map_err(|why| refused(write, why))?,
         stores_partition_columns: true,
+        spreads_files,
     };
     Ok(Found::Ready(Output { folder, layout, base: encode(&base), warnings }))
 }

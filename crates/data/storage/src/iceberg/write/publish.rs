@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
-use lazyjoin_model::{DataFile, Intent, Output, Url};
+use lazyjoin_model::{DataFile, Intent, JOB_FOLDER_PREFIX, Output, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
@@ -87,7 +87,7 @@ pub(crate) async fn publish(
     let is_same_table = |it: &Metadata| !proposal.fails("assert-table-uuid", &it.table);
     let metadata = metadata.filter(is_same_table);
     let metadata = metadata.ok_or_else(|| unknown("the table has been dropped or renamed"))?;
-    if proposal.was_applied(write, &output.folder.folder_of(write.job), buckets, &metadata).await? {
+    if proposal.was_applied(write, buckets, &metadata).await? {
         drop(metadata);
         proposal.check_foundation(buckets, &table).await?;
         secure(buckets, &table, &write.job_name, intent.version).await?;
@@ -175,7 +175,6 @@ impl Proposal {
     async fn was_applied(
         &self,
         write: &TableWrite,
-        job_folder: &Url,
         buckets: &Buckets,
         metadata: &Metadata,
     ) -> Result<bool> {
@@ -197,11 +196,12 @@ impl Proposal {
         }
         let manifests =
             manifest::read_list(buckets, metadata.table.current_snapshot().map(|it| &**it)).await?;
-        let no_columns = ColumnTypes::new();
+        let (folder, no_columns) =
+            (format!("/{JOB_FOLDER_PREFIX}{}/", write.job), ColumnTypes::new());
         let mut manifests =
             pin!(manifest::read_in_parts(buckets, metadata, manifests, &no_columns));
         while let Some((_, entries)) = manifests.try_next().await? {
-            if entries.iter().any(|it| it.file_path().starts_with(job_folder.as_str())) {
+            if entries.iter().any(|it| it.file_path().contains(&folder)) {
                 return Ok(true);
             }
         }
