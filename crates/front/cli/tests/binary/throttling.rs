@@ -4,11 +4,13 @@ use std::fs;
 use std::sync::Arc;
 
 use arrow_array::BinaryArray;
-use lazyjoin_testbed::store_proxy::{Kind, StoreCounts, StoreLimits};
+use lazyjoin_testbed::store_proxy::{Kind, StoreCounts, StoreLimits, Tally};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::s3::Lake;
 use crate::samples::{self, numbers};
+
+const UPLOADS: [Kind; 4] = [Kind::Put, Kind::Begin, Kind::Part, Kind::Complete];
 
 /// Joins so many MiB that cannot be compressed, and checks the result. Returns its bytes, and the proxy's counts.
 fn join(mebibytes: i64, limits: StoreLimits, flags: &str) -> (u64, StoreCounts) {
@@ -25,11 +27,17 @@ fn join(mebibytes: i64, limits: StoreLimits, flags: &str) -> (u64, StoreCounts) 
         samples::write(&path, [("id", numbers(rows)), ("noise", noise)]);
     }
     let proxy = lake.s3.proxy(limits).unwrap();
-    lake.shell.env.push(proxy.env());
+    // This is the default for Amazon's own endpoints.
+    lake.shell.env.extend([proxy.env(), ("AWS_CHECKSUM_ALGORITHM".into(), "sha256".into())]);
     let line = format!("join scans parcels --on id --how left --into s3://lake/out {flags}");
     let bytes = lake.shell.json(&line)["bytes"].as_u64().unwrap();
     lake.check_delta("out", 0, "left");
-    println!("{bytes} bytes: {:?}", proxy.counts());
+    let sum = |figure: fn(&Tally) -> u64| proxy.counts().sum(&UPLOADS, figure);
+    let (sent, requests) = (sum(|it| it.bytes_in), sum(|it| it.requests));
+    println!(
+        "sent {sent} for {bytes} in {requests} requests, {} throttled",
+        sum(|it| it.throttled)
+    );
     (bytes, proxy.counts())
 }
 
@@ -38,7 +46,7 @@ fn a_throttled_join_sends_little_more_than_its_result() {
     let limits = StoreLimits { writes_per_second: 3.0, ..StoreLimits::NONE };
     let limits = StoreLimits { latency_seconds: [0.2, 0.3], ..limits };
     let (bytes, counts) = join(400, limits, "--memory 256MiB --threads 2");
-    assert!(counts.sum(&[Kind::Part, Kind::Put], |it| it.bytes_in) <= bytes + bytes / 10);
+    assert!(counts.sum(&UPLOADS, |it| it.bytes_in) <= bytes + bytes / 10);
     assert_eq!(counts.sum(&[Kind::Begin], |it| it.requests - it.throttled), completed(&counts));
 }
 
@@ -54,7 +62,7 @@ fn parts_grow_with_memory() {
 fn a_join_is_right_though_many_requests_fail() {
     let (_, counts) =
         join(64, StoreLimits { failed_share: 0.2, ..StoreLimits::NONE }, "--memory 256MiB");
-    assert!(counts.sum(&[Kind::Part, Kind::Put], |it| it.failed) > 0);
+    assert!(counts.sum(&UPLOADS, |it| it.failed) > 0);
 }
 
 fn completed(counts: &StoreCounts) -> u64 {
