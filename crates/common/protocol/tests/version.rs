@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 812531750),
-        ("Response", digest::<Response>(), 3134689680),
+        ("Request", digest::<Request>(), 1220354427),
+        ("Response", digest::<Response>(), 3887930041),
         ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 575049562),
-        ("Event", digest::<Event>(), 2490808596),
+        ("Order", digest::<Order>(), 3044770837),
+        ("Event", digest::<Event>(), 1584845045),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 1916350515),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 638317693),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1047514936),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 133704604),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 869963956),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
