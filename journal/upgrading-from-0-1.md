@@ -71,7 +71,7 @@ with some entries logged twice. At 20,093 points, an earlier snapshot with its l
 which the replay ignores. With that set to zero they never did. Job histories were not in that run.
 
 The fixtures soon caught a regression. Repeats of a committed Delta job had begun to look for the job's receipt in the table, and 0.1 wrote none, so its versions were called lost. The search now also
-accepts the entry's first line, or the record that a later commit has made of it. If the log has been cleaned of both, the repeat is refused, and runs nothing.
+accepts the entry's first line, or the record that a later commit has made of it. If the log has been cleaned of both, the repeat exits with 3, and runs nothing.
 
 One guess in a test was wrong: that no folder of a deleted job stays on a worker. 0.1 had left an empty one, which nothing removes.
 

@@ -13,7 +13,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Failure, JobRequest, Outcome, WorkerId};
+use lazyjoin_model::{Failure, JobRequest, Outcome, OutputFormat, WorkerId};
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -113,6 +113,9 @@ impl Search {
         let Some(version) = reported_version else { return Ok(()) };
         let obstacle = match &self.answer {
             Some(Ok(true)) => return Ok(()),
+            Some(Ok(false)) if self.is_known_only_by_its_snapshot(cluster.catalog()) => {
+                "its snapshot is gone, and may have expired".into()
+            }
             Some(Ok(false)) => {
                 let change = format!(
                     "`{table}` has lost its version {version}: another writer has overwritten it, or the \
@@ -127,6 +130,13 @@ impl Search {
             "job `{job}` committed earlier, but whether its table still has that commit is not known: \
              {obstacle}"
         )))
+    }
+
+    /// An Iceberg table keeps no receipt of a job whose name was generated.
+    fn is_known_only_by_its_snapshot(&self, catalog: &Catalog) -> bool {
+        let job = catalog.jobs().named(&self.write.job_name);
+        self.write.format == OutputFormat::Iceberg
+            && job.is_some_and(|(it, _)| it.request.is_name_generated)
     }
 }
 

@@ -379,10 +379,13 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     let Some((Outcome::Committed(summary), false)) = script.ending() else { panic!("unknown") };
     assert_eq!((summary.table_version, summary.rows), (Some(3), 7));
     // The repeat of a committed job looks too, and is refused if another writer has erased the commit.
-    script.feed([ask(repeat)]);
-    script.work_until(finds);
-    script.answer_all(finds, Answer::Storage(StorageResponse::NoCommit));
-    script.witness_and_confirm();
+    for response in [StorageResponse::Committed(commit), StorageResponse::NoCommit] {
+        script.feed([ask(repeat.clone())]);
+        script.work_until(finds);
+        script.answer_all(finds, Answer::Storage(response.clone()));
+        script.witness_and_confirm();
+        assert_eq!(matches!(script.reply, Some(Ok(_))), response != StorageResponse::NoCommit);
+    }
     assert!(matches!(script.reply, Some(Err(Refusal::Failed(Failure::JobOutdated { .. })))));
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
 }

@@ -292,10 +292,26 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     }
     // Release 0.1 left no receipt. A job with a reported version has its totals in the catalog.
     let Some(version) = write.reported_version else { return Ok(None) };
-    let is_there = is_recorded_from_0_1
-        || matches!(author(bucket, &write.table, version).await?,
-            Author::Lazyjoin { job, name_in_0_1: Some(_), .. } if job == write.job.to_string());
+    let is_there =
+        version <= latest && (is_recorded_from_0_1 || is_by_0_1(bucket, write, version).await?);
     Ok(is_there.then_some(Commit { version, ..Commit::default() }))
+}
+
+/// Whether release 0.1 wrote `version` for this job. It fails if the entry was cleaned away, unless a record
+/// shows that a later release had written it.
+async fn is_by_0_1(bucket: &Bucket, write: &ForgottenWrite, version: u64) -> Result<bool> {
+    match author(bucket, &write.table, version).await? {
+        Author::Lazyjoin { job, name_in_0_1, .. } => {
+            Ok(name_in_0_1.is_some() && job == write.job.to_string())
+        }
+        Author::Other { .. } | Author::Unnamed => Ok(false),
+        Author::Nobody | Author::Unclear => match records(bucket, &write.table) {
+            Some(records) if records.versions().await?.contains(&version) => Ok(false),
+            _ => Err(Fault::Unreadable(format!(
+                "its log no longer shows who wrote version {version}"
+            ))),
+        },
+    }
 }
 
 /// Makes a commit that was seen in the log durable, and records it. Whoever reports one calls this first.

@@ -153,6 +153,8 @@ fn a_cluster_does_not_tell_a_repeat_that_an_erased_job_has_committed() {
     let report = lake.shell.fails(&append("--job-id night"), 2, &["lost its version 2"]);
     assert_eq!(report["error_kind"], "job_outdated");
     lake.shell.fails(&append("--job-id next"), 2, &["job `night` committed earlier", SPARK]);
+    python(&lake, "append(8); clean()");
+    lake.shell.fails(&append("--job-id night"), 2, &["lost its version 2"]);
 }
 
 #[test]
@@ -205,4 +207,21 @@ fn a_store_that_cannot_keep_the_version_hint_right_takes_sole_writer_once_the_ta
     lake.shell.ok(&append("--format iceberg"));
     lake.shell.fails(&append("--format iceberg"), 2, &["version hint", "--sole-writer"]);
     lake.shell.ok(&append("--format iceberg --sole-writer"));
+}
+
+/// A generated id has no property in an Iceberg table, so nothing is left of its job.
+#[test]
+fn a_repeat_does_not_call_a_commit_lost_whose_snapshot_has_expired() {
+    let (lake, _cluster) = on_cluster(with_ids(Lake::alone()));
+    let line = |flags: &str| append(&format!("--format iceberg {flags}"));
+    let generated = lake.shell.json(&line(""))["job"].as_str().unwrap().to_owned();
+    lake.shell.ok(&line("--job-id named"));
+    let repeat = line(&format!("--job-id {generated}"));
+    lake.shell.ok(&repeat);
+    let expire = "table = json.load(s3.get_object(Bucket='lake', Key='out/metadata/v2.metadata.json')['Body'])
+table |= {'snapshots': [], 'snapshot-log': [], 'refs': {}, 'current-snapshot-id': -1}
+s3.put_object(Bucket='lake', Key='out/metadata/v3.metadata.json', Body=json.dumps(table))";
+    python(&lake, expire);
+    lake.shell.fails(&repeat, 3, &["committed earlier", "may have expired"]);
+    lake.shell.ok(&line("--job-id named"));
 }

@@ -228,6 +228,29 @@ fn a_cluster_that_0_1_stopped_starts_whole() {
     cluster.check(&[]);
 }
 
+/// 0.1 left no receipt in a Delta table, so only its entry shows its commit, or a later job's note of that.
+#[test]
+fn a_delta_commit_of_0_1_is_not_called_lost_once_its_entry_is_cleaned_away() {
+    let clean = r#"
+import boto3
+from deltalake import DeltaTable
+s3 = boto3.client("s3", "us-east-1", endpoint_url=options["endpoint_url"], aws_access_key_id=options["aws_access_key_id"], aws_secret_access_key="-")
+DeltaTable("s3://lake/out", storage_options=options).create_checkpoint()
+s3.delete_object(Bucket="lake", Key=f"out/_delta_log/{0:020}.json")
+"#;
+    for (flags, code) in [("--job-id later", 0), ("", 3)] {
+        let mut cluster = Stopped::unpack("7819989-stopped");
+        cluster.start();
+        let (shell, line) = (&cluster.shell, &cluster.record.jobs["delta"].line);
+        let repeat = format!("{line} --job-id delta");
+        shell.ok(&repeat);
+        shell.ok(&format!("{line} --append {flags}"));
+        cluster.s3.run_python(&shell.path(""), clean).unwrap();
+        shell.spawn(&repeat).exits(code);
+        assert_eq!(shell.json(&format!("{line} --append"))["warnings"], serde_json::json!([]));
+    }
+}
+
 #[test]
 fn a_cluster_that_d6c88c6_stopped_starts_whole() {
     let mut cluster = Stopped::unpack("d6c88c6-stopped");
