@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use lazyjoin_history::JobHistory;
 use lazyjoin_model::{Extent, JobId, MIB, Roster, Sides, Table};
 use lazyjoin_protocol::open_join::{SCANNED_SPLIT_BYTES, SPLIT_BYTES, columns_bytes};
 
@@ -11,7 +12,21 @@ use crate::Cluster;
 /// Every worker has room for a few joins of this size in the 64 MiB beyond `--memory`.
 const LIGHT_BYTES_MIN: u64 = 2 * MIB;
 
-pub(super) fn is_heavy(job: JobId, cluster: &Cluster) -> bool {
+/// Whether `job` must wait for one of the `open` joins.
+pub(super) fn must_wait(
+    job: JobId,
+    mut open: impl Iterator<Item = JobId>,
+    cluster: &Cluster,
+) -> bool {
+    // A new leader has yet to learn its workers' memory. It takes over the joins that had begun, or the
+    // workers would drop their work, and has the others wait as if the workers were the smallest.
+    let has_begun = cluster.catalog().history_store().get(job).is_some_and(JobHistory::has_begun);
+    let assumes_smallest = cluster.is_awaiting_workers() && !has_begun;
+    let is_heavy = |job| is_heavy(job, assumes_smallest, cluster);
+    is_heavy(job) && open.any(is_heavy)
+}
+
+fn is_heavy(job: JobId, assumes_smallest: bool, cluster: &Cluster) -> bool {
     let (Some(view), Some(join)) = (cluster.view(job), cluster.catalog().jobs().join(job)) else {
         return false;
     };
@@ -22,7 +37,8 @@ pub(super) fn is_heavy(job: JobId, cluster: &Cluster) -> bool {
         columns_bytes(schemas) + (splits.left + splits.right) * (SPLIT_BYTES + SCANNED_SPLIT_BYTES);
     // A worker's runs can give up the memory of two of its largest tasks, which four joins share.
     let mut capacities = cluster.fleet.live().filter_map(|it| cluster.fleet.capacity(it));
-    bytes > LIGHT_BYTES_MIN && capacities.any(|it| bytes > it.task_bytes_max / 2)
+    bytes > LIGHT_BYTES_MIN
+        && (assumes_smallest || capacities.any(|it| bytes > it.task_bytes_max / 2))
 }
 
 /// The splits that the busiest worker has to scan even if they are shared out evenly. A worker that

@@ -24,7 +24,6 @@ use lazyjoin_protocol::{Fault, NO_ROOM};
 
 use self::answering::Answering;
 use self::attach::Attach;
-use self::heavy::is_heavy;
 use self::load::Load;
 use self::stall_timer::StallTimer;
 use crate::Cluster;
@@ -300,8 +299,8 @@ impl Jobs {
     /// Workers also resolve a result's columns in order to merge its files.
     fn lacks_memory(&self, job: JobId, cluster: &Cluster) -> bool {
         let is_open = |runner: &Runner| matches!(runner, Runner::Join(_) | Runner::Finishing(_));
-        is_heavy(job, cluster)
-            && self.runners.iter().any(|(&other, it)| is_open(it) && is_heavy(other, cluster))
+        let open = self.runners.iter().filter(|(_, it)| is_open(it)).map(|(&other, _)| other);
+        heavy::must_wait(job, open, cluster)
     }
 
     /// Gives the scratch space to one join at a time, the oldest first, when each needs all of it.

@@ -68,6 +68,18 @@ fn on_large_workers_wide_joins_run_together() {
     assert_eq!(opened(&script), BTreeSet::from(jobs));
 }
 
+/// A new leader starts its joins before any worker has told it how much memory it has.
+#[test]
+fn a_new_leader_keeps_a_wide_join_waiting_and_takes_over_those_that_ran_together() {
+    for (task_bytes_max, waits) in [(4 * MIB, true), (GIB, false)] {
+        let (script, [first, second, narrow]) = joining(task_bytes_max);
+        let mut script = script.with_next_leader();
+        settle(&mut script);
+        let running = [first, narrow].into_iter().chain((!waits).then_some(second));
+        assert_eq!(opened(&script), running.collect());
+    }
+}
+
 #[test]
 fn workers_are_told_how_many_splits_one_of_them_must_scan() {
     let mut script = Script::with_two_workers();

@@ -52,15 +52,15 @@ struct Asked {
 
 impl Script {
     pub fn with_two_workers() -> Script {
-        Script::after(Vec::new(), Timestamp::default())
+        Script::after(Vec::new(), Timestamp::default(), GIB)
     }
 
     /// Starts a new term from what was logged, and connects both workers to it.
     pub fn with_next_leader(self) -> Script {
-        Script::after(self.logged, self.began_at + self.now)
+        Script::after(self.logged, self.began_at + self.now, self.task_bytes_max)
     }
 
-    fn after(logged: Vec<Batch>, began_at: Timestamp) -> Script {
+    fn after(logged: Vec<Batch>, began_at: Timestamp, task_bytes_max: u64) -> Script {
         let settings = Settings {
             address: Address("leader:1".into()),
             cluster: ClusterId(1),
@@ -87,7 +87,7 @@ impl Script {
             deleted,
             pages: Vec::new(),
             opened: BTreeMap::new(),
-            task_bytes_max: GIB,
+            task_bytes_max,
         };
         script.feed([]);
         (0..2).for_each(|worker| script.connect(worker, RetainedWork::default()));
