@@ -11,7 +11,7 @@ use lazyjoin_catalog::Catalog;
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{
-    Address, Cover, FileStats, JobId, SegmentId, Sides, Span, SplitId, WitnessSets,
+    Address, Cover, FileStats, JobId, Location, SegmentId, Sides, Span, SplitId, WitnessSets,
 };
 use lazyjoin_protocol::client::Request;
 
@@ -96,7 +96,7 @@ pub struct History {
     scanned: BTreeSet<(JobId, SplitId)>,
     joined: BTreeSet<RowSetId>,
     copied: BTreeSet<RowSetId>,
-    replicated: BTreeSet<SegmentId>,
+    replicated: BTreeSet<(JobId, Location)>,
     /// The most steps that any attempt at each scan and join has taken.
     computed: BTreeMap<(JobId, ComputeUnit), u64>,
     /// When something was last scanned, sent, joined, copied or covered for the first time.
@@ -231,9 +231,10 @@ impl History {
         is_new
     }
 
-    /// Returns whether this is the first try at the temporary replica that gets as far as its bytes.
-    pub fn record_replicating(&mut self, replica: SegmentId) -> bool {
-        self.replicated.insert(replica)
+    /// Returns whether this is the first try at a temporary replica of the file that gets as far as its
+    /// bytes. It does not go by the replica's id, which the leader chooses.
+    pub fn record_replicating(&mut self, job: JobId, file: &Location) -> bool {
+        self.replicated.insert((job, file.clone()))
     }
 
     /// Returns whether no file with the same rows was copied before.

@@ -629,7 +629,7 @@ impl Process {
                     self.with_store(env, |store, env| store.read(location, *stats, hardware, env))?;
                 let is_new = match location.segment() == Some(segment) {
                     true => env.history.record_copying(&file),
-                    false => env.history.record_replicating(segment),
+                    false => env.history.record_replicating(segment.job, location),
                 };
                 return Ok(Payload {
                     bytes: stats.bytes as f64,
