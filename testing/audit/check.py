@@ -416,6 +416,15 @@ def lake(history, judged):
                 yield Violation(exactly, f"A job was reported committed, and is not in `{table}`.", [missing.pop(name).commit.request, where])
 
 
+def losses(history, judged):
+    """No other program writes the audit's own Delta and Iceberg tables, so none of their commits may be called lost."""
+    for request in history.requests:
+        if request.command == "join" and request.table in LAKE_TABLES:
+            judged["joins that could have reported a lost commit"] += 1
+            if any("rows are lost" in warning for warning in request.reply.get("warnings") or []):
+                yield Violation("P164", "A commit was reported as lost, though nothing had erased it.", [request])
+
+
 def hints(history, judged):
     """A reader that trusts an Iceberg table's version hint finds each job that was reported committed before it looked."""
     commits = {name: job.commit for name, job in history.jobs.items() if job.commit and job.submissions and job.submissions[0].table == "iceberg0"}
@@ -539,7 +548,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, hints, store, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
 
 
 def check(history):

@@ -245,6 +245,7 @@ STORIES = {
     "a Delta table is replaced and appended to": lambda s: s.join("d", RESULT, **DELTA).join("e", RESULT, replace=False, **DELTA).tables().look(("d", RESULT), ("e", RESULT, RESULT)),
     "P65 a committed job is not in the Delta log": lambda s: s.join("d", RESULT, **DELTA).look(),
     "P65 a failed job is in the Delta log": lambda s: s.fault("w0", "w1").join("d", RESULT, **DELTA, **STUCK).look(("d", RESULT)),
+    "P164 a job warns of a loss that never was": lambda s: s.join("d", RESULT, told={"warnings": ["its rows are lost"]}, **DELTA).look(("d", RESULT)),
     "P65 a summary names another version": lambda s: s.join("d", RESULT, told={"delta_version": 1}, **DELTA).look(("d", RESULT)),
     "P68 an append loses the earlier rows": lambda s: s.join("d", RESULT, **DELTA).join("e", RESULT, replace=False, **DELTA).look(("d", RESULT), ("e", RESULT)),
     "P68 a Delta version cannot be read": lambda s: s.join("d", RESULT, **DELTA).look(("d",)),

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from deltalake import write_deltalake
 
 from errands import CutShort, spark_schema
-from store import FOR_DELTA, url
+from store import BUCKET, FOR_DELTA, url
 
 STORE_ERRANDS = []
 JOINED = "FROM scans JOIN parcels USING (id)"
@@ -149,6 +149,43 @@ def one_job_id_with_and_without_a_cluster(it, store, inputs):
     rows, versions = latest(it, format)
     it.claim("P128", f"a table in the format {format} to which two job ids appended", rows, it.sql(f"{JOINED} UNION ALL {JOINED}"))
     it.claim("P128", "the number of its versions", versions, 2)
+
+
+@in_the_store
+def a_table_that_is_maintained_and_then_overwritten(it, store, inputs):
+    """Nightly appends between `deltalake`'s maintenance lose nothing, and say so. Then an early Spark erases one, which they must say too."""
+    into, nights = url(f"{it.name}/joined"), []
+    table = lambda: it.load.lake.delta(f"{it.name}/joined")
+    append = lambda night: ["join", *inputs, "--on", "id", "--into", into, "--append", "--left-where", f"scan % 8 = {night}", "--job-id", f"{it.name}-night{night}"]
+    entry = lambda version: f"{it.name}/joined/_delta_log/{version:020}.json"
+    has_loss = lambda reply: "rows are lost" in json.dumps(reply)
+
+    def clean():
+        table().create_checkpoint()
+        for version in range(table().version()):
+            store.s3.delete_object(Bucket=BUCKET, Key=entry(version))
+
+    def vacuum():
+        table().optimize.compact()
+        table().vacuum(retention_hours=0, enforce_retention_duration=False, dry_run=False)
+
+    def restore():
+        write_deltalake(into, it.sql(f"{JOINED} LIMIT 1"), mode="overwrite", storage_options=FOR_DELTA)
+        table().restore(table().version() - 1)
+
+    for night, maintain in enumerate(it.rng.sample([clean, vacuum, restore], 3)):
+        nights.append(it.ask("P164", *append(night)))
+        maintain()
+        repeat = it.ask("P165", *append(earlier := it.rng.randrange(night + 1)))
+        it.claim("P164", f"whether a loss was reported, around the step `{maintain.__name__}`", has_loss([nights, repeat]), False)
+        it.claim("P165", "the version and matches of a repeat", *([reply["delta_version"], reply["matches"]] for reply in (repeat, nights[earlier])))
+    erased = it.ask("P164", *append(3))
+    it.claim("P164", "whether a loss was reported after all maintenance", has_loss(erased), False)
+    store.s3.put_object(Bucket=BUCKET, Key=entry(erased["delta_version"]), Body=json.dumps({"commitInfo": {"engineInfo": "Apache-Spark/4.1.4 Delta-Lake/4.4.1"}}))
+    it.ask("P165", *append(3), "--sole-writer", refused=True)
+    it.claim("P163", "whether a refusal names the flag", "--sole-writer" in it.ask("P163", *append(4), refused=True)["error"], True)
+    it.claim("P164", "whether the next job reports an erased commit", has_loss(it.ask("P163", *append(5), "--sole-writer")), True)
+    it.claim("P128", "a table that was maintained", table().to_pyarrow_table(), it.sql(f"{JOINED} WHERE scan % 8 IN (0, 1, 2, 5)"))
 
 
 @in_the_store
