@@ -205,3 +205,12 @@ impl fmt::Display for Node {
         }
     }
 }
+
+/// A failed test's logs go with its cluster, and a node that has died is often the cause.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() && !self.nodes.values().any(|node| node.is_poisoned()) {
+            self.ensure_none_ended().unwrap_or_else(|ended| eprintln!("{ended}"));
+        }
+    }
+}
