@@ -22,7 +22,7 @@ pub fn decode_within<T: DeserializeOwned>(
     let left = Cell::new(Some(memory_bytes_max));
     let mut decoder = postcard::Deserializer::from_bytes(frame);
     let message =
-        T::deserialize(Room { left: &left, slot_bytes: size_of::<T>() }.for_(&mut decoder));
+        T::deserialize(Allowance { left: &left, slot_bytes: size_of::<T>() }.for_(&mut decoder));
     match (message, decoder.finalize()?) {
         _ if left.get().is_none() => Err(WireError::MessageTooLarge { memory_bytes_max }),
         (Ok(_), [_, ..]) => Err(postcard::Error::DeserializeBadEncoding.into()),
@@ -31,26 +31,26 @@ pub fn decode_within<T: DeserializeOwned>(
 }
 
 #[derive(Clone, Copy)]
-struct Room<'a> {
+struct Allowance<'a> {
     /// The bytes that may still be allocated, or `None` once they were too few.
     left: &'a Cell<Option<usize>>,
     /// The size of the place that the next value goes to. A value that is larger must be in a box.
     slot_bytes: usize,
 }
 
-impl<'a> Room<'a> {
+impl<'a> Allowance<'a> {
     fn for_<T>(self, inner: T) -> Charged<'a, T> {
-        Charged { inner, room: self, items: Items::Inline }
+        Charged { inner, allowance: self, items: Items::Inline }
     }
 
     fn for_seed<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Charged<'a, S> {
-        Room { slot_bytes: size_of::<S::Value>(), ..self }.for_(seed)
+        Allowance { slot_bytes: size_of::<S::Value>(), ..self }.for_(seed)
     }
 
     fn for_visitor<'de, V: Visitor<'de>, E: Error>(self, visitor: V) -> Result<Charged<'a, V>, E> {
         let slot_bytes = size_of::<V::Value>();
         self.allocate(if slot_bytes > self.slot_bytes { slot_bytes } else { 0 })?;
-        Ok(Room { slot_bytes, ..self }.for_(visitor))
+        Ok(Allowance { slot_bytes, ..self }.for_(visitor))
     }
 
     /// Charges what the system's allocator takes for so many bytes.
@@ -61,10 +61,10 @@ impl<'a> Room<'a> {
     }
 }
 
-/// Any of serde's parts, which passes the [`Room`] on to the parts that it makes.
+/// Any of serde's parts, which passes the [`Allowance`] on to the parts that it makes.
 struct Charged<'a, T> {
     inner: T,
-    room: Room<'a>,
+    allowance: Allowance<'a>,
     items: Items,
 }
 
@@ -79,7 +79,7 @@ enum Items {
 macro_rules! charge_visitors {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.inner.$method($($name,)* self.room.for_visitor(visitor)?)
+            self.inner.$method($($name,)* self.allowance.for_visitor(visitor)?)
         }
     )*};
 }
@@ -101,7 +101,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Charged<'_, D> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        let visitor = self.room.for_visitor(visitor)?;
+        let visitor = self.allowance.for_visitor(visitor)?;
         self.inner.deserialize_seq(Charged { items: Items::Unpaid, ..visitor })
     }
 
@@ -113,7 +113,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Charged<'_, D> {
 macro_rules! pass_on {
     ($($method:ident($($value:ident: $type:ty)?) $(allocating $bytes:expr)?;)*) => {$(
         fn $method<E: Error>(self $(, $value: $type)?) -> Result<V::Value, E> {
-            $(self.room.allocate($bytes)?;)?
+            $(self.allowance.allocate($bytes)?;)?
             self.inner.$method($($value)?)
         }
     )*};
@@ -136,23 +136,23 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Charged<'_, V> {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, decoder: D) -> Result<V::Value, D::Error> {
-        self.inner.visit_some(self.room.for_(decoder))
+        self.inner.visit_some(self.allowance.for_(decoder))
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, decoder: D) -> Result<V::Value, D::Error> {
-        self.inner.visit_newtype_struct(self.room.for_(decoder))
+        self.inner.visit_newtype_struct(self.allowance.for_(decoder))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_seq(Charged { items: self.items, ..self.room.for_(items) })
+        self.inner.visit_seq(Charged { items: self.items, ..self.allowance.for_(items) })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_map(self.room.for_(entries))
+        self.inner.visit_map(self.allowance.for_(entries))
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, variant: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_enum(self.room.for_(variant))
+        self.inner.visit_enum(self.allowance.for_(variant))
     }
 }
 
@@ -160,7 +160,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Charged<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, decoder: D) -> Result<S::Value, D::Error> {
-        self.inner.deserialize(self.room.for_(decoder))
+        self.inner.deserialize(self.allowance.for_(decoder))
     }
 }
 
@@ -174,9 +174,9 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Charged<'_, A> {
         if std::mem::replace(&mut self.items, Items::Inline) == Items::Unpaid {
             // Postcard gives no length if the frame is too short for it.
             let count = self.inner.size_hint().ok_or_else(|| Error::custom("it is cut short"))?;
-            self.room.allocate(count.saturating_mul(size_of::<S::Value>()))?;
+            self.allowance.allocate(count.saturating_mul(size_of::<S::Value>()))?;
         }
-        self.inner.next_element_seed(self.room.for_seed(seed))
+        self.inner.next_element_seed(self.allowance.for_seed(seed))
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -192,13 +192,13 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Charged<'_, A> {
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, A::Error> {
-        self.room.allocate(size_of::<S::Value>())?;
-        self.inner.next_key_seed(self.room.for_seed(seed))
+        self.allowance.allocate(size_of::<S::Value>())?;
+        self.inner.next_key_seed(self.allowance.for_seed(seed))
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.room.allocate(size_of::<S::Value>())?;
-        self.inner.next_value_seed(self.room.for_seed(seed))
+        self.allowance.allocate(size_of::<S::Value>())?;
+        self.inner.next_value_seed(self.allowance.for_seed(seed))
     }
 }
 
@@ -210,7 +210,7 @@ impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Charged<'a, A> {
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), A::Error> {
-        self.inner.variant_seed(seed).map(|(tag, variant)| (tag, self.room.for_(variant)))
+        self.inner.variant_seed(seed).map(|(tag, variant)| (tag, self.allowance.for_(variant)))
     }
 }
 
@@ -224,7 +224,7 @@ impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Charged<'_, A> {
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.newtype_variant_seed(self.room.for_seed(seed))
+        self.inner.newtype_variant_seed(self.allowance.for_seed(seed))
     }
 }
 

@@ -11,7 +11,7 @@ use object_store::Result;
 use tokio_util::sync::CancellationToken;
 
 use crate::fault::transient;
-use crate::room::{Claim, FETCHED_EXPANSION};
+use crate::metadata_budget::{Claim, FETCHED_EXPANSION};
 
 tokio::task_local! {
     static CURRENT: StepCounter;

@@ -2,7 +2,7 @@
 //!
 //! The limits on metadata hold for one table, and a worker may be asked for dozens at once. A request
 //! that lasts, or whose store has fallen silent, stops counting, so that it holds up no other table for long. The
-//! [`Room`] still counts what it holds. The neighbours of a silent table will most likely hang too, so the next
+//! [`MetadataBudget`] still counts what it holds. The neighbours of a silent table will most likely hang too, so the next
 //! turn goes to the table that is farthest from it.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,7 +12,7 @@ use lazyjoin_model::Url;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
-use crate::room::Room;
+use crate::metadata_budget::MetadataBudget;
 use crate::steps::StepCounter;
 
 /// A worker that sets this much aside for long rows and lists has room for a second table.
@@ -31,7 +31,7 @@ const LOOK_GAP_MAX: Duration = Duration::from_millis(200);
 pub(crate) struct Turns {
     count: usize,
     askers: Mutex<Vec<Asker>>,
-    room: Room,
+    budget: MetadataBudget,
 }
 
 struct Asker {
@@ -79,17 +79,21 @@ impl Default for Turns {
 
 impl Turns {
     fn new(count: usize, small_bytes_max: usize) -> Turns {
-        Turns { count, askers: Mutex::default(), room: Room::new(count, small_bytes_max) }
+        Turns {
+            count,
+            askers: Mutex::default(),
+            budget: MetadataBudget::new(count, small_bytes_max),
+        }
     }
 
-    /// Runs `work` in its turn, as [`Room::run`] does.
+    /// Runs `work` in its turn, as [`MetadataBudget::run`] does.
     pub async fn run<T>(&self, table: &Url, work: impl Future<Output = Result<T>>) -> Result<T> {
         let work = Box::pin(work);
         let in_turn = async {
             let _turn = self.take_one_of(self.count, table).await;
             work.await
         };
-        self.room.run(table, in_turn).await
+        self.budget.run(table, in_turn).await
     }
 
     /// To wait behind a request that gets further counts as a step.

@@ -15,7 +15,7 @@ use apache_avro::schema::{NamesRef, ResolvedSchema};
 use apache_avro::types::Value;
 use flate2::read::DeflateDecoder;
 
-use crate::room::FETCHED_EXPANSION;
+use crate::metadata_budget::FETCHED_EXPANSION;
 use crate::steps::hold;
 
 pub(super) const SYNC_MARKER_BYTES: usize = 16;

@@ -37,7 +37,7 @@ pub(crate) use self::config::add_s3_settings;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
 pub(crate) use self::write::{data_folder_of, find_commit, intend, named_files, prepare, publish};
-use crate::room::Claim;
+use crate::metadata_budget::Claim;
 use crate::steps::StepCounter;
 use crate::{Buckets, Result};
 

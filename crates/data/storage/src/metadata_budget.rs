@@ -31,7 +31,7 @@ const DOUBLINGS_MAX: u32 = 16;
 const REMEMBERED_MAX: usize = 1024;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Room(Arc<Mutex<Requests>>);
+pub(crate) struct MetadataBudget(Arc<Mutex<Requests>>);
 
 #[derive(Debug)]
 struct Requests {
@@ -73,12 +73,14 @@ enum State {
 pub(crate) struct Claim(Weak<Entered>);
 
 /// Takes a request out of the room when it is dropped.
-pub(crate) struct Entered(Room, u64);
+pub(crate) struct Entered(MetadataBudget, u64);
 
-impl Room {
-    pub fn new(places: usize, small_bytes_max: usize) -> Room {
+impl MetadataBudget {
+    pub fn new(places: usize, small_bytes_max: usize) -> MetadataBudget {
         let (next_number, all, gave_way) = Default::default();
-        Room(Arc::new(Requests { places, small_bytes_max, next_number, all, gave_way }.into()))
+        MetadataBudget(Arc::new(
+            Requests { places, small_bytes_max, next_number, all, gave_way }.into(),
+        ))
     }
 
     /// Runs `work`, which must be safe to drop and to repeat. To wait behind a request that gets further
