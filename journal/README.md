@@ -94,6 +94,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 ## Evidence
 
 - [A month of changing tables](the-month.md)
+- [Refresh, a design: the algebra, and what a night costs](refresh.md)
+- [Refresh, a design: state, safety and the order of work](refresh-plan.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)
 - [400 machines against 20](four-hundred-machines.md)
