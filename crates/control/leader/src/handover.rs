@@ -11,10 +11,13 @@ use std::time::Duration;
 use lazyjoin_catalog::QuorumCommand;
 use lazyjoin_model::Membership;
 use lazyjoin_protocol::client::Response;
-use lazyjoin_protocol::session::Order;
 
+use crate::cluster::announcements::coordinators;
+use crate::cluster::log::Log;
+use crate::cluster::outbox::Outbox;
+use crate::cluster::views::Proposer;
+use crate::interface::Ticket;
 use crate::jobs::Jobs;
-use crate::{Cluster, Ticket};
 
 /// Seekers are ignored for this long, because a worker still counts as one for a moment after it
 /// has found the leader.
@@ -30,14 +33,10 @@ pub(crate) struct Handover {
     decided_at: Option<u64>,
 }
 
-pub fn coordinators(membership: &Membership) -> Order {
-    Order::Coordinators(membership.addresses().cloned().collect())
-}
-
 impl Handover {
     /// Whether to hand over now. The decision is logged first, so that the next leader counts it
     /// against each job, and this returns true only once that entry is in the log.
-    pub fn is_due(&mut self, seekers: usize, jobs: &Jobs, cluster: &mut Cluster) -> bool {
+    pub fn is_due(&mut self, seekers: usize, jobs: &Jobs, cluster: &mut Proposer) -> bool {
         let (now, log) = (cluster.fleet.now(), &cluster.log);
         if self.decided_at.is_some() {
             return self.decided_at.take_if(|at| log.is_logged(*at)).is_some();
@@ -53,7 +52,7 @@ impl Handover {
             return false;
         }
         let mut joins = running.filter_map(|job| jobs.join(job.id));
-        let is_stalled = joins.any(|join| join.stalls.timer.is_stalling(cluster));
+        let is_stalled = joins.any(|join| join.stalls.timer.is_stalling(cluster.fleet.now()));
         if is_stalled || seekers > cluster.fleet.live().count() {
             cluster.log.must_apply(QuorumCommand::HandOver);
             let decided_at = Some(cluster.catalog().sequence());
@@ -63,11 +62,16 @@ impl Handover {
     }
 }
 
-pub fn change_membership(ticket: Ticket, membership: Membership, cluster: &mut Cluster) {
+pub fn change_membership(
+    ticket: Ticket,
+    membership: Membership,
+    log: &mut Log,
+    outbox: &mut Outbox,
+) {
     let addresses = membership.addresses().cloned().collect();
-    if cluster.catalog().membership().map_or(0, |last| last.version) < membership.version {
-        cluster.outbox.broadcast(coordinators(&membership));
-        cluster.log.must_apply(QuorumCommand::ChangeMembership(membership));
+    if log.catalog().membership().map_or(0, |last| last.version) < membership.version {
+        outbox.broadcast(coordinators(&membership));
+        log.must_apply(QuorumCommand::ChangeMembership(membership));
     }
-    cluster.reply(ticket, Ok(Response::Coordinators(addresses)));
+    log.reply(ticket, Ok(Response::Coordinators(addresses)));
 }

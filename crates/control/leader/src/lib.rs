@@ -5,20 +5,31 @@
 //! Nothing here outlives the term: the next leader starts from the catalog and from what the
 //! workers report.
 //!
-//! `Leader` only routes inputs. Each folder holds parts that own their state, and every part is
-//! handed the one `Cluster`, through which it reads the catalog, logs commands and sends orders.
+//! # Layers
 //!
-//! ```text
-//!                                Leader
-//!    .-----------.-----------.-----+-----.--------------.
-//! workers/    clients/    submit/      jobs/          tables/
-//! sessions,   status,     plans and    runs attaches, repairs, deletes and
-//! retirement  keys,       logs new     loads, join/   authorizes reads of
-//!             limits      jobs         and objects/   published tables
-//!    `-----------`-----------`-----+-----'--------------'
-//!                               cluster/
-//!              the catalog and its log, the workers' health, the outbox
-//! ```
+//! A part imports only from the layers below its own, and no files import each other in a cycle.
+//! `tests/layers.rs` reads this table, and checks both.
+//!
+//! | Layer | Part | Does |
+//! |--:|---|---|
+//! | 9 | `leader/` | owns the parts, and routes each input to them |
+//! | 8 | `submit/` | plans and logs new jobs |
+//! | 8 | `recovery` | logs what `lazyjoin recover` has found |
+//! | 7 | `clients/` | answers the requests that start no job |
+//! | 7 | `workers/` | follows each worker, from its hello to its retirement |
+//! | 7 | `handover` | decides when to transfer the lead |
+//! | 6 | `jobs/` | decides which jobs run and at which stage, and runs attaches and loads |
+//! | 5 | `join/` | runs one join |
+//! | 4 | `objects/` | runs the stages of a job that use object storage |
+//! | 4 | `tables/` | verifies, repairs, deletes and authorizes reads of stored files |
+//! | 3 | `progress/` | tells slow work from stuck work |
+//! | 2 | `cluster/` | holds the catalog with its log and witnesses, and the outbox |
+//! | 1 | `interface` | defines settings, tickets and actions |
+//! | 1 | `limits` | bounds what a client may ask |
+//! | 1 | `schemas` | gives attached files one schema |
+//!
+//! `Leader` owns the state that the parts share. It lends each of them only the fields that it needs,
+//! or one of the `cluster::views`, so a signature shows whether a function can log, send or only read.
 //!
 //! # A join, from submit to commit
 //!
@@ -33,86 +44,20 @@
 mod clients;
 mod cluster;
 mod handover;
+mod interface;
 mod jobs;
 mod join;
 mod leader;
+mod limits;
 mod objects;
+mod progress;
 mod recovery;
+mod schemas;
 mod submit;
 mod tables;
 mod workers;
 
-use lazyjoin_catalog::Batch;
-use lazyjoin_model::{
-    Address, ClusterId, Membership, Role, Timestamp, WitnessedPosition, WorkerId,
-};
-use lazyjoin_protocol::client::{Reply, Request};
-use lazyjoin_protocol::session::{Event, Order, RetainedWork};
-
-pub use crate::clients::limits::check_schemas;
-use crate::cluster::Cluster;
-pub use crate::leader::Leader;
+pub use crate::interface::{Action, Settings, Ticket};
+pub use crate::leader::{Input, Leader};
+pub use crate::limits::check_schemas;
 pub use crate::submit::{Analysis, Analyzed, Mode};
-
-/// What a leader is told at the start of its term.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    pub address: Address,
-    pub cluster: ClusterId,
-    /// Whether results have only one copy, as they do when the whole cluster runs in one process.
-    pub one_copy: bool,
-    /// Whether the cluster lives for one job, inside a host such as Spark. No operator looks after
-    /// it, and a worker that has gone is not expected back.
-    pub is_hosted: bool,
-    /// The source of ids and hash seeds. It must differ from that of every other term.
-    pub seed: u64,
-    /// The wall-clock time at which the term began. All later dates are counted from it.
-    pub began_at: Timestamp,
-}
-
-/// Identifies a client's request, so that the reply can be matched to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
-
-/// Something that has happened outside the leader.
-#[derive(Clone, Debug)]
-#[allow(
-    clippy::large_enum_variant,
-    reason = "most inputs are heartbeats, which are the large ones"
-)]
-pub enum Input {
-    /// Due every [`Leader::tick_interval`].
-    Tick,
-    /// The first message of a session, after [`Leader::welcome`]: what the worker still has of the
-    /// jobs that it was running.
-    RetainedWork(WorkerId, RetainedWork),
-    Event(WorkerId, Event),
-    SessionEnded(WorkerId),
-    /// A client's request, with the role of its key.
-    Request(Ticket, Role, Request),
-    /// The client of this request has gone, and needs no reply.
-    Abandoned(Ticket),
-    /// An [`Analysis`] from [`Leader::next_analysis`] has been run.
-    Analyzed(Box<Analyzed>),
-    /// Logs a new set of coordinators unless the catalog has it, and replies once nothing can undo
-    /// it.
-    ChangeMembership(Ticket, Membership),
-    /// The batch of the last [`Action::Log`] is in the quorum's log.
-    Logged(WitnessedPosition),
-    /// The last [`Action::Confirm`] succeeded.
-    Confirmed,
-}
-
-/// Something that the leader's driver must do.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Action {
-    Order(WorkerId, Order),
-    EndSession(WorkerId),
-    Reply(Ticket, Box<Reply>),
-    /// Propose this batch to the quorum until it is logged or the term ends, and then send
-    /// [`Input::Logged`]. Only one batch is in flight at a time.
-    Log(Batch),
-    /// Check with a majority of the coordinators that this one still leads, as Raft's ReadIndex
-    /// does, and then send [`Input::Confirmed`]. Only one check is in flight at a time.
-    Confirm,
-}

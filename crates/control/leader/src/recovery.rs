@@ -12,8 +12,10 @@ use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use lazyjoin_protocol::session::Order;
 
-use crate::Cluster;
-use crate::clients::keys::revocations;
+use crate::cluster::announcements::revocations;
+use crate::cluster::log::Log;
+use crate::cluster::outbox::Outbox;
+use crate::cluster::views::{Decider, Observer};
 use crate::jobs::attach::set_history;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
@@ -21,11 +23,11 @@ use crate::workers::sessions::Sessions;
 
 /// A worker has witnessed a later state than the quorum's `epoch` was founded on, so the
 /// coordinators' disks were old. Returns whether that is news.
-pub fn note_stale_founding(epoch: u64, cluster: &mut Cluster) -> bool {
-    let is_news = cluster.catalog().recovery().epoch() < epoch;
+pub fn note_stale_founding(epoch: u64, log: &mut Log) -> bool {
+    let is_news = log.catalog().recovery().epoch() < epoch;
     if is_news {
         tracing::error!("the coordinators began on old disks; run `lazyjoin recover`");
-        cluster.log.must_apply(RecoveryCommand::RequireRecovery { epoch });
+        log.must_apply(RecoveryCommand::RequireRecovery { epoch });
     }
     is_news
 }
@@ -35,23 +37,25 @@ pub fn take_step(
     sessions: &mut Sessions,
     maintenance: &mut Maintenance,
     keepers: &Keepers,
-    cluster: &mut Cluster,
+    cluster: &mut Decider,
 ) -> Reply {
     match step {
-        RecoveryStep::Status | RecoveryStep::FormQuorum => return status(keepers, cluster),
+        RecoveryStep::Status | RecoveryStep::FormQuorum => {
+            return status(keepers, cluster.observer());
+        }
         RecoveryStep::Recall(facts) => {
             cluster.log.must_apply(RecoveryCommand::Recall(facts));
             cluster.outbox.broadcast(revocations(cluster.log.catalog()));
         }
         RecoveryStep::Prepare { workers, dropped } => {
             for (address, site) in workers {
-                sessions.enrol_absent(address, site, cluster);
+                sessions.enrol_absent(address, site, cluster.log);
             }
             cluster.log.must_apply(RecoveryCommand::Withdraw(dropped));
         }
-        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, cluster)?,
+        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, cluster.log)?,
         RecoveryStep::RestoreOneOfSeveral(manifest) => {
-            restore(&manifest, Past::CarriedOver, cluster)?
+            restore(&manifest, Past::CarriedOver, cluster.log)?
         }
         RecoveryStep::Discard(job) => {
             tracing::info!(%job, "the operator has discarded files that belong to no table");
@@ -69,13 +73,13 @@ pub fn take_step(
     Ok(Response::RecoveryStepTaken)
 }
 
-fn status(keepers: &Keepers, cluster: &Cluster) -> Reply {
+fn status(keepers: &Keepers, cluster: Observer) -> Reply {
     let catalog = cluster.catalog();
     if !catalog.needs_recovery() && (cluster.is_awaiting_workers() || Keepers::is_listing(cluster))
     {
         return Err(Refusal::NotReady("the workers have yet to list their manifests".into()));
     }
-    let (roster, outbox) = (catalog.roster(), &cluster.outbox);
+    let (roster, outbox) = (catalog.roster(), cluster.outbox);
     let workers = roster.iter().map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
     let tables = catalog.tables().all_named();
     Ok(Response::RecoveryStatus(RecoveryStatus {
@@ -92,12 +96,12 @@ fn status(keepers: &Keepers, cluster: &Cluster) -> Reply {
 
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
-fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Failure> {
+fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
     let Manifest { name, order, mut table, workers, redundancy, request, input_digests, .. } =
         manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
-    let catalog = cluster.catalog();
+    let catalog = log.catalog();
     let lacks_files = catalog.tables().version(table.job).is_some_and(Version::lacks_files);
     if past != Past::Known && lacks_files && catalog.jobs().is_reading(table.job) {
         let reason =
@@ -118,14 +122,14 @@ fn restore(manifest: &str, past: Past, cluster: &mut Cluster) -> Result<(), Fail
     let is_stored = table.files.iter().any(|file| file.location.segment().is_some());
     let redundancy = redundancy.map_or_else(|| roster.redundancy(None), Ok)?;
     if !is_stored {
-        remember_inputs(&table, cluster);
+        remember_inputs(&table, log);
     }
     tracing::info!(name, job = %table.job, "restoring a table from its manifest");
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);
     let version = Box::new(Version { name, order, table, redundancy });
-    let restored = cluster.log.apply(RecoveryCommand::Restore { version, job });
+    let restored = log.apply(RecoveryCommand::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
 }
 
@@ -135,24 +139,25 @@ pub fn recall_input(
     worker: WorkerId,
     history: InputHistory,
     sessions: &Sessions,
-    cluster: &mut Cluster,
+    log: &mut Log,
+    outbox: &mut Outbox,
 ) {
-    let merged = cluster.catalog().inputs().history(worker).merged(history.clone());
+    let merged = log.catalog().inputs().history(worker).merged(history.clone());
     if merged != history {
-        cluster.outbox.order(worker, Order::InputHistory(merged.clone()));
+        outbox.order(worker, Order::InputHistory(merged.clone()));
     }
-    let catalog = cluster.catalog();
+    let catalog = log.catalog();
     let is_unknown = catalog.recovery().epoch() > 0 && !catalog.inputs().has_history(worker);
     if catalog.needs_recovery() || is_unknown || sessions.is_first_since_recovery(worker, catalog) {
-        set_history(worker, merged, cluster);
+        set_history(worker, merged, log);
     }
 }
 
 /// Records that the holders of an attached table have had files under `--input`, so that a later
 /// attach can still tell a disk that is not mounted from a worker that never had any.
-fn remember_inputs(table: &Table, cluster: &mut Cluster) {
+fn remember_inputs(table: &Table, log: &mut Log) {
     for &holder in BTreeSet::from_iter(table.files.iter().flat_map(|file| &file.holders)) {
-        let history = cluster.catalog().inputs().history(holder).including_files();
-        set_history(holder, history, cluster);
+        let history = log.catalog().inputs().history(holder).including_files();
+        set_history(holder, history, log);
     }
 }

@@ -4,9 +4,10 @@ use lazyjoin_catalog::TableCommand;
 use lazyjoin_model::JobId;
 use lazyjoin_protocol::client::{Refusal, Response};
 
-use crate::{Action, Cluster, Ticket};
+use crate::cluster::views::Decider;
+use crate::interface::{Action, Ticket};
 
-pub fn answer(ticket: Ticket, table: String, version: JobId, token: u64, cluster: &mut Cluster) {
+pub fn answer(ticket: Ticket, table: String, version: JobId, token: u64, cluster: &mut Decider) {
     if cluster.catalog().is_undropped(&table, version) {
         if let Some(reason) = cluster.lack_of_workers() {
             let refusal = Action::Reply(ticket, Err(Refusal::NotReady(reason)).into());
@@ -25,6 +26,6 @@ pub fn answer(ticket: Ticket, table: String, version: JobId, token: u64, cluster
     };
     match drops.is_confirmed_early(version) {
         true => cluster.log.when_logged(Action::Reply(ticket, reply.into())),
-        false => cluster.reply(ticket, reply),
+        false => cluster.log.reply(ticket, reply),
     }
 }

@@ -5,21 +5,17 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, KeyCommand};
+use lazyjoin_catalog::KeyCommand;
 use lazyjoin_model::{Failure, KeyId, KeyInfo};
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
-use lazyjoin_protocol::session::Order;
 
-use crate::Cluster;
+use crate::cluster::announcements::revocations;
+use crate::cluster::views::{Decider, Observer, Proposer};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(3600);
 /// How many expiring keys are named in a job's progress and summary. `lazyjoin status` lists them
 /// all.
 const JOB_WARNINGS_MAX: usize = 3;
-
-pub fn revocations(catalog: &Catalog) -> Order {
-    Order::Revoked(catalog.keys().revoked().collect())
-}
 
 #[derive(Default)]
 pub(crate) struct Keys {
@@ -30,7 +26,7 @@ pub(crate) struct Keys {
 impl Keys {
     /// Adds a key to the catalog unless it is there. Keys are issued offline, so the cluster may
     /// first learn of one when it is used.
-    pub fn register(&mut self, key: &KeyInfo, cluster: &mut Cluster) {
+    pub fn register(&mut self, key: &KeyInfo, cluster: &mut Proposer) {
         if cluster.catalog().keys().get(key.id).is_none() {
             let now = cluster.timestamp();
             cluster.log.must_apply(KeyCommand::RegisterKey { key: key.clone(), now });
@@ -45,7 +41,7 @@ impl Keys {
         &mut self,
         caller: &KeyInfo,
         request: &Request,
-        cluster: &mut Cluster,
+        cluster: &mut Proposer,
     ) -> Result<(), Refusal> {
         self.register(caller, cluster);
         if cluster.catalog().keys().get(caller.id).is_some_and(|record| record.is_revoked) {
@@ -60,12 +56,12 @@ impl Keys {
     }
 
     /// Lists all keys, after registering those that the client has issued.
-    pub fn list(&mut self, news: &[KeyInfo], cluster: &mut Cluster) -> Reply {
+    pub fn list(&mut self, news: &[KeyInfo], cluster: &mut Proposer) -> Reply {
         news.iter().for_each(|key| self.register(key, cluster));
         Ok(Response::Keys(cluster.catalog().keys().all().cloned().collect()))
     }
 
-    pub fn revoke(&mut self, id: KeyId, cluster: &mut Cluster) -> Reply {
+    pub fn revoke(&mut self, id: KeyId, cluster: &mut Decider) -> Reply {
         let record = cluster.catalog().keys().get(id);
         let record = record.ok_or_else(|| Failure::NoSuchKey(id.to_string()))?;
         if !record.is_revoked {
@@ -73,10 +69,10 @@ impl Keys {
             cluster.log.must_apply(KeyCommand::RevokeKey(id));
             cluster.outbox.broadcast(revocations(cluster.log.catalog()));
         }
-        self.list(&[], cluster)
+        self.list(&[], &mut cluster.proposer())
     }
 
-    pub fn warn_of_expiry(&mut self, cluster: &Cluster) {
+    pub fn warn_of_expiry(&mut self, cluster: Observer) {
         let now = cluster.fleet.now();
         if self.warned_at.is_none_or(|at| now >= at + LOG_INTERVAL) {
             self.warned_at = Some(now);
@@ -87,7 +83,7 @@ impl Keys {
     }
 }
 
-pub fn expiring_keys(cluster: &Cluster) -> Vec<KeyInfo> {
+pub fn expiring_keys(cluster: Observer) -> Vec<KeyInfo> {
     let (now, records) = (cluster.timestamp(), cluster.catalog().keys().all());
     let expiring = records.filter(|it| !it.is_revoked && it.key.is_expiring(now));
     let mut keys = Vec::from_iter(expiring.map(|record| record.key.clone()));
@@ -95,7 +91,7 @@ pub fn expiring_keys(cluster: &Cluster) -> Vec<KeyInfo> {
     keys
 }
 
-pub fn key_warnings(cluster: &Cluster) -> impl Iterator<Item = String> {
+pub fn key_warnings(cluster: Observer) -> impl Iterator<Item = String> {
     let keys = expiring_keys(cluster).into_iter().take(JOB_WARNINGS_MAX);
-    keys.map(|key| key.expiry_warning(cluster.timestamp()))
+    keys.map(move |key| key.expiry_warning(cluster.timestamp()))
 }

@@ -1,8 +1,7 @@
-//! Serves the requests of clients that start no job, and checks the size of every request.
+//! Serves the requests of clients that start no job.
 
 pub mod dropping;
 pub mod keys;
-pub mod limits;
 pub mod overview;
 pub mod polls;
 pub mod status;

@@ -1,22 +1,24 @@
 //! Describes running and past jobs, for the web page and for `lazyjoin jobs`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use lazyjoin_catalog::Job;
 use lazyjoin_history::JobHistory;
-use lazyjoin_model::{Failure, Outcome, Work};
+use lazyjoin_model::{Build, Failure, Outcome, Work, WorkerId};
 use lazyjoin_protocol::client::{LISTED_JOBS_MAX, ListedJob, ListedState, Phase};
 use lazyjoin_protocol::overview::{JoinDetails, JoinState, JoinSummary, Overview};
 
 use super::status::worker_statuses;
 use super::times;
-use crate::Cluster;
+use crate::cluster::views::Observer;
 use crate::jobs::Jobs;
 
 /// Reads the catalog for joins that have ended, and the leader's own state for those that run.
 pub(crate) struct Reporter<'a> {
     pub jobs: &'a Jobs,
-    pub cluster: &'a Cluster,
+    pub builds: &'a BTreeMap<WorkerId, Build>,
+    pub cluster: Observer<'a>,
 }
 
 impl Reporter<'_> {
@@ -41,7 +43,7 @@ impl Reporter<'_> {
         Ok(Overview {
             now: self.cluster.timestamp(),
             leader: self.cluster.settings.address.clone(),
-            workers: worker_statuses(self.cluster),
+            workers: worker_statuses(self.builds, self.cluster),
             details: named.transpose()?.and_then(|(job, outcome)| self.details(job, outcome)),
             joins,
         })

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use super::status::tell_of_job;
+use crate::cluster::views::Proposer;
+use crate::interface::Ticket;
 use crate::jobs::Jobs;
-use crate::{Cluster, Ticket};
 
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -24,13 +25,13 @@ impl Polls {
         job_name: String,
         wait: Duration,
         jobs: &Jobs,
-        cluster: &mut Cluster,
+        cluster: &mut Proposer,
     ) {
         self.0.push(Poll { ticket, job_name, until: cluster.fleet.now() + wait.min(WAIT_MAX) });
         self.review(jobs, cluster);
     }
 
-    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Cluster) {
+    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Proposer) {
         let is_running =
             |name: &str| matches!(cluster.catalog().jobs().named(name), Some((_, None)));
         let due = self

@@ -1,34 +1,38 @@
 //! Describes the cluster, its tables and its jobs to clients.
 
+use std::collections::BTreeMap;
+
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Direction, Location, Outcome, WorkerId};
+use lazyjoin_model::{Build, Direction, Location, Outcome, WorkerId};
 use lazyjoin_protocol::client::{
     JobState, JobStatus, Refusal, Reply, Response, Status, TableStatus, WorkerStatus,
 };
 
 use super::keys::{expiring_keys, key_warnings};
 use super::times;
+use crate::cluster::views::{Observer, Proposer};
+use crate::interface::Ticket;
 use crate::jobs::Jobs;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
-use crate::{Cluster, Ticket};
 
 pub fn status(
     jobs: &Jobs,
     maintenance: &Maintenance,
     keepers: &Keepers,
-    cluster: &Cluster,
+    builds: &BTreeMap<WorkerId, Build>,
+    cluster: Observer,
 ) -> Status {
     let running = cluster.catalog().jobs().all_running().iter();
-    let Cluster { log, fleet, .. } = cluster;
+    let Observer { log, fleet, .. } = cluster;
     let mut short = table_statuses(maintenance, cluster);
     short.retain(|table| table.files_short + table.files_unavailable > 0);
     Status {
         cluster: cluster.settings.cluster,
         leader: cluster.settings.address.clone(),
         coordinators: Vec::new(),
-        workers: worker_statuses(cluster),
+        workers: worker_statuses(builds, cluster),
         jobs: running.map(|job| job_status(job, None, jobs, cluster)).collect(),
         short,
         unknown_tables: keepers.unknown_tables(cluster),
@@ -37,14 +41,14 @@ pub fn status(
     }
 }
 
-pub fn worker_statuses(cluster: &Cluster) -> Vec<WorkerStatus> {
-    let (fleet, roster) = (&cluster.fleet, cluster.catalog().roster());
+pub fn worker_statuses(builds: &BTreeMap<WorkerId, Build>, cluster: Observer) -> Vec<WorkerStatus> {
+    let (fleet, roster) = (cluster.fleet, cluster.catalog().roster());
     let statuses = roster.iter().map(|(id, member)| WorkerStatus {
         id,
         address: member.address.clone(),
         site: member.site.clone(),
         state: fleet.state(id),
-        build: cluster.builds.get(&id).cloned(),
+        build: builds.get(&id).cloned(),
         is_retiring: !roster.stays(id),
         sends_slowly: fleet.is_slow(id, Direction::Outbound),
         inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),
@@ -53,7 +57,7 @@ pub fn worker_statuses(cluster: &Cluster) -> Vec<WorkerStatus> {
     statuses.collect()
 }
 
-pub fn table_statuses(maintenance: &Maintenance, cluster: &Cluster) -> Vec<TableStatus> {
+pub fn table_statuses(maintenance: &Maintenance, cluster: Observer) -> Vec<TableStatus> {
     let (tables, attainable) = (cluster.visible().all_named(), Attainable::now(cluster));
     tables
         .map(|(name, version)| table_status(name, version, &attainable, maintenance, cluster))
@@ -67,7 +71,7 @@ fn table_status(
     version: &Version,
     attainable: &Attainable,
     maintenance: &Maintenance,
-    cluster: &Cluster,
+    cluster: Observer,
 ) -> TableStatus {
     let counts = |&w: &WorkerId| cluster.fleet.is_live(w) && maintenance.has_listed_store(w);
     let (table, roster) = (&version.table, cluster.catalog().roster());
@@ -92,12 +96,12 @@ fn table_status(
 }
 
 /// Tells a client of a job. An outcome that is not visible waits for its witnesses.
-pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Cluster) {
-    let reply = job_reply(name, jobs, cluster);
+pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Proposer) {
+    let reply = job_reply(name, jobs, cluster.observer());
     match cluster.catalog().jobs().named(name) {
         // No worker is asked to witness what follows an unconfirmed decision, so even a failure waits.
         Some((job, Some(_))) if cluster.visible().hides_end_of(job.id) => {
-            cluster.reply(ticket, reply)
+            cluster.log.reply(ticket, reply)
         }
         Some((_, Some(Outcome::Failed(_) | Outcome::Unknown(_)))) => {
             cluster.reply_with_failures(ticket, reply)
@@ -106,7 +110,7 @@ pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Cluste
     }
 }
 
-pub fn job_reply(name: &str, jobs: &Jobs, cluster: &Cluster) -> Reply {
+pub fn job_reply(name: &str, jobs: &Jobs, cluster: Observer) -> Reply {
     if cluster.catalog().needs_recovery() {
         return Err(Refusal::CatalogLost);
     }
@@ -115,7 +119,7 @@ pub fn job_reply(name: &str, jobs: &Jobs, cluster: &Cluster) -> Reply {
     Ok(Response::Job(Box::new(job_status(job, outcome, jobs, cluster))))
 }
 
-fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: &Cluster) -> JobStatus {
+fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: Observer) -> JobStatus {
     let mut state = match outcome {
         Some(outcome) => JobState::Ended(outcome.clone()),
         None => JobState::Running(times::progress(job, jobs, cluster)),

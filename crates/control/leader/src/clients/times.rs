@@ -8,13 +8,13 @@ use lazyjoin_history::JobHistory;
 use lazyjoin_model::{MISSED_DEADLINE, Summary, Timestamp};
 use lazyjoin_protocol::client::Progress;
 
-use crate::Cluster;
+use crate::cluster::views::Observer;
 use crate::jobs::{Jobs, Runner};
 
-pub fn progress(job: &Job, jobs: &Jobs, cluster: &Cluster) -> Progress {
+pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
     let mut progress = match jobs.get(job.id) {
         Some(Runner::Join(join)) => join.history.progress(&join.schedule, cluster),
-        Some(Runner::Finishing(it)) => it.progress(cluster),
+        Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),
         Some(Runner::Publishing(it)) => it.progress(cluster),
         Some(Runner::Rechecking(it)) => it.progress(cluster),
         _ => Progress::default(),
@@ -28,16 +28,18 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: &Cluster) -> Progress {
 }
 
 /// When a running job is expected to end. While it joins, that leaves out the merging of its files.
-pub fn expected_at(job: &Job, jobs: &Jobs, cluster: &Cluster) -> Option<Timestamp> {
+pub fn expected_at(job: &Job, jobs: &Jobs, cluster: Observer) -> Option<Timestamp> {
     match jobs.get(job.id)? {
         Runner::Join(join) => join.history.recorder.job_history().expected_at(),
-        Runner::Finishing(it) => Some(cluster.timestamp() + it.progress(cluster).time_left?),
+        Runner::Finishing(it) => {
+            Some(cluster.timestamp() + it.progress(cluster.fleet.now()).time_left?)
+        }
         _ => None,
     }
 }
 
 /// Whether a running job has missed its deadline, or is expected to.
-pub fn is_late(job: &Job, jobs: &Jobs, cluster: &Cluster) -> bool {
+pub fn is_late(job: &Job, jobs: &Jobs, cluster: Observer) -> bool {
     let is_after_deadline = |at| job.request.deadline.is_some_and(|it| it < at);
     is_after_deadline(cluster.timestamp())
         || match jobs.join(job.id) {

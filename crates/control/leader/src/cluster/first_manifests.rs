@@ -10,9 +10,9 @@ use lazyjoin_model::{ClusterId, JobId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_scheduler::Fleet;
 
+use super::manifests::ask_keepers;
 use super::outbox::{Outbox, Topic};
 use super::witnesses::{RETRY_PAUSE, WITNESS_TIMEOUT};
-use crate::tables::keepers::ask_keepers;
 
 /// How long the other keepers are waited for, if one has the manifest. A worker can send heartbeats
 /// and hear nothing.

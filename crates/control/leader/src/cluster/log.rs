@@ -15,25 +15,26 @@
 //!
 //! A decision that cannot be witnessed would hold up all that follows it. So reads are
 //! then answered from [the catalog without it](Log::confirmed_instead). Only what
-//! [makes room](room) overtakes a commit whose manifest the workers refuse.
+//! [makes room](super::early_drops) overtakes a commit whose manifest the workers refuse.
 
-mod room;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use std::collections::{BTreeSet, VecDeque};
-
-use lazyjoin_catalog::{Batch, Catalog, Command, Denial, QuorumCommand, TableCommand, Visible};
+use lazyjoin_catalog::{
+    Batch, Catalog, Command, Denial, QuorumCommand, TableCommand, Visible, is_recoverable,
+};
 use lazyjoin_model::{Fact, Failure, JobId, WitnessSets, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Refusal;
-use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes, leading_within};
 use lazyjoin_scheduler::Fleet;
 
+use super::early_drops::{EarlyDrops, is_needless};
 use super::first_manifests::FirstManifests;
 use super::witness_changes::{Review, Stage, Step, WitnessChanges};
 use super::witnesses::{Context, Witnesses, absence};
-use crate::Action;
 use crate::cluster::outbox::{Outbox, Topic};
+use crate::interface::Action;
 
 const BATCH_COMMANDS_MAX: usize = 10_000;
 /// Commands that take no more than this as messages fit an entry of the log. Its encoding is usually
@@ -67,7 +68,7 @@ pub(crate) struct Log {
     /// The round that is to begin once its manifests are stored.
     next_round: Option<NextRound>,
     round: Option<Round>,
-    room: room::Room,
+    early_drops: EarlyDrops,
     changes: WitnessChanges,
     /// A cluster that lives for one job or in one process never restarts from its disks, and has no
     /// operator to wait for. Its set of witnesses stays empty.
@@ -226,6 +227,15 @@ impl Log {
         })
     }
 
+    /// Whether this version is confirmed and still has its name, whatever becomes of the commits that wait
+    /// for room. A leader that does not know what those replaced can still show it, and so let it be dropped.
+    pub fn is_clear_of_waiting_commits(&self, version: JobId) -> bool {
+        let tables = self.catalog.tables();
+        self.early_drops.witnessed >= self.to_witness
+            && tables.name_of(version).is_some_and(is_recoverable)
+            && !tables.without_manifest().contains(&version)
+    }
+
     /// Has the set of witnesses compared with the workers that are there. Call it on every tick.
     pub fn review_witnesses(&mut self) {
         self.changes.ask_for(Review::Routine);
@@ -269,6 +279,10 @@ impl Log {
         }
     }
 
+    pub fn witnessed_early_drops(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
+        self.early_drops.hear(worker, sequence, answer);
+    }
+
     pub fn confirmed(&mut self, outbox: &mut Outbox) {
         if self.changes.stage == Stage::Confirming {
             let next = self.catalog.witnesses().next.clone().expect("a change is under way");
@@ -290,7 +304,7 @@ impl Log {
         if self.is_lasting {
             self.changes.note_session(worker, &self.catalog);
         }
-        self.room.ask(worker, outbox);
+        self.early_drops.ask(worker, outbox);
         if let Some(position) = self.position {
             // Later drops wait for their own round.
             let sequence = self.round.as_ref().map_or(self.witnessed, |it| it.witnesses.sequence);
@@ -343,6 +357,30 @@ impl Log {
             if !ready.is_empty() || self.changes.stage == Stage::Confirming {
                 self.confirming = Some(ready);
                 outbox.push(Action::Confirm);
+            }
+        }
+    }
+
+    /// Lets the deletions that [`EarlyDrops`] has confirmed go ahead, while a manifest is refused.
+    fn make_room(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
+        if !self.first_manifests().is_some_and(|it| it.are_refused(fleet.now())) {
+            return self.early_drops.stop();
+        }
+        let is_due = self.early_drops.witnessed < self.to_witness.min(self.logged);
+        let due = self.position.zip(is_due.then_some(self.logged));
+        let context = Context { fleet, catalog: &self.catalog, awaited };
+        if let Some(sequence) = self.early_drops.advance(due, context, outbox) {
+            self.must_apply(TableCommand::DropsConfirmed(sequence));
+        }
+        let mut verdicts = BTreeMap::new();
+        for held in &mut self.held {
+            if let Action::Order(_, Order::DeleteJob(job)) = held.action
+                && (1..=self.early_drops.witnessed).contains(&held.witnessed_min)
+                && *verdicts.entry(job).or_insert_with(|| is_needless(job, &self.catalog))
+            {
+                // No read shows a dropped table once `DropsConfirmed` is logged.
+                (held.logged_min, held.witnessed_min) = (self.catalog.sequence(), 0);
+                self.due = self.catalog.sequence();
             }
         }
     }

@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_ledger::Revision;
-use lazyjoin_model::{Incarnation, JobId, SegmentId, WorkerId};
+use lazyjoin_model::{Incarnation, JobId, SegmentId, Side, WorkerId};
 use lazyjoin_protocol::parts::AnswerPart;
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
-use crate::submit::Inquiry;
-use crate::{Action, Ticket};
+use crate::interface::{Action, Ticket};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -29,7 +28,7 @@ pub(crate) enum Topic {
     /// To witness the log up to this sequence.
     Witness(u64),
     /// The same, for the deletions that make room for a manifest.
-    Room(u64),
+    EarlyDrops(u64),
     /// Whether the worker still runs, now that this other incarnation has asked for its address.
     Rival(Incarnation),
     /// For the submitted request that waits under this ticket.
@@ -76,6 +75,26 @@ pub(crate) enum Subject {
     Inspection(u32),
     /// The write to the destination that follows that inspection.
     Publication(u32),
+}
+
+/// What a worker has been asked on behalf of a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Inquiry {
+    /// A size estimate or a sample, for a join's plan.
+    Plan(PlanQuestion),
+    /// The files that now lie in the folder of a repeated attach, or their checksums.
+    Relisting,
+    /// The table in object storage that a dry run's join would write.
+    Preview,
+    /// The commit of a repeated join.
+    Search,
+}
+
+/// What one worker was asked for the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PlanQuestion {
+    SizeEstimate(Side),
+    Sample,
 }
 
 impl Outbox {

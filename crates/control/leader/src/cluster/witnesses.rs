@@ -119,7 +119,7 @@ impl Witnesses {
         }
         self.retried_at = now;
         for &worker in self.failed.keys() {
-            let is_ours = |topic: &Topic| matches!(*topic, Topic::Witness(at) | Topic::Room(at) if *topic == (self.topic)(at));
+            let is_ours = |topic: &Topic| matches!(*topic, Topic::Witness(at) | Topic::EarlyDrops(at) if *topic == (self.topic)(at));
             if !outbox.is_asking(worker, is_ours) {
                 self.ask_worker(worker, outbox);
             }

@@ -1,13 +1,11 @@
 //! Tells which joins are *heavy*: they have so many columns or splits that the smallest worker has
 //! no memory to keep several open. Those run one at a time, the oldest first, and others pass them.
 
-use std::collections::BTreeSet;
-
 use lazyjoin_history::JobHistory;
-use lazyjoin_model::{Extent, JobId, MIB, Roster, Sides, Table};
+use lazyjoin_model::{JobId, MIB};
 use lazyjoin_protocol::open_join::{SCANNED_SPLIT_BYTES, SPLIT_BYTES, columns_bytes};
 
-use crate::Cluster;
+use crate::cluster::views::Observer;
 
 /// Every worker has room for a few joins of this size in the 64 MiB beyond `--memory`.
 const LIGHT_BYTES_MIN: u64 = 2 * MIB;
@@ -16,7 +14,7 @@ const LIGHT_BYTES_MIN: u64 = 2 * MIB;
 pub(super) fn must_wait(
     job: JobId,
     mut open: impl Iterator<Item = JobId>,
-    cluster: &Cluster,
+    cluster: Observer,
 ) -> bool {
     // A new leader has yet to learn its workers' memory. It takes over the joins that had begun, or the
     // workers would drop their work, and has the others wait as if the workers were the smallest.
@@ -26,7 +24,7 @@ pub(super) fn must_wait(
     is_heavy(job) && open.any(is_heavy)
 }
 
-fn is_heavy(job: JobId, assumes_smallest: bool, cluster: &Cluster) -> bool {
+fn is_heavy(job: JobId, assumes_smallest: bool, cluster: Observer) -> bool {
     let (Some(view), Some(join)) = (cluster.view(job), cluster.catalog().jobs().join(job)) else {
         return false;
     };
@@ -39,18 +37,4 @@ fn is_heavy(job: JobId, assumes_smallest: bool, cluster: &Cluster) -> bool {
     let mut capacities = cluster.fleet.live().filter_map(|it| cluster.fleet.capacity(it));
     bytes > LIGHT_BYTES_MIN
         && (assumes_smallest || capacities.any(|it| bytes > it.task_bytes_max / 2))
-}
-
-/// The splits that the busiest worker has to scan even if they are shared out evenly. A worker that
-/// has no memory for so many refuses the join at once, and not after it has scanned all that it can.
-pub(crate) fn scans_min(tables: Sides<&Table>, extent: Extent, roster: &Roster) -> u32 {
-    let scanners = tables.map(|table| match table.files.iter().any(|it| it.holders.is_empty()) {
-        // Any worker can scan a file in object storage.
-        true => BTreeSet::from_iter(roster.iter().map(|(worker, _)| worker)),
-        false => table.files.iter().flat_map(|it| it.holders.iter().copied()).collect(),
-    });
-    let share = |splits: u32, workers: usize| splits.div_ceil(workers.max(1) as u32);
-    let Sides { left, right } = extent.splits;
-    let of_both = share(left + right, scanners.left.union(&scanners.right).count());
-    of_both.max(share(left, scanners.left.len())).max(share(right, scanners.right.len()))
 }

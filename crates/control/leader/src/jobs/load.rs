@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
@@ -12,11 +13,12 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 use lazyjoin_scheduler::{Copies, Shares};
 
-use crate::Cluster;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::attach::evolution_warning;
-use crate::jobs::stall_timer::StallTimer;
-use crate::join::watermark::{ATTEMPTS_MAX, Watermark};
+use crate::cluster::views::{Director, Observer};
+use crate::progress::stall_timer::StallTimer;
+use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
+use crate::schemas::evolution_warning;
 use crate::tables::verification::CommitVerification;
 
 /// A running load. The client sends files straight to workers, and then tells the leader where they
@@ -37,22 +39,22 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Load {
-        let unwitnessed = cluster.log.witnessed_to()..cluster.log.to_witness();
+    pub fn new(job: JobId, timer: StallTimer, log: &Log) -> Load {
+        let unwitnessed = log.witnessed_to()..log.to_witness();
         let (confirmed, verification, copies, watermarks) = Default::default();
         Load { job, timer, unwitnessed, table: None, confirmed, verification, copies, watermarks }
     }
 
     /// The leader cannot see an upload, so until it ends, word from the client that makes it counts
     /// as progress. A reader cannot be that client.
-    pub fn hear_uploader(&mut self, role: Role, cluster: &Cluster) {
+    pub fn hear_uploader(&mut self, role: Role, now: Duration) {
         if self.table.is_none() && role != Role::Reader {
-            self.timer.advance(cluster);
+            self.timer.advance(now);
         }
     }
 
     /// Takes the client's list of files. A repeated list is ignored.
-    pub fn uploaded(&mut self, schema: Schema, files: Vec<TableFile>, cluster: &mut Cluster) {
+    pub fn uploaded(&mut self, schema: Schema, files: Vec<TableFile>, cluster: &mut Director) {
         if self.table.is_some() {
             return;
         }
@@ -62,38 +64,38 @@ impl Load {
         };
         if !files.iter().all(is_ours) {
             let failure = Failure::BadJoin("the load names files that are not its own".into());
-            return cluster.fail(self.job, failure);
+            return cluster.log.fail(self.job, failure);
         }
         self.table = Some(Table::new(self.job, schema, files));
-        self.timer.advance(cluster);
+        self.timer.advance(cluster.fleet.now());
         self.review(cluster);
     }
 
     /// Publishes the table if every file has enough confirmed copies. Otherwise it asks for the
     /// missing confirmations, and has lost copies made again.
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Director) {
         let Some(job) = cluster.catalog().jobs().running(self.job) else { return };
         let Some(table) = &mut self.table else {
             // Each earlier decision that is confirmed brings the client's turn nearer.
             if !self.unwitnessed.is_empty() && self.unwitnessed.start < cluster.log.witnessed_to() {
                 self.unwitnessed.start = cluster.log.witnessed_to();
-                self.timer.advance(cluster);
+                self.timer.advance(cluster.fleet.now());
             }
-            if self.timer.has_expired(cluster) {
+            if self.timer.has_expired(cluster.fleet.now()) {
                 // A client is not told to begin until the log is witnessed.
-                let obstacle = (cluster.log.obstacle(&cluster.fleet))
+                let obstacle = (cluster.log.obstacle(cluster.fleet))
                     .unwrap_or_else(|| "the client that was uploading is gone".into());
                 let mut obstacles = vec![obstacle];
                 if !cluster.catalog().roster().spreads(job.redundancy, cluster.fleet.live()) {
                     obstacles.push(format!("its copies also lack {}", job.redundancy.needs()));
                 }
-                self.timer.give_up(obstacles, cluster);
+                self.timer.give_up(obstacles, &mut cluster.proposer());
             }
             return;
         };
 
         let (redundancy, mut due) = (job.redundancy, BTreeMap::<_, Vec<_>>::new());
-        let (roster, fleet, mut steps) = (cluster.catalog().roster(), &cluster.fleet, Vec::new());
+        let (roster, fleet, mut steps) = (cluster.catalog().roster(), &*cluster.fleet, Vec::new());
         let present = |holder| roster.get(holder).map(|record| record.incarnation);
         self.confirmed.retain(|&holder, incarnation| present(holder) == Some(*incarnation));
         let (mut files, mut awaited) = (Vec::new(), None);
@@ -108,7 +110,7 @@ impl Load {
                 self.copies.end(segment, None, &mut steps);
                 files.push(TableFile { holders, ..file.clone() });
             } else if file.holders.is_empty() {
-                return cluster.fail(self.job, Failure::UploadLost);
+                return cluster.log.fail(self.job, Failure::UploadLost);
             } else {
                 awaited = unconfirmed.first().or(holders.first()).copied();
                 if !roster.spreads(redundancy, present) {
@@ -120,22 +122,22 @@ impl Load {
             }
         }
         let Some(awaited) = awaited else {
-            if self.timer.awaits_witnesses(cluster) {
+            if self.timer.awaits_witnesses(&mut cluster.proposer()) {
                 // The wait may be long, and a holder that is lost in it must confirm again.
                 return self.confirmed.retain(|&holder, _| cluster.fleet.is_live(holder));
             }
             let table = Table::new(self.job, table.schema.clone(), files);
             let warnings = Vec::from_iter(evolution_warning(&table));
             let summary = Box::new(Summary { warnings, ..Summary::default() });
-            return cluster.conclude(self.job, JobCommand::Publish { table, summary });
+            return cluster.log.conclude(self.job, JobCommand::Publish { table, summary });
         };
-        if self.timer.has_expired(cluster) {
+        if self.timer.has_expired(cluster.fleet.now()) {
             let address = cluster.address(awaited);
             let obstacle = format!(
                 "a file that was sent to {address} has no two confirmed copies, which takes {}",
                 redundancy.needs()
             );
-            return self.timer.give_up(vec![obstacle], cluster);
+            return self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
         self.copies.review(fleet, roster, &Shares::new(Policy::Lazy), &mut steps);
         steps.into_iter().for_each(|step| cluster.carry_out(step));
@@ -148,18 +150,18 @@ impl Load {
         }
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.copies.hear(worker, heartbeat, cluster.fleet.now());
         // A copy may take longer than the stall timeout, but must not keep breaking for ever.
         for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
             let watermark = self.watermarks.entry(copy.id).or_default();
             let rise = watermark.note(copy.bytes, cluster.fleet.now());
             if rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX) {
-                self.timer.advance(cluster);
+                self.timer.advance(cluster.fleet.now());
             }
         }
-        if self.verification.is_advanced_by(worker, heartbeat, self.job, &cluster.outbox) {
-            self.timer.advance(cluster);
+        if self.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox) {
+            self.timer.advance(cluster.fleet.now());
         }
     }
 
@@ -168,7 +170,7 @@ impl Load {
         worker: WorkerId,
         segment: SegmentId,
         result: Result<(), Fault>,
-        cluster: &mut Cluster,
+        cluster: &mut Director,
     ) {
         let (mut steps, is_copied) = (Vec::new(), result.is_ok());
         self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
@@ -179,7 +181,7 @@ impl Load {
         {
             file.holders.retain(|&holder| holder != worker);
             file.holders.push(worker);
-            self.timer.advance(cluster);
+            self.timer.advance(cluster.fleet.now());
         }
     }
 
@@ -192,12 +194,12 @@ impl Load {
         }
     }
 
-    pub fn confirmed(&mut self, holder: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn confirmed(&mut self, holder: WorkerId, answer: Answer, cluster: &mut Director) {
         let Answer::MissingCopies(missing) = answer else { return };
         let is_complete = self.verification.answered(holder, cluster.fleet.now());
         self.lost(holder, &missing);
         if !is_complete {
-            return self.timer.advance(cluster);
+            return self.timer.advance(cluster.fleet.now());
         }
         self.confirmed.insert(holder, cluster.catalog().roster()[holder].incarnation);
         self.review(cluster);

@@ -11,26 +11,27 @@
 
 mod answering;
 pub mod attach;
-pub mod heavy;
+mod heavy;
 mod load;
-pub mod stall_timer;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Job, Past};
-use lazyjoin_model::{JobId, Url, Work, WorkerId};
-use lazyjoin_protocol::session::{Answer, Heartbeat, Order, RetainedWork};
+use lazyjoin_catalog::{Catalog, Job, Past};
+use lazyjoin_model::{JobId, SegmentId, Url, Work, WorkerId};
+use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_protocol::{Fault, NO_ROOM};
+use lazyjoin_scheduler::Fleet;
 
 use self::answering::Answering;
 use self::attach::Attach;
 use self::load::Load;
-use self::stall_timer::StallTimer;
-use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::join::{Join, note_end};
-use crate::objects::{Finishing, Listing, Preflight, Publishing, Rechecking};
-use crate::tables::maintenance::Maintenance;
+use crate::cluster::views::{Decider, Director, Observer};
+use crate::join::Join;
+use crate::objects::{Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking};
+use crate::progress::history::note_end;
+use crate::progress::recent::RecentProgress;
+use crate::progress::stall_timer::StallTimer;
 
 /// More joins at once would only divide the same links and memory further. The rest wait.
 const JOINS_MAX: usize = 4;
@@ -40,6 +41,14 @@ const JOINS_MAX: usize = 4;
 pub(crate) struct Jobs {
     runners: BTreeMap<JobId, Runner>,
     answering: Answering,
+    contention: Contention,
+}
+
+/// What running jobs know of each other. Each runner is lent only the part that concerns it.
+#[derive(Default)]
+struct Contention {
+    progress: RecentProgress,
+    turns: PublishTurns,
 }
 
 /// The state machine that takes a job through its present stage.
@@ -67,30 +76,41 @@ pub(crate) enum Runner {
 }
 
 impl Runner {
-    pub fn as_join(&mut self) -> Option<&mut Join> {
+    fn as_join(&mut self) -> Option<&mut Join> {
         if let Runner::Join(join) = self { Some(join) } else { None }
     }
 
-    pub fn answer(
+    fn answer(
         &mut self,
         worker: WorkerId,
         subject: Subject,
         answer: Answer,
-        cluster: &mut Cluster,
+        contention: &mut Contention,
+        cluster: &mut Director,
     ) {
         match (self, subject) {
             (Runner::Join(join), Subject::Copies(at)) => {
-                join.confirmed(worker, at, answer, cluster)
+                join.confirmed(worker, at, answer, &mut contention.progress, cluster)
             }
-            (Runner::Attach(attach), Subject::Files) => attach.described(worker, answer, cluster),
+            (Runner::Attach(attach), Subject::Files) => {
+                attach.described(worker, answer, &mut contention.progress, &mut cluster.decider())
+            }
             (Runner::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
-            (Runner::Listing(listing), _) => listing.answer(worker, subject, answer, cluster),
-            (Runner::Preflight(preflight), Subject::Preflight) => {
-                preflight.answer(worker, answer, cluster)
+            (Runner::Listing(listing), _) => {
+                listing.answer(worker, subject, answer, &mut cluster.decider())
             }
-            (Runner::Rechecking(it), Subject::Recheck) => it.answer(worker, answer, cluster),
-            (Runner::Finishing(it), _) => it.answer(worker, subject, answer, cluster),
-            (Runner::Publishing(it), _) => it.answer(worker, subject, answer, cluster),
+            (Runner::Preflight(preflight), Subject::Preflight) => {
+                preflight.answer(worker, answer, &mut cluster.proposer())
+            }
+            (Runner::Rechecking(it), Subject::Recheck) => {
+                it.answer(worker, answer, &mut cluster.proposer())
+            }
+            (Runner::Finishing(it), _) => {
+                it.answer(worker, subject, answer, &mut contention.turns, cluster)
+            }
+            (Runner::Publishing(it), _) => {
+                it.answer(worker, subject, answer, &mut cluster.proposer())
+            }
             // Another worker was quicker, and the job has moved on.
             (_, Subject::Preflight | Subject::Recheck) => {}
             _ => unreachable!("a job asks only its own kind of question"),
@@ -110,17 +130,19 @@ impl Runner {
         }
     }
 
-    fn review(&mut self, cluster: &mut Cluster) {
+    fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
         match self {
             Runner::Unlogged { .. } | Runner::Queued => {}
-            Runner::Join(join) => join.review(cluster),
-            Runner::Attach(attach) => attach.review(cluster),
+            Runner::Join(join) => join.review(&mut contention.progress, cluster),
+            Runner::Attach(attach) => attach.review(&mut cluster.decider()),
             Runner::Load(load) => load.review(cluster),
-            Runner::Listing(listing) => listing.review(cluster),
-            Runner::Preflight(preflight) => preflight.review(cluster),
-            Runner::Rechecking(rechecking) => rechecking.review(cluster),
-            Runner::Finishing(finishing) => finishing.review(cluster),
-            Runner::Publishing(publishing) => publishing.review(cluster),
+            Runner::Listing(listing) => listing.review(&mut cluster.decider()),
+            Runner::Preflight(preflight) => preflight.review(&mut cluster.decider()),
+            Runner::Rechecking(rechecking) => rechecking.review(&mut cluster.decider()),
+            Runner::Finishing(finishing) => {
+                finishing.review(&mut contention.turns, &mut cluster.decider())
+            }
+            Runner::Publishing(publishing) => publishing.review(&mut cluster.decider()),
         }
     }
 }
@@ -130,7 +152,7 @@ impl Jobs {
         self.runners.get(&job)
     }
 
-    pub fn get_mut(&mut self, job: JobId) -> Option<&mut Runner> {
+    fn get_mut(&mut self, job: JobId) -> Option<&mut Runner> {
         self.runners.get_mut(&job)
     }
 
@@ -142,19 +164,19 @@ impl Jobs {
         if let Runner::Join(join) = self.get(job)? { Some(join) } else { None }
     }
 
-    pub fn load_named(&mut self, name: &str, cluster: &Cluster) -> Option<&mut Load> {
-        let job = cluster.catalog().jobs().named(name)?.0.id;
+    pub fn load_named(&mut self, name: &str, catalog: &Catalog) -> Option<&mut Load> {
+        let job = catalog.jobs().named(name)?.0.id;
         if let Runner::Load(load) = self.get_mut(job)? { Some(load) } else { None }
     }
 
-    pub fn listing_named(&mut self, name: &str, cluster: &Cluster) -> Option<&mut Listing> {
-        let job = cluster.catalog().jobs().named(name)?.0.id;
+    pub fn listing_named(&mut self, name: &str, catalog: &Catalog) -> Option<&mut Listing> {
+        let job = catalog.jobs().named(name)?.0.id;
         if let Runner::Listing(listing) = self.get_mut(job)? { Some(listing) } else { None }
     }
 
     /// Holds back the job that was just submitted until the quorum has logged it.
-    pub fn add(&mut self, job: JobId, cluster: &Cluster) {
-        self.runners.insert(job, Runner::Unlogged { sequence: cluster.catalog().sequence() });
+    pub fn add(&mut self, job: JobId, catalog: &Catalog) {
+        self.runners.insert(job, Runner::Unlogged { sequence: catalog.sequence() });
     }
 
     pub fn answer(
@@ -162,39 +184,88 @@ impl Jobs {
         worker: WorkerId,
         (job, subject): (JobId, Subject),
         answer: Answer,
-        cluster: &mut Cluster,
+        cluster: &mut Director,
     ) {
         let Some(runner) = self.runners.get_mut(&job) else { return };
         if matches!(&answer, Answer::Failed { fault: Fault::StorageUnavailable(why), .. } if why == NO_ROOM)
         {
             self.answering.excuse(job, subject, cluster.fleet.live().count());
         }
-        runner.answer(worker, subject, answer, cluster);
+        runner.answer(worker, subject, answer, &mut self.contention, cluster);
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &mut Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         let asks_all = |job| matches!(self.runners.get(&job), Some(Runner::Attach(_)));
-        for job in self.answering.hear(worker, heartbeat, &cluster.outbox, asks_all) {
+        for job in self.answering.hear(worker, heartbeat, cluster.outbox, asks_all) {
             if let Some(timer) = self.runners.get_mut(&job).and_then(Runner::question_timer) {
-                timer.note_progress(cluster);
+                timer.note_progress(&mut self.contention.progress, cluster.fleet.now());
             }
             for runner in self.runners.values_mut() {
                 if let Runner::Finishing(finishing) = runner {
-                    finishing.note_steps_of(job, cluster);
+                    finishing.note_steps_of(job, &self.contention.turns, cluster);
                 }
             }
         }
         for runner in self.runners.values_mut() {
             match runner {
-                Runner::Join(join) => join.hear(worker, heartbeat, cluster),
+                Runner::Join(join) => {
+                    join.hear(worker, heartbeat, &mut self.contention.progress, cluster)
+                }
                 Runner::Load(load) => load.hear(worker, heartbeat, cluster),
                 _ => {}
             }
         }
     }
 
+    pub fn handle(
+        &mut self,
+        worker: WorkerId,
+        job: JobId,
+        event: JobEvent,
+        cluster: &mut Director,
+    ) {
+        if let Some(Runner::Join(join)) = self.runners.get_mut(&job) {
+            join.handle(worker, event, &mut self.contention.progress, cluster);
+        }
+    }
+
+    pub fn probed(&mut self, worker: WorkerId, job: JobId, answer: Answer, fleet: &mut Fleet) {
+        if let Some(Runner::Join(join)) = self.get_mut(job) {
+            join.stalls.probes.answered(worker, answer, fleet);
+        }
+    }
+
+    /// Whether the job's runner looks after the copies of its segments, and so must hear of them.
+    pub fn is_storing(&self, job: JobId) -> bool {
+        matches!(self.get(job), Some(Runner::Join(_) | Runner::Load(_)))
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Director,
+    ) {
+        let progress = &mut self.contention.progress;
+        match self.runners.get_mut(&segment.job) {
+            Some(Runner::Join(join)) => join.copied(worker, segment, result, progress, cluster),
+            Some(Runner::Load(load)) => load.copied(worker, segment, result, cluster),
+            _ => {}
+        }
+    }
+
+    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Director) {
+        let progress = &mut self.contention.progress;
+        match self.runners.get_mut(&segment.job) {
+            Some(Runner::Join(join)) => join.lost(worker, segment, progress, cluster),
+            Some(Runner::Load(load)) => load.lost(worker, &[segment]),
+            _ => {}
+        }
+    }
+
     /// Stops the jobs that have ended in the catalog, and returns them.
-    pub fn stop_ended(&mut self, cluster: &mut Cluster) -> Vec<JobId> {
+    pub fn stop_ended(&mut self, cluster: &mut Decider) -> Vec<JobId> {
         let has_ended = |job: &JobId, _: &mut _| cluster.catalog().jobs().running(*job).is_none();
         let ended = Vec::from_iter(self.runners.extract_if(.., has_ended));
         let jobs = ended.iter().map(|(job, _)| *job).collect();
@@ -202,7 +273,7 @@ impl Jobs {
         jobs
     }
 
-    fn stop(&mut self, job: JobId, mut runner: Runner, cluster: &mut Cluster) {
+    fn stop(&mut self, job: JobId, mut runner: Runner, cluster: &mut Decider) {
         let name = runner.as_join().map(|join| join.history.name.as_str());
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
@@ -216,20 +287,20 @@ impl Jobs {
                 rival.schedule.note_rival_ended();
             }
         }
-        note_end(job, cluster);
+        note_end(job, &mut cluster.proposer());
     }
 
     /// Takes each join into object storage from one stage to the next.
-    fn advance_storage_stages(&mut self, cluster: &mut Cluster) {
+    fn advance_storage_stages(&mut self, cluster: &mut Decider) {
         for (&job, runner) in &mut self.runners {
             let is_over = match runner {
-                Runner::Preflight(preflight) => preflight.is_passed(cluster),
-                Runner::Rechecking(rechecking) => !rechecking.is_current(cluster),
+                Runner::Preflight(preflight) => preflight.is_passed(cluster.log),
+                Runner::Rechecking(rechecking) => !rechecking.is_current(cluster.catalog()),
                 Runner::Join(_) => {
                     cluster.catalog().jobs().join(job).is_some_and(|it| it.is_sealed())
                 }
-                Runner::Finishing(finishing) => !finishing.is_current(cluster),
-                Runner::Publishing(publishing) => !publishing.is_current(cluster),
+                Runner::Finishing(finishing) => !finishing.is_current(cluster.catalog()),
+                Runner::Publishing(publishing) => !publishing.is_current(cluster.catalog()),
                 _ => false,
             };
             if is_over && let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
@@ -239,8 +310,8 @@ impl Jobs {
     }
 
     /// Starts each job that is logged and has room to run. Returns whether there were any.
-    pub fn start_waiting(&mut self, cluster: &mut Cluster) -> bool {
-        self.advance_storage_stages(cluster);
+    pub fn start_waiting(&mut self, cluster: &mut Director) -> bool {
+        self.advance_storage_stages(&mut cluster.decider());
         let mut has_started = false;
         let running = cluster.catalog().jobs().all_running();
         for job in Vec::from_iter(running.iter().map(|job| job.id)) {
@@ -252,9 +323,11 @@ impl Jobs {
             }
             if let Some(runner) = self.start(job, cluster) {
                 self.runners.insert(job, runner);
-                self.share_scratch(cluster);
+                self.share_scratch(cluster.observer());
                 if !cluster.is_awaiting_workers() {
-                    self.runners.entry(job).and_modify(|runner| runner.review(cluster));
+                    self.runners
+                        .entry(job)
+                        .and_modify(|runner| runner.review(&mut self.contention, cluster));
                 }
                 has_started = true;
             }
@@ -263,23 +336,24 @@ impl Jobs {
     }
 
     /// Returns the runner for the stage at which the catalog has the job, or `None` if it must wait.
-    fn start(&mut self, job: JobId, cluster: &mut Cluster) -> Option<Runner> {
+    fn start(&mut self, job: JobId, cluster: &mut Director) -> Option<Runner> {
         let joins =
             self.runners.values().filter(|runner| matches!(runner, Runner::Join(_))).count();
         let Job { request, past, .. } = cluster.catalog().jobs().running(job)?;
         let timer = StallTimer::new(job, request.stall_timeout, cluster.fleet.now());
         match cluster.catalog().jobs().writing(job) {
             _ if *past == Past::Unchecked => {
-                return Some(Runner::Rechecking(Rechecking::new(job, timer, cluster)));
+                return Some(Runner::Rechecking(Rechecking::new(job, timer, cluster.catalog())));
             }
             Some(writing) if writing.intent.is_some() => {
-                return Some(Runner::Publishing(Publishing::new(job, timer, cluster)));
+                let publishing = Publishing::new(job, timer, &self.contention.turns, cluster.log);
+                return Some(Runner::Publishing(publishing));
             }
             Some(writing) if writing.sealed.is_some() => {
-                return Some(Runner::Finishing(Finishing::new(job, cluster).into()));
+                return Some(Runner::Finishing(Finishing::new(job, cluster.observer()).into()));
             }
             None if request.destination().is_some() => {
-                return Some(Runner::Preflight(Preflight::new(job, timer, cluster)));
+                return Some(Runner::Preflight(Preflight::new(job, timer, cluster.catalog())));
             }
             _ => {}
         }
@@ -287,17 +361,21 @@ impl Jobs {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer))
             }
-            Work::Join(_) if joins >= JOINS_MAX || self.lacks_memory(job, cluster) => return None,
-            Work::Join(join) => Runner::Join(Join::start(job, join.policy, timer, cluster).into()),
+            Work::Join(_) if joins >= JOINS_MAX || self.lacks_memory(job, cluster.observer()) => {
+                return None;
+            }
+            Work::Join(join) => Runner::Join(
+                Join::start(job, join.policy, timer, &mut self.contention.progress, cluster).into(),
+            ),
             Work::Attach { folder, options } => {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
             }
-            Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster)),
+            Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster.log)),
         })
     }
 
     /// Workers also resolve a result's columns in order to merge its files.
-    fn lacks_memory(&self, job: JobId, cluster: &Cluster) -> bool {
+    fn lacks_memory(&self, job: JobId, cluster: Observer) -> bool {
         let is_open = |runner: &Runner| matches!(runner, Runner::Join(_) | Runner::Finishing(_));
         let open = self.runners.iter().filter(|(_, it)| is_open(it)).map(|(&other, _)| other);
         heavy::must_wait(job, open, cluster)
@@ -305,44 +383,42 @@ impl Jobs {
 
     /// Gives the scratch space to one join at a time, the oldest first, when each needs all of it.
     /// Sharing it would multiply the number of passes that every one of them makes over its input.
-    fn share_scratch(&mut self, cluster: &Cluster) {
+    fn share_scratch(&mut self, cluster: Observer) {
         let mut is_filled = false;
         for job in cluster.catalog().jobs().all_running() {
             if let Some(join) = self.runners.get_mut(&job.id).and_then(Runner::as_join) {
                 join.schedule.set_scratch_taken(is_filled);
-                is_filled |= join.stalls.fills_scratch(&join.schedule, cluster);
+                is_filled |= join.stalls.fills_scratch(&join.schedule, cluster.fleet.now());
             }
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Director) {
         if !cluster.is_awaiting_workers() || cluster.arrivals.has_ended() {
-            self.share_scratch(cluster);
+            self.share_scratch(cluster.observer());
             for runner in self.runners.values_mut() {
-                runner.review(cluster);
+                runner.review(&mut self.contention, cluster);
             }
         }
     }
 
     /// Hands each join what a reconnected worker has retained of it, and closes the worker's other
-    /// jobs.
+    /// jobs. Returns those.
     pub fn adopt(
         &mut self,
         worker: WorkerId,
         retained: RetainedWork,
-        maintenance: &mut Maintenance,
-        cluster: &mut Cluster,
-    ) {
+        cluster: &mut Director,
+    ) -> Vec<JobId> {
         let mut held = retained.jobs;
         for (&job, runner) in &mut self.runners {
             if let Some(join) = runner.as_join() {
                 let retained = held.extract_if(.., |retained| retained.job == job).next();
-                join.adopt(worker, retained, cluster);
+                join.adopt(worker, retained, &mut self.contention.progress, cluster);
             }
         }
-        for retained in held {
-            cluster.outbox.order(worker, Order::Close(retained.job));
-            maintenance.sweep_soon(retained.job, worker, cluster);
-        }
+        let closed = Vec::from_iter(held.iter().map(|retained| retained.job));
+        closed.iter().for_each(|&job| cluster.outbox.order(worker, Order::Close(job)));
+        closed
     }
 }

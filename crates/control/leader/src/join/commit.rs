@@ -11,8 +11,8 @@ use lazyjoin_model::{FileStats, JobId, SegmentId, WorkerId};
 use lazyjoin_protocol::session::Question;
 use lazyjoin_scheduler::{Schedule, View};
 
-use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::views::{Asker, Observer};
 use crate::tables::verification::{CommitVerification, reading_time};
 
 /// How long a holder may take to confirm its copies before they are made again, beyond the time
@@ -83,7 +83,7 @@ impl Committer {
 
     /// Returns how the join ends, once that is known. Until then it asks the holders whatever is
     /// due.
-    pub fn attempt(&mut self, schedule: &mut Schedule, cluster: &mut Cluster) -> Option<Verdict> {
+    pub fn attempt(&mut self, schedule: &mut Schedule, cluster: &mut Asker) -> Option<Verdict> {
         let now = cluster.fleet.now();
         let view = cluster.view(self.job).filter(|view| view.ledger.uncovered().is_empty())?;
         let gap = ATTEMPT_GAP.max(ATTEMPT_GAP_PER_SEGMENT * view.ledger.segments().len() as u32);
@@ -116,7 +116,7 @@ impl Committer {
         has_dropped && view.ledger.manifest(&self.confirmations, view.roster).is_err()
     }
 
-    fn ask_holders(&mut self, schedule: &mut Schedule, cluster: &mut Cluster) {
+    fn ask_holders(&mut self, schedule: &mut Schedule, cluster: &mut Asker) {
         let (view, now) = (cluster.view(self.job).expect("it is running"), cluster.fleet.now());
         let topic = Topic::Job(self.job, Subject::Copies(view.ledger.revision()));
         for (holder, copies) in self.to_confirm(view) {
@@ -141,7 +141,7 @@ impl Committer {
         holder: WorkerId,
         revision: Revision,
         has_all: bool,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> bool {
         self.asked.remove(&holder);
         let is_complete = self.verification.answered(holder, cluster.fleet.now());

@@ -1,18 +1,17 @@
-//! Keeps a join's history from its submission to its end. While the join runs, this shows it to its
-//! recorder, and reports its progress.
+//! Shows a running join to the recorder of its history, and reports its progress.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Job, JobCommand};
+use lazyjoin_catalog::Job;
 use lazyjoin_history::{HistoryRecorder, JobHistory, Kind, LinkSnapshot, Snapshot, WorkerSnapshot};
-use lazyjoin_model::{Direction, JobId, Timestamp, WorkerId};
+use lazyjoin_model::{Direction, JobId, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
 use lazyjoin_scheduler::{Schedule, View};
 
 use super::metrics::Metrics;
-use crate::Cluster;
+use crate::cluster::views::{Observer, Proposer};
+use crate::progress::history::log_history;
 
 /// A join counts as computing for this long after one of its scans or tasks got further. It is
 /// longer than any gap between heartbeats.
@@ -27,7 +26,7 @@ pub(crate) struct History {
 
 impl History {
     /// Carries on from what an earlier leader has logged, if anything.
-    pub fn new(running: &Job, cluster: &Cluster) -> History {
+    pub fn new(running: &Job, cluster: Observer) -> History {
         let (job, deadline) = (running.id, running.request.deadline);
         let (catalog, now) = (cluster.catalog(), cluster.timestamp());
         let saved = catalog.history_store().get(job).cloned();
@@ -45,7 +44,7 @@ impl History {
     }
 
     /// Adds an incident that concerns one worker.
-    pub fn note(&mut self, kind: Kind, worker: WorkerId, detail: &str, cluster: &Cluster) {
+    pub fn note(&mut self, kind: Kind, worker: WorkerId, detail: &str, cluster: Observer) {
         self.recorder.note(cluster.timestamp(), kind, Some(worker), detail);
     }
 
@@ -63,7 +62,7 @@ impl History {
         schedule: &Schedule,
         metrics: &Metrics,
         risen_at: Option<Duration>,
-        cluster: &mut Cluster,
+        cluster: &mut Proposer,
     ) {
         let now = cluster.timestamp();
         let Some(view) = cluster.view(self.job) else { return };
@@ -75,29 +74,35 @@ impl History {
                 is_computing: risen_at.is_some_and(|at| view.fleet.now() < at + RISE_FRESH_FOR),
                 time_left: progress.time_left,
                 hot_partitions: schedule.hot_partitions(view),
-                ..snapshot_of_cluster(schedule, metrics, cluster)
+                ..snapshot_of_cluster(schedule, metrics, cluster.observer())
             };
             self.recorder.snapshot(now, &snapshot);
         }
         if let Some(job_history) = self.recorder.save(now) {
-            log(self.job, self.name.clone(), job_history, cluster);
+            log_history(self.job, self.name.clone(), job_history, cluster.log);
         }
     }
 
     /// Takes the last snapshot, once the join has ended or has only its files left to merge and publish.
-    pub fn finish(&mut self, schedule: &Schedule, metrics: &Metrics, cluster: &mut Cluster) {
+    pub fn finish(&mut self, schedule: &Schedule, metrics: &Metrics, cluster: &mut Proposer) {
         let (now, fraction) = (cluster.timestamp(), self.recorder.job_history().fraction());
-        let snapshot = Snapshot { fraction, ..snapshot_of_cluster(schedule, metrics, cluster) };
+        let snapshot =
+            Snapshot { fraction, ..snapshot_of_cluster(schedule, metrics, cluster.observer()) };
         self.recorder.snapshot(now, &snapshot);
-        log(self.job, self.name.clone(), self.recorder.job_history().compact(), cluster);
+        log_history(
+            self.job,
+            self.name.clone(),
+            self.recorder.job_history().compact(),
+            cluster.log,
+        );
     }
 
     /// The time since the join was submitted.
-    pub fn millis(&self, cluster: &Cluster) -> u64 {
+    pub fn millis(&self, cluster: Observer) -> u64 {
         self.recorder.job_history().millis_at(cluster.timestamp())
     }
 
-    pub fn progress(&self, schedule: &Schedule, cluster: &Cluster) -> Progress {
+    pub fn progress(&self, schedule: &Schedule, cluster: Observer) -> Progress {
         let Some(view) = cluster.view(self.job) else { return Progress::default() };
         let (mut progress, now) = (schedule.progress(view), cluster.timestamp());
         // A new schedule knows nothing of what is left until it has been reviewed.
@@ -110,38 +115,8 @@ impl History {
     }
 }
 
-/// Begins the history of a running join that has none. Every time that is shown of the join counts from `at`.
-pub(crate) fn note_submission(name: &str, at: Timestamp, cluster: &mut Cluster) {
-    if let Some((job, None)) = cluster.catalog().jobs().named(name)
-        && job.join.is_some()
-        && cluster.catalog().history_store().get(job.id).is_none()
-    {
-        log(job.id, name.into(), JobHistory::submitted_at(at), cluster);
-    }
-}
-
-/// The job has just ended, or the next command ends it. A job that has no history, such as a load, gets none.
-pub(crate) fn note_end(job: JobId, cluster: &mut Cluster) {
-    let (catalog, now) = (cluster.catalog(), cluster.timestamp());
-    let history = catalog.history_store().get(job).filter(|it| it.ended_at != Some(now));
-    let found = || catalog.jobs().running(job).or_else(|| Some(&catalog.jobs().ended(job)?.job));
-    let Some((mut history, job)) = history.and_then(|it| Some((it.clone(), found()?))) else {
-        return;
-    };
-    history.end(now, job.request.deadline);
-    log(job.id, job.request.name.clone(), history, cluster);
-}
-
-fn log(job: JobId, name: String, job_history: JobHistory, cluster: &mut Cluster) {
-    cluster.log.must_apply(JobCommand::JobHistory {
-        job,
-        name,
-        job_history: Arc::new(job_history),
-    });
-}
-
-fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: &Cluster) -> Snapshot {
-    let (fleet, roster) = (&cluster.fleet, cluster.catalog().roster());
+fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: Observer) -> Snapshot {
+    let (fleet, roster) = (cluster.fleet, cluster.catalog().roster());
     let link = |worker, direction: Direction| LinkSnapshot {
         bytes_per_second: fleet.measured_rate(worker, direction),
         is_slow: fleet.is_slow(worker, direction),

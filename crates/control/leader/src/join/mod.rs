@@ -14,14 +14,17 @@ mod history;
 mod metrics;
 mod probes;
 mod stall_detector;
-pub(crate) mod watermark;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Denial, JobCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
-use lazyjoin_model::{Failure, JobId, JoinType, Policy, SegmentId, Sides, Summary, Work, WorkerId};
+use lazyjoin_model::{
+    Extent, Failure, JobId, JoinType, Policy, Roster, SegmentId, Sides, Summary, Table, Work,
+    WorkerId,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob};
 use lazyjoin_scheduler::{Schedule, Step, View};
@@ -29,15 +32,13 @@ use rand::Rng;
 
 use self::commit::{Committer, Verdict};
 use self::history::History;
-pub(crate) use self::history::{note_end, note_submission};
 use self::metrics::Metrics;
-pub(crate) use self::stall_detector::RecentProgress;
 use self::stall_detector::{Gain, StallDetector};
-use crate::Cluster;
 use crate::cluster::outbox::Topic;
-use crate::jobs::heavy::scans_min;
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Asker, Decider, Director, Observer, Proposer};
 use crate::objects::seal;
+use crate::progress::recent::RecentProgress;
+use crate::progress::stall_timer::StallTimer;
 
 /// Tasks from after a redo have serials of at least this and earlier ones have less, so the ledger
 /// can reject late results of the first attempt.
@@ -61,7 +62,13 @@ pub(crate) struct Join {
 }
 
 impl Join {
-    pub fn start(job: JobId, policy: Policy, timer: StallTimer, cluster: &mut Cluster) -> Join {
+    pub fn start(
+        job: JobId,
+        policy: Policy,
+        timer: StallTimer,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
+    ) -> Join {
         let running = cluster.catalog().jobs().running(job).expect("the job is running");
         let (Work::Join(request), Some(join)) = (&running.request.work, &running.join) else {
             unreachable!("the job is a join")
@@ -83,24 +90,24 @@ impl Join {
             (descriptor.partitioning.local_hot(), descriptor.partitioning.popular.len());
         let name = &running.request.name;
         tracing::info!(%job, name, extent = ?descriptor.extent, ?local_hot, popular, %policy, segments, "a join starts");
-        let history = History::new(running, cluster);
+        let history = History::new(running, cluster.observer());
         let mut join = Join {
             job,
-            metrics: Metrics::new(history.millis(cluster)),
+            metrics: Metrics::new(history.millis(cluster.observer())),
             history,
             policy,
-            schedule: new_schedule(job, descriptor.spec.how, policy, cluster),
+            schedule: new_schedule(job, descriptor.spec.how, policy, &mut cluster.asker()),
             descriptor,
             committer: Committer::new(job),
             stalls: StallDetector::new(job, timer),
         };
-        join.open_everywhere(cluster);
+        join.open_everywhere(progress, cluster);
         join
     }
 
-    fn open_everywhere(&mut self, cluster: &mut Cluster) {
+    fn open_everywhere(&mut self, progress: &mut RecentProgress, cluster: &mut Director) {
         for worker in cluster.outbox.sessions() {
-            self.adopt(worker, None, cluster);
+            self.adopt(worker, None, progress, cluster);
         }
     }
 
@@ -109,7 +116,8 @@ impl Join {
         &mut self,
         worker: WorkerId,
         mut retained: Option<RetainedJob>,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
     ) {
         // A worker that missed the redo may still have the very runs that caused it.
         let was_redone = cluster.view(self.job).is_some_and(|view| view.ledger.was_redone());
@@ -126,21 +134,33 @@ impl Join {
         }
         self.committer.forget(worker);
         self.stalls.probes.forget(worker);
-        self.drive(cluster, |schedule, view, out| schedule.adopt(worker, retained, view, out));
+        self.drive(progress, cluster, |schedule, view, out| {
+            schedule.adopt(worker, retained, view, out)
+        });
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
-        self.drive(cluster, Schedule::review);
-        self.history.review(&self.schedule, &self.metrics, self.stalls.risen_at, cluster);
-        self.try_commit(cluster);
-        self.stalls.review(&self.schedule, self.descriptor.output.is_some(), cluster);
+    pub fn review(&mut self, progress: &mut RecentProgress, cluster: &mut Director) {
+        self.drive(progress, cluster, Schedule::review);
+        self.history.review(
+            &self.schedule,
+            &self.metrics,
+            self.stalls.risen_at,
+            &mut cluster.proposer(),
+        );
+        self.try_commit(progress, cluster);
+        self.stalls.review(&self.schedule, self.descriptor.output.is_some(), progress, cluster);
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &mut Cluster) {
-        self.stalls.hear(worker, heartbeat, &self.schedule, cluster);
-        if self.committer.verification.is_advanced_by(worker, heartbeat, self.job, &cluster.outbox)
-        {
-            self.stalls.timer.note_progress(cluster);
+    pub fn hear(
+        &mut self,
+        worker: WorkerId,
+        heartbeat: &Heartbeat,
+        progress: &mut RecentProgress,
+        cluster: Observer,
+    ) {
+        self.stalls.hear(worker, heartbeat, &self.schedule, progress, cluster);
+        if self.committer.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox) {
+            self.stalls.timer.note_progress(progress, cluster.fleet.now());
         }
         if !heartbeat.advancing_questions.is_empty() {
             self.schedule.note_reading(worker, cluster.fleet.now());
@@ -153,11 +173,19 @@ impl Join {
         }
     }
 
-    pub fn handle(&mut self, worker: WorkerId, event: JobEvent, cluster: &mut Cluster) {
+    pub fn handle(
+        &mut self,
+        worker: WorkerId,
+        event: JobEvent,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
+    ) {
         tracing::trace!(%worker, ?event);
-        self.stalls.hear_event(worker, &event, &self.schedule, cluster);
-        self.metrics.note_event(&event, self.history.millis(cluster));
-        self.drive(cluster, |schedule, view, out| schedule.handle(worker, event, view, out));
+        self.stalls.hear_event(worker, &event, &self.schedule, progress, cluster.observer());
+        self.metrics.note_event(&event, self.history.millis(cluster.observer()));
+        self.drive(progress, cluster, |schedule, view, out| {
+            schedule.handle(worker, event, view, out)
+        });
     }
 
     pub fn copied(
@@ -165,22 +193,31 @@ impl Join {
         worker: WorkerId,
         segment: SegmentId,
         result: Result<(), Fault>,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
     ) {
         if result.is_err() {
             self.stalls.note_failed_copy(worker, segment, &self.schedule);
         }
-        self.drive(cluster, |schedule, view, out| {
+        self.drive(progress, cluster, |schedule, view, out| {
             schedule.copied(worker, segment, result, view, out)
         });
     }
 
-    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+    pub fn lost(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
+    ) {
         if cluster.catalog().credits(worker, segment) {
-            self.history.note(Kind::CopyLost, worker, "", cluster);
+            self.history.note(Kind::CopyLost, worker, "", cluster.observer());
         }
         self.committer.verification.lost(worker, segment);
-        self.drive(cluster, |schedule, view, out| schedule.lost(worker, segment, view, out));
+        self.drive(progress, cluster, |schedule, view, out| {
+            schedule.lost(worker, segment, view, out)
+        });
     }
 
     /// Takes a holder's answer about the copies that the ledger credited it with at `revision`.
@@ -189,29 +226,30 @@ impl Join {
         holder: WorkerId,
         revision: Revision,
         answer: Answer,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
     ) {
         // Any other answer is a fault of the holder's disk. It is asked again, and in time
         // replaced.
         let Answer::MissingCopies(missing) = answer else { return };
-        if self.committer.answered(holder, revision, missing.is_empty(), cluster) {
+        if self.committer.answered(holder, revision, missing.is_empty(), cluster.observer()) {
             // Reading a large result takes long, and each batch of it is progress.
-            self.stalls.note_entry(Gain::Copy, cluster);
+            self.stalls.note_entry(Gain::Copy, progress, cluster.observer());
         }
         self.schedule.set_unconfirmed(holder, None);
         if missing.is_empty() {
-            self.try_commit(cluster);
+            self.try_commit(progress, cluster);
         }
         let job = self.job;
         for segment in missing.into_iter().filter(|segment| segment.job == job) {
-            self.lost(holder, segment, cluster);
+            self.lost(holder, segment, progress, cluster);
         }
     }
 
     /// Has the workers drop their state, once the join has ended or has only to publish its result
     /// in object storage.
-    pub fn close(&mut self, cluster: &mut Cluster) {
-        self.history.finish(&self.schedule, &self.metrics, cluster);
+    pub fn close(&mut self, cluster: &mut Decider) {
+        self.history.finish(&self.schedule, &self.metrics, &mut cluster.proposer());
         cluster.outbox.cancel_questions(|topic| *topic == Topic::Probe(self.job));
         cluster.outbox.broadcast(Order::Close(self.job));
     }
@@ -219,65 +257,80 @@ impl Join {
     /// Calls the scheduler, and carries out the steps that it returns.
     fn drive(
         &mut self,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
         act: impl FnOnce(&mut Schedule, View, &mut Vec<Step>),
     ) {
         let Some(view) = cluster.view(self.job) else { return };
         let mut steps = Vec::new();
-        let wait_max = self.stalls.timer.wait_max(self.stalls.risen_at, cluster);
+        let wait_max = self.stalls.timer.wait_max(self.stalls.risen_at, cluster.fleet.now());
         act(&mut self.schedule, View { wait_max, ..view }, &mut steps);
 
         let mut has_gained = false;
         for step in steps {
             tracing::trace!(?step);
             if let Step::BackOff(worker, fault) = &step {
-                self.history.note(Kind::BackedOff, *worker, fault, cluster);
+                self.history.note(Kind::BackedOff, *worker, fault, cluster.observer());
             }
             match step {
-                Step::Enter(entry) => match self.enter(entry, cluster) {
+                Step::Enter(entry) => match self.enter(entry, progress, &mut cluster.proposer()) {
                     Ok(is_gain) => has_gained |= is_gain,
                     Err(Denial::Ledger(Rejection::Mismatch(mismatch))) => {
-                        return self.redo(mismatch, cluster);
+                        return self.redo(mismatch, progress, cluster);
                     }
                     Err(Denial::NotRunning) => return,
-                    Err(Denial::Request(failure)) => return cluster.fail(self.job, failure),
+                    Err(Denial::Request(failure)) => return cluster.log.fail(self.job, failure),
                     Err(denial) => unreachable!("the schedule mirrors the ledger: {denial}"),
                 },
-                Step::Fail(failure) => return cluster.fail(self.job, failure),
+                Step::Fail(failure) => return cluster.log.fail(self.job, failure),
                 step => cluster.carry_out(step),
             }
         }
         if has_gained {
-            self.try_commit(cluster);
+            self.try_commit(progress, cluster);
         }
     }
 
     /// Returns whether the entry has brought the join nearer to its end.
-    fn enter(&mut self, entry: Entry, cluster: &mut Cluster) -> Result<bool, Denial> {
+    fn enter(
+        &mut self,
+        entry: Entry,
+        progress: &mut RecentProgress,
+        cluster: &mut Proposer,
+    ) -> Result<bool, Denial> {
         let gain = Gain::of(&entry);
-        gain.inspect(|&gain| self.metrics.note_entry(gain, self.history.millis(cluster)));
+        gain.inspect(|&gain| {
+            self.metrics.note_entry(gain, self.history.millis(cluster.observer()))
+        });
         cluster.log.apply(JobCommand::Enter(self.job, entry))?;
-        Ok(gain.inspect(|&gain| self.stalls.note_entry(gain, cluster)).is_some())
+        Ok(gain
+            .inspect(|&gain| self.stalls.note_entry(gain, progress, cluster.observer()))
+            .is_some())
     }
 
-    fn try_commit(&mut self, cluster: &mut Cluster) {
+    fn try_commit(&mut self, progress: &mut RecentProgress, cluster: &mut Director) {
         let job = self.job;
         if cluster.catalog().jobs().join(job).is_some_and(|join| join.is_sealed()) {
             return;
         }
-        match (self.committer.attempt(&mut self.schedule, cluster), &self.descriptor.output) {
-            (Some(Verdict::Complete), Some(_)) => seal(job, *self.summary(cluster), cluster),
+        match (
+            self.committer.attempt(&mut self.schedule, &mut cluster.asker()),
+            &self.descriptor.output,
+        ) {
+            (Some(Verdict::Complete), Some(_)) => {
+                seal(job, *self.summary(cluster.observer()), &mut cluster.decider())
+            }
             (Some(Verdict::Complete), None) => {
                 let (confirmations, summary) =
-                    (self.committer.confirmations.clone(), self.summary(cluster));
-                cluster.conclude(job, JobCommand::Commit { job, confirmations, summary });
+                    (self.committer.confirmations.clone(), self.summary(cluster.observer()));
+                cluster.log.conclude(job, JobCommand::Commit { job, confirmations, summary });
             }
-            (Some(Verdict::Mismatch(mismatch)), _) => self.redo(mismatch, cluster),
+            (Some(Verdict::Mismatch(mismatch)), _) => self.redo(mismatch, progress, cluster),
             (None, _) => {}
         }
     }
 
-    fn summary(&self, cluster: &Cluster) -> Box<Summary> {
+    fn summary(&self, cluster: Observer) -> Box<Summary> {
         let view = cluster.view(self.job).expect("it is running");
         let mut summary = Box::new(self.metrics.summary(&self.schedule, view));
         let request = &cluster.catalog().jobs().running(self.job).expect("it is running").request;
@@ -289,26 +342,41 @@ impl Join {
     }
 
     /// Discards all work after a mismatch and starts again. A second mismatch fails the job.
-    fn redo(&mut self, mismatch: Mismatch, cluster: &mut Cluster) {
+    fn redo(&mut self, mismatch: Mismatch, progress: &mut RecentProgress, cluster: &mut Director) {
         if cluster.view(self.job).is_some_and(|view| view.ledger.was_redone()) {
-            return cluster.fail(self.job, Failure::Mismatch(mismatch.to_string()));
+            return cluster.log.fail(self.job, Failure::Mismatch(mismatch.to_string()));
         }
         tracing::error!(job = %self.job, %mismatch, "the join does not reconcile, and is redone");
         self.history.recorder.note(cluster.timestamp(), Kind::Redone, None, &mismatch.to_string());
         let redo = Entry::Redo { serial_min: REDO_SERIAL_MIN };
         cluster.log.must_apply(JobCommand::Enter(self.job, redo));
         cluster.outbox.broadcast(Order::Close(self.job));
-        self.schedule = new_schedule(self.job, self.descriptor.spec.how, self.policy, cluster);
+        self.schedule =
+            new_schedule(self.job, self.descriptor.spec.how, self.policy, &mut cluster.asker());
         self.committer = Committer::new(self.job);
         self.stalls.note_redo();
-        self.open_everywhere(cluster);
+        self.open_everywhere(progress, cluster);
     }
 }
 
-fn new_schedule(job: JobId, how: JoinType, policy: Policy, cluster: &mut Cluster) -> Schedule {
+fn new_schedule(job: JobId, how: JoinType, policy: Policy, cluster: &mut Asker) -> Schedule {
     let block = cluster.random.random_range(0..REDO_SERIAL_MIN / SERIALS_PER_SCHEDULE - 1);
     let join = cluster.catalog().jobs().join(job).expect("the join is running");
     let floor = if join.ledger.was_redone() { REDO_SERIAL_MIN } else { 0 };
     let view = cluster.view(job).expect("the join is running");
     Schedule::new(job, &join.plan, how, policy, floor + block * SERIALS_PER_SCHEDULE, view)
+}
+
+/// The splits that the busiest worker has to scan even if they are shared out evenly. A worker that
+/// has no memory for so many refuses the join at once, and not after it has scanned all that it can.
+fn scans_min(tables: Sides<&Table>, extent: Extent, roster: &Roster) -> u32 {
+    let scanners = tables.map(|table| match table.files.iter().any(|it| it.holders.is_empty()) {
+        // Any worker can scan a file in object storage.
+        true => BTreeSet::from_iter(roster.iter().map(|(worker, _)| worker)),
+        false => table.files.iter().flat_map(|it| it.holders.iter().copied()).collect(),
+    });
+    let share = |splits: u32, workers: usize| splits.div_ceil(workers.max(1) as u32);
+    let Sides { left, right } = extent.splits;
+    let of_both = share(left + right, scanners.left.union(&scanners.right).count());
+    of_both.max(share(left, scanners.left.len())).max(share(right, scanners.right.len()))
 }

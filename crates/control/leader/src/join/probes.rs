@@ -13,8 +13,8 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::{Fleet, Schedule, View, some_of};
 
-use crate::Cluster;
 use crate::cluster::outbox::Topic;
+use crate::cluster::views::Asker;
 
 /// A worker that has found something wrong is asked again this soon, so its recovery is seen.
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -57,7 +57,7 @@ impl Probes {
     }
 
     /// Asks each live worker once in every `period` without a gain.
-    pub fn ask(&mut self, period: Duration, schedule: &Schedule, cluster: &mut Cluster) {
+    pub fn ask(&mut self, period: Duration, schedule: &Schedule, cluster: &mut Asker) {
         let (now, topic) = (cluster.fleet.now(), Topic::Probe(self.job));
         let Some(view) = cluster.view(self.job).filter(|&view| is_storing(view)) else { return };
         if now < self.gained_at + period {

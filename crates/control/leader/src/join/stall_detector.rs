@@ -22,9 +22,10 @@ use lazyjoin_protocol::session::{Arrival, Computation, Heartbeat, JobEvent};
 use lazyjoin_scheduler::Schedule;
 
 use super::probes::Probes;
-use super::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
-use crate::Cluster;
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Director, Observer};
+use crate::progress::recent::RecentProgress;
+use crate::progress::stall_timer::StallTimer;
+use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
 
 /// How long a timeout is put off after work got further: two heartbeats at the longest interval.
 /// With any longer, failing attempts that each get a little further could put it off for ever.
@@ -76,23 +77,6 @@ impl Gain {
     }
 }
 
-/// The two jobs that most recently made progress of their own, the later first, and when. Two are
-/// enough for any join to find the latest other one.
-#[derive(Default)]
-pub(crate) struct RecentProgress([Option<(JobId, Duration)>; 2]);
-
-impl RecentProgress {
-    pub fn note(&mut self, job: JobId, now: Duration) {
-        let other = self.0.into_iter().flatten().find(|&(other, _)| other != job);
-        self.0 = [Some((job, now)), other];
-    }
-
-    fn of_others(&self, job: JobId) -> Duration {
-        let other = self.0.into_iter().flatten().find(|&(other, _)| other != job);
-        other.map_or(Duration::ZERO, |(_, at)| at)
-    }
-}
-
 impl StallDetector {
     pub fn new(job: JobId, timer: StallTimer) -> StallDetector {
         let (watermarks, failed, risen_at, queued_since) = Default::default();
@@ -112,17 +96,17 @@ impl StallDetector {
     }
 
     /// The ledger has taken an entry that brings the join nearer to its end.
-    pub fn note_entry(&mut self, gain: Gain, cluster: &mut Cluster) {
+    pub fn note_entry(&mut self, gain: Gain, progress: &mut RecentProgress, cluster: Observer) {
         self.copies_entered += usize::from(gain == Gain::Copy);
         let segments = cluster.view(self.job).map_or(0, |view| view.ledger.segments().len());
         if self.copies_entered <= ENTRIES_PER_SEGMENT_MAX * (segments + SEGMENTS_ALLOWANCE) {
             match gain {
                 // That one split is scanned says nothing about work that keeps failing.
-                Gain::Totals => self.timer.note_progress(cluster),
+                Gain::Totals => self.timer.note_progress(progress, cluster.fleet.now()),
                 Gain::Copy => {
-                    self.doomed.iter_mut().for_each(|timer| timer.advance(cluster));
+                    self.doomed.iter_mut().for_each(|timer| timer.advance(cluster.fleet.now()));
                     self.probes.note_gain(cluster.fleet.now());
-                    self.note_gain(cluster);
+                    self.note_gain(progress, cluster.fleet.now());
                 }
             }
         }
@@ -134,8 +118,8 @@ impl StallDetector {
     }
 
     /// The join has made lasting progress, so the records of all work under way start afresh.
-    fn note_gain(&mut self, cluster: &mut Cluster) {
-        self.timer.note_progress(cluster);
+    fn note_gain(&mut self, progress: &mut RecentProgress, now: Duration) {
+        self.timer.note_progress(progress, now);
         self.forget_records();
     }
 
@@ -146,27 +130,39 @@ impl StallDetector {
     /// An attempt is progress once it has been rising for a while, since shorter ones soon lead to
     /// an entry in the ledger or are in vain. If it is likely to be lost like an earlier one, it must
     /// have been beyond the watermark for as long.
-    fn note_rise(&mut self, rise: Option<Rise>, worker: WorkerId, cluster: &mut Cluster) {
+    fn note_rise(
+        &mut self,
+        rise: Option<Rise>,
+        worker: WorkerId,
+        progress: &mut RecentProgress,
+        now: Duration,
+    ) {
         let Some(Rise { times_done, rising_for, furthest_for }) = rise else { return };
         let is_doubtful =
             times_done > ATTEMPTS_MAX || self.lacks_workers || self.failed.contains(&worker);
         let Some(lasted) = (if is_doubtful { furthest_for } else { Some(rising_for) }) else {
             return;
         };
-        self.risen_at = Some(cluster.fleet.now());
+        self.risen_at = Some(now);
         if lasted >= self.timer.period() {
-            self.timer.note_progress(cluster);
+            self.timer.note_progress(progress, now);
         }
     }
 
     /// Fails the join if its timer has expired, unless some work is just now rising in a way that
     /// may turn out to be progress.
-    pub fn review(&mut self, schedule: &Schedule, writes_objects: bool, cluster: &mut Cluster) {
+    pub fn review(
+        &mut self,
+        schedule: &Schedule,
+        writes_objects: bool,
+        progress: &mut RecentProgress,
+        cluster: &mut Director,
+    ) {
         let (now, period) = (cluster.fleet.now(), self.timer.period());
         if schedule.is_giving_way() {
-            self.timer.advance(cluster);
+            self.timer.advance(cluster.fleet.now());
         }
-        self.probes.ask(period, schedule, cluster);
+        self.probes.ask(period, schedule, &mut cluster.asker());
         let Some(view) = cluster.view(self.job) else { return };
         let can_deliver = schedule.has_all_inputs()
             && view.roster.spreads(view.ledger.redundancy(), view.fleet.willing());
@@ -183,27 +179,28 @@ impl StallDetector {
         {
             self.doomed = None;
         } else if self.doomed.is_none() {
-            self.doomed.insert(self.timer).advance(cluster);
+            self.doomed.insert(self.timer).advance(cluster.fleet.now());
         }
         // Only a transfer can clear a worker of serving nobody, and the join has no other worker to use.
         // Work that rises meanwhile is no reason to wait, since its results could not be delivered.
         if !can_deliver {
-            let wait = self.timer.wait_max(None, cluster) / 2;
+            let wait = self.timer.wait_max(None, cluster.fleet.now()) / 2;
             cluster.fleet.forget_verdicts_older_than(wait);
         } else {
-            let wait = self.timer.wait_max(self.risen_at, cluster);
+            let wait = self.timer.wait_max(self.risen_at, cluster.fleet.now());
             cluster.fleet.hasten_verdicts(wait);
         }
         // The other workers may be the ones that are cut off, if to go round this one has not helped.
-        if !can_deliver || self.timer.is_half_spent(cluster) {
+        if !can_deliver || self.timer.is_half_spent(cluster.fleet.now()) {
             cluster.fleet.doubt_verdicts();
         }
         if std::mem::replace(&mut self.milestones, schedule.milestones()) < self.milestones {
-            self.note_gain(cluster);
+            self.note_gain(progress, cluster.fleet.now());
         }
         let is_promising = self.risen_at.is_some_and(|at| now < at + period.min(PROMISING_FOR));
-        let has_waited_in_vain = self.doomed.is_some_and(|timer| timer.has_expired(cluster));
-        if has_waited_in_vain || (self.timer.has_expired(cluster) && !is_promising) {
+        let has_waited_in_vain =
+            self.doomed.is_some_and(|timer| timer.has_expired(cluster.fleet.now()));
+        if has_waited_in_vain || (self.timer.has_expired(cluster.fleet.now()) && !is_promising) {
             let view = cluster.view(self.job).expect("it is running");
             let mut obstacles = schedule.obstacles(view);
             obstacles.splice(..0, self.probes.obstacles(view));
@@ -213,15 +210,15 @@ impl StallDetector {
             if reads_objects || writes_objects {
                 obstacles.push("check that the object store answers the workers".into());
             }
-            self.timer.give_up(obstacles, cluster);
+            self.timer.give_up(obstacles, &mut cluster.proposer());
         }
     }
 
     /// Whether the join can make good use of all of the scratch space. One that is stuck cannot.
-    pub fn fills_scratch(&self, schedule: &Schedule, cluster: &Cluster) -> bool {
-        let is_rising = |at| cluster.fleet.now() < at + PROMISING_FOR;
-        schedule.is_worth_waiting_for(cluster.fleet.now())
-            && (!self.timer.is_stalled(cluster) || self.risen_at.is_some_and(is_rising))
+    pub fn fills_scratch(&self, schedule: &Schedule, now: Duration) -> bool {
+        let is_rising = |at| now < at + PROMISING_FOR;
+        schedule.is_worth_waiting_for(now)
+            && (!self.timer.is_stalled(now) || self.risen_at.is_some_and(is_rising))
     }
 
     pub fn hear(
@@ -229,7 +226,8 @@ impl StallDetector {
         worker: WorkerId,
         beat: &Heartbeat,
         schedule: &Schedule,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: Observer,
     ) {
         let (job, now, period) = (self.job, cluster.fleet.now(), self.timer.period());
         for &(what, steps) in beat.computing.iter().filter(|it| it.0.job() == job) {
@@ -241,7 +239,7 @@ impl StallDetector {
                 },
             };
             let rise = watermark.note(steps, now);
-            self.note_rise(rise, worker, cluster);
+            self.note_rise(rise, worker, progress, cluster.fleet.now());
         }
         for &Arrival { id, bytes, .. } in beat.progress.iter().filter(|it| it.id.job == job) {
             let stage = if schedule.is_with(worker, id) { Stage::Fetch } else { Stage::Copy };
@@ -257,9 +255,9 @@ impl StallDetector {
                 && rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX)
                 && cluster.view(job).is_some_and(|view| !self.probes.is_unable(worker, view))
             {
-                self.doomed.iter_mut().for_each(|timer| timer.advance(cluster));
+                self.doomed.iter_mut().for_each(|timer| timer.advance(cluster.fleet.now()));
             }
-            self.note_rise(rise, worker, cluster);
+            self.note_rise(rise, worker, progress, cluster.fleet.now());
         }
         // Work that keeps failing is also queued now and then, but only for moments.
         if !beat.queued.contains(&job) {
@@ -267,11 +265,11 @@ impl StallDetector {
         } else if now - *self.queued_since.entry(worker).or_insert(now) >= period {
             // What is ahead of it may be no job, such as the reading of files for a retirement.
             if !beat.advancing_questions.is_empty() && schedule.has_all_inputs() {
-                self.timer.advance(cluster);
+                self.timer.advance(cluster.fleet.now());
             }
             // Whatever the other jobs get done elsewhere, it brings this one's turn here no nearer.
             if !cluster.fleet.is_halted(worker) {
-                self.wait_turn(schedule, cluster);
+                self.wait_turn(schedule, progress, cluster.fleet.now());
             }
         }
     }
@@ -281,7 +279,8 @@ impl StallDetector {
         worker: WorkerId,
         event: &JobEvent,
         schedule: &Schedule,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: Observer,
     ) {
         use JobEvent::{ScanFailed, Scanned, TaskFailed};
         match event {
@@ -300,7 +299,7 @@ impl StallDetector {
                 if times_done <= ATTEMPTS_MAX
                     && view.is_some_and(|view| schedule.awaits_scan(scanned.split, view))
                 {
-                    self.timer.note_progress(cluster);
+                    self.timer.note_progress(progress, cluster.fleet.now());
                 }
             }
             _ => {}
@@ -309,7 +308,7 @@ impl StallDetector {
         if let ScanFailed { fault: Fault::ScratchFull, .. } | TaskFailed(_, Fault::ScratchFull) =
             event
         {
-            self.wait_turn(schedule, cluster);
+            self.wait_turn(schedule, progress, cluster.fleet.now());
         }
     }
 
@@ -323,9 +322,9 @@ impl StallDetector {
     }
 
     /// The join is waiting for another, so that one's progress counts as its own.
-    fn wait_turn(&mut self, schedule: &Schedule, cluster: &Cluster) {
-        if self.timer.is_stalling(cluster) && schedule.has_all_inputs() {
-            self.timer.advance_to(cluster.recent_progress.of_others(self.job));
+    fn wait_turn(&mut self, schedule: &Schedule, progress: &mut RecentProgress, now: Duration) {
+        if self.timer.is_stalling(now) && schedule.has_all_inputs() {
+            self.timer.advance_to(progress.of_others(self.job));
         }
     }
 }

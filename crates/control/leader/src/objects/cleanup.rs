@@ -10,8 +10,8 @@ use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
-use crate::Cluster;
 use crate::cluster::outbox::Topic;
+use crate::cluster::views::{Decider, Proposer};
 
 /// Time for the workers to stop an ended job's uploads, which would otherwise be overlooked.
 const DELAY: Duration = Duration::from_secs(2);
@@ -31,7 +31,7 @@ struct Deletion {
 }
 
 impl OrphanCleanup {
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Decider) {
         let jobs: Vec<_> = cluster.catalog().orphans().iter().map(|it| it.job).collect();
         self.deletions.retain(|job, _| jobs.contains(job));
         let (now, sequence) = (cluster.fleet.now(), cluster.log.to_witness());
@@ -42,18 +42,19 @@ impl OrphanCleanup {
             if now > deletion.due_at + TRYING_MAX {
                 cluster.log.must_apply(ObjectCommand::OrphansDeleted(job));
             } else if now >= deletion.due_at && cluster.log.is_witnessed(deletion.sequence) {
-                deletion.request.send(Topic::DeleteOrphans(job), cluster, |cluster| {
-                    let orphans = cluster.catalog().orphans().iter().find(|it| it.job == job);
-                    request_for(orphans.expect("it was just listed"), cluster.catalog())
+                deletion.request.send(Topic::DeleteOrphans(job), &mut cluster.asker(), |catalog| {
+                    let orphans = catalog.orphans().iter().find(|it| it.job == job);
+                    request_for(orphans.expect("it was just listed"), catalog)
                 });
             }
         }
     }
 
-    pub fn answer(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Cluster) {
+    pub fn answer(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Proposer) {
         let orphans = cluster.catalog().orphans().iter().find(|it| it.job == job);
         let Some((orphans, deletion)) = orphans.zip(self.deletions.get_mut(&job)) else { return };
-        if deletion.request.receive(worker, answer, &orphans.folder, cluster) != Ok(None) {
+        if deletion.request.receive(worker, answer, &orphans.folder, cluster.observer()) != Ok(None)
+        {
             cluster.log.must_apply(ObjectCommand::OrphansDeleted(job));
         }
     }

@@ -17,8 +17,8 @@ use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::Fleet;
 
 use super::file_sizes::Slice;
-use crate::Cluster;
-use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::outbox::{Outbox, Subject, Topic};
+use crate::cluster::views::{Asker, Director, Observer};
 
 /// One downloads while the other uploads.
 const TASKS_PER_WORKER: usize = 2;
@@ -106,19 +106,19 @@ impl Compacting {
     }
 
     /// `is_stalling` says that the job has stood still for so long that it must now do without merging.
-    pub fn review(&mut self, is_stalling: bool, cluster: &mut Cluster) {
-        let mut loads = self.forget_lost_tries(cluster);
-        let mut workers = able_workers(&cluster.fleet);
+    pub fn review(&mut self, is_stalling: bool, cluster: &mut Asker) {
+        let mut loads = self.forget_lost_tries(cluster.observer());
+        let mut workers = able_workers(cluster.fleet);
         let is_spent = |it: &WorkerId| self.failures.get(it) >= Some(&FAILURES_MAX);
         // A worker that is backed off has yet to have its other tries.
-        let fleet = &cluster.fleet;
+        let fleet = cluster.fleet;
         let has_hope = fleet.live().any(|it| {
             !is_spent(&it) && (fleet.takes_copies(it) || self.failures.contains_key(&it))
         });
         let is_hopeless = !has_hope && fleet.live().any(|it| is_spent(&it));
         workers.retain(|it| !is_spent(it) || !has_hope || is_stalling);
         if self.compaction.merges() && (is_hopeless || (is_stalling && !self.tries.is_empty())) {
-            self.give_up_merging(cluster);
+            self.give_up_merging(cluster.outbox);
             return self.review(is_stalling, cluster);
         }
         let is_slow =
@@ -134,17 +134,17 @@ impl Compacting {
             for &worker in &workers {
                 let own = loads.entry(worker).or_default();
                 if *own == load
-                    && let Some(task) = self.next_task(load == 0, &cluster.fleet)
+                    && let Some(task) = self.next_task(load == 0, cluster.fleet)
                 {
                     *own += 1;
-                    self.ask(worker, task, cluster);
+                    self.ask(worker, task, cluster.fleet.now(), cluster.outbox);
                 }
             }
         }
     }
 
     /// Puts the tasks that nobody works on any more back in the queue. Returns each worker's number of tasks.
-    fn forget_lost_tries(&mut self, cluster: &Cluster) -> BTreeMap<WorkerId, usize> {
+    fn forget_lost_tries(&mut self, cluster: Observer) -> BTreeMap<WorkerId, usize> {
         let mut loads = BTreeMap::new();
         for (&task, Running { workers, merges, .. }) in &mut self.running {
             let topic = Topic::Job(self.job, Subject::Compaction { task, merges: *merges });
@@ -161,9 +161,9 @@ impl Compacting {
         loads
     }
 
-    fn give_up_merging(&mut self, cluster: &mut Cluster) {
+    fn give_up_merging(&mut self, outbox: &mut Outbox) {
         tracing::warn!(job = %self.job, error = self.last_error, "the merging of files is given up");
-        cluster.outbox.cancel_questions(|topic| {
+        outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(job, Subject::Compaction { merges: true, .. }) if *job == self.job)
         });
         let stopped = self.running.extract_if(.., |_, running| running.merges);
@@ -178,7 +178,7 @@ impl Compacting {
         worker: WorkerId,
         task: u32,
         answer: Answer,
-        cluster: &mut Cluster,
+        cluster: &mut Director,
     ) -> Result<bool, Failure> {
         let fault = match answer {
             Answer::Failed { fault: Fault::FailsJob(failure), .. } => return Err(*failure),
@@ -217,8 +217,8 @@ impl Compacting {
         })
     }
 
-    fn ask(&mut self, worker: WorkerId, task: u32, cluster: &mut Cluster) {
-        let (now, tries) = (cluster.fleet.now(), self.tries.entry(task).or_default());
+    fn ask(&mut self, worker: WorkerId, task: u32, now: Duration, outbox: &mut Outbox) {
+        let tries = self.tries.entry(task).or_default();
         *tries += 1;
         let may_merge =
             self.compaction.merges() && *tries <= MERGING_TRIES_MAX && now < self.merging_until;
@@ -243,7 +243,7 @@ impl Compacting {
             part,
         }));
         let topic = Topic::Job(self.job, Subject::Compaction { task, merges });
-        cluster.outbox.ask(worker, Question::StorageRequest(request), topic);
+        outbox.ask(worker, Question::StorageRequest(request), topic);
     }
 }
 

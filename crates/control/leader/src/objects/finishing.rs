@@ -8,9 +8,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{ObjectCommand, Sealed, Writing};
+use lazyjoin_catalog::{Catalog, ObjectCommand, Sealed, Writing};
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Bottleneck, Failure, FileLists, JobId, Summary, Url, Work, WorkerId};
+use lazyjoin_model::{Bottleneck, Failure, FileLists, JobId, Summary, Work, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -21,9 +21,11 @@ use super::compacting::Compacting;
 use super::file_sizes::{self, Conditions};
 use super::hedged_request::HedgedRequest;
 use super::inspection::running_write;
-use crate::Cluster;
+use super::turns::PublishTurns;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Decider, Director, Observer, Proposer};
+use crate::progress::stall_timer::StallTimer;
 
 /// A table that is written more often than a commit takes could starve the job for ever.
 const LOST_RACES_MAX: u32 = 20;
@@ -49,51 +51,52 @@ pub(crate) struct Finishing {
 }
 
 /// Seals the complete ledger of a join that has got as far as this summary says.
-pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Cluster) {
+pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Decider) {
     let run = cluster.random.random();
-    let (segments, conditions) = (segments(job, cluster), conditions(job, &summary, cluster));
+    let (segments, conditions) =
+        (segments(job, cluster.catalog()), conditions(job, &summary, cluster.observer()));
     let request = &cluster.catalog().jobs().running(job).expect("it is running").request;
     let (compaction, warning) =
         file_sizes::choose(&segments, request.write.file_bytes, &conditions, run);
     summary.warnings.extend(warning);
-    summary.warnings.extend(writing(job, cluster).output.warnings.clone());
+    summary.warnings.extend(writing(job, cluster.catalog()).output.warnings.clone());
     let lists = FileLists { run, count: file_sizes::slices(&segments, &compaction).len() as u32 };
-    cluster.conclude(
+    cluster.log.conclude(
         job,
         ObjectCommand::Seal { job, sealed: Sealed { compaction, lists, summary }.into() },
     );
 }
 
-fn conditions(job: JobId, summary: &Summary, cluster: &Cluster) -> Conditions {
+fn conditions(job: JobId, summary: &Summary, cluster: Observer) -> Conditions {
     let waited_for_links =
         matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
     Conditions {
         workers: cluster.fleet.live().count() as u64,
-        store: writing(job, cluster).output.folder.store(),
+        store: writing(job, cluster.catalog()).output.folder.store(),
         link_bytes_per_second: cluster.fleet.typical_rate().filter(|_| waited_for_links),
         join_time: Duration::from_millis(summary.phases.commit_millis),
     }
 }
 
 impl Finishing {
-    pub fn new(job: JobId, cluster: &Cluster) -> Finishing {
+    pub fn new(job: JobId, cluster: Observer) -> Finishing {
         let request = &cluster.catalog().jobs().running(job).expect("it is running").request;
         let Work::Join(join) = &request.work else { unreachable!("the job is a join") };
         let (Writing { output, lost_races, .. }, now) =
-            (writing(job, cluster), cluster.fleet.now());
-        let compaction = sealed(job, cluster).compaction;
+            (writing(job, cluster.catalog()), cluster.fleet.now());
+        let compaction = sealed(job, cluster.catalog()).compaction;
         let slices = match lost_races {
-            0 => file_sizes::slices(&segments(job, cluster), &compaction),
+            0 => file_sizes::slices(&segments(job, cluster.catalog()), &compaction),
             _ => Vec::new(),
         };
-        let conditions = conditions(job, &sealed(job, cluster).summary, cluster);
-        let merging_time = conditions.merging_time(&segments(job, cluster), &compaction);
+        let conditions = conditions(job, &sealed(job, cluster.catalog()).summary, cluster);
+        let merging_time = conditions.merging_time(&segments(job, cluster.catalog()), &compaction);
         let merging_until = match request.write.file_bytes {
             Some(_) => Duration::MAX,
             None => now + conditions.join_time.max(MERGING_TIME_MIN),
         };
         Finishing {
-            publication: publication(job, cluster),
+            publication: publication(job, cluster.catalog()),
             lost_races: *lost_races,
             sealed_at: cluster.log.to_witness(),
             merged_at: merging_time.map(|it| now + it),
@@ -113,61 +116,65 @@ impl Finishing {
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, turns: &mut PublishTurns, cluster: &mut Decider) {
         let (job, table) = (self.publication.write.job, &self.publication.write.table);
-        if !self.is_current(cluster) {
+        if !self.is_current(cluster.catalog()) {
             return;
         }
         if let Some((failure, write, request)) = &mut self.loss {
             let find = |_: &_| StorageRequest::FindCommit(write.clone().into());
-            return match self.timer.has_expired(cluster) {
-                true => cluster.fail(job, failure.clone()),
-                false => request.send(Topic::Job(job, Subject::Recheck), cluster, find),
+            return match self.timer.has_expired(cluster.fleet.now()) {
+                true => cluster.log.fail(job, failure.clone()),
+                false => {
+                    request.send(Topic::Job(job, Subject::Recheck), &mut cluster.asker(), find)
+                }
             };
         }
         // The job ahead advances with each step of a try at a version, and has only so many tries.
-        let ahead = cluster.publish_turns.get(table).filter(|&&other| other != job);
-        let step = |&other| {
+        let ahead = turns.holder(table).filter(|&other| other != job);
+        let step = |other| {
             let Writing { lost_races, intent, .. } = cluster.catalog().jobs().writing(other)?;
             Some((other, *lost_races, intent.is_some()))
         };
         let ahead = ahead.and_then(step).filter(|_| self.compacting.is_done());
         if ahead.is_some() && std::mem::replace(&mut self.ahead, ahead) != ahead {
-            self.timer.advance(cluster);
+            self.timer.advance(cluster.fleet.now());
         }
-        if self.timer.has_expired(cluster) {
+        if self.timer.has_expired(cluster.fleet.now()) {
             let obstacle = match self.compacting.is_done() {
-                true if !take_turn(job, table, cluster) => {
+                true if !turns.take(job, table, cluster.catalog()) => {
                     format!("another job is publishing `{table}`")
                 }
-                true => self.inspection.obstacle(table, cluster),
+                true => self.inspection.obstacle(table, cluster.observer()),
                 false => (self.compacting.last_error.clone())
                     .unwrap_or_else(|| format!("no worker has merged the files of `{table}`")),
             };
-            let obstacle = cluster.log.obstacle(&cluster.fleet).unwrap_or(obstacle);
-            return self.timer.give_up(vec![obstacle], cluster);
+            let obstacle = cluster.log.obstacle(cluster.fleet).unwrap_or(obstacle);
+            return self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
         if !cluster.log.is_witnessed(self.sealed_at) {
             return;
         }
         if !self.compacting.is_done() {
-            self.compacting.review(self.timer.is_half_spent(cluster), cluster);
-        } else if take_turn(job, table, cluster) && !self.timer.awaits_witnesses(cluster) {
+            self.compacting
+                .review(self.timer.is_half_spent(cluster.fleet.now()), &mut cluster.asker());
+        } else if turns.take(job, table, cluster.catalog())
+            && !self.timer.awaits_witnesses(&mut cluster.proposer())
+        {
             let topic = Topic::Job(job, Subject::Inspection(self.lost_races));
-            self.inspection
-                .send(topic, cluster, |_| StorageRequest::Inspect(self.publication.clone()));
+            self.inspection.send(topic, &mut cluster.asker(), |_| {
+                StorageRequest::Inspect(self.publication.clone())
+            });
         }
     }
 
     /// A worker has got further with a question of that job. This one may be waiting for it to publish.
-    pub fn note_steps_of(&mut self, other: JobId, cluster: &Cluster) {
+    pub fn note_steps_of(&mut self, other: JobId, turns: &PublishTurns, cluster: Observer) {
         let (table, jobs) = (&self.publication.write.table, cluster.catalog().jobs());
         let is_bound = jobs.intent(other).is_some()
             && jobs.running(other).and_then(|it| it.request.destination()).as_ref() == Some(table);
-        if self.compacting.is_done()
-            && (is_bound || cluster.publish_turns.get(table) == Some(&other))
-        {
-            self.timer.advance(cluster);
+        if self.compacting.is_done() && (is_bound || turns.holder(table) == Some(other)) {
+            self.timer.advance(cluster.fleet.now());
         }
     }
 
@@ -176,19 +183,20 @@ impl Finishing {
         worker: WorkerId,
         subject: Subject,
         answer: Answer,
-        cluster: &mut Cluster,
+        turns: &mut PublishTurns,
+        cluster: &mut Director,
     ) {
         let job = self.publication.write.job;
         match subject {
-            _ if !self.is_current(cluster) => {}
+            _ if !self.is_current(cluster.catalog()) => {}
             Subject::Recheck => {
                 let Some((failure, write, request)) = &mut self.loss else { return };
-                match request.receive(worker, answer, &write.table, cluster) {
+                match request.receive(worker, answer, &write.table, cluster.observer()) {
                     Ok(Some(StorageResponse::Committed(commit))) => {
                         cluster.log.must_apply(ObjectCommand::Settle { job, commit })
                     }
                     Ok(None) => {}
-                    _ => cluster.fail(job, failure.clone()),
+                    _ => cluster.log.fail(job, failure.clone()),
                 }
             }
             _ if self.loss.is_some() => {}
@@ -196,53 +204,52 @@ impl Finishing {
                 match self.compacting.answer(worker, task, answer, cluster) {
                     Ok(true) => {
                         self.timer = StallTimer::new(job, self.stall_timeout, cluster.fleet.now());
-                        self.review(cluster);
+                        self.review(turns, &mut cluster.decider());
                     }
                     Ok(false) => {}
-                    Err(failure) => self.fail(failure, cluster),
+                    Err(failure) => self.fail(failure, cluster.fleet.now(), cluster.log),
                 }
             }
             Subject::Inspection(races) if races == self.lost_races => {
                 let table = &self.publication.write.table;
-                match self.inspection.receive(worker, answer, table, cluster) {
-                    Ok(Some(response)) => self.inspected(response, cluster),
+                match self.inspection.receive(worker, answer, table, cluster.observer()) {
+                    Ok(Some(response)) => self.inspected(response, &mut cluster.proposer()),
                     Ok(None) => {}
-                    Err(failure) => self.fail(failure, cluster),
+                    Err(failure) => self.fail(failure, cluster.fleet.now(), cluster.log),
                 }
             }
             _ => {}
         }
     }
 
-    pub fn progress(&self, cluster: &Cluster) -> Progress {
+    pub fn progress(&self, now: Duration) -> Progress {
         let phase = if self.compacting.is_done() { Phase::Committing } else { Phase::Merging };
         let merged_at = self.merged_at.filter(|_| phase == Phase::Merging);
-        let time_left = merged_at.and_then(|it| it.checked_sub(cluster.fleet.now()));
+        let time_left = merged_at.and_then(|it| it.checked_sub(now));
         Progress { phase, time_left, fraction: self.compacting.fraction(), ..Progress::default() }
     }
 
     /// Whether the job is still at the stage for which this was made.
-    pub fn is_current(&self, cluster: &Cluster) -> bool {
-        let writing = cluster.catalog().jobs().writing(self.publication.write.job);
+    pub fn is_current(&self, catalog: &Catalog) -> bool {
+        let writing = catalog.jobs().writing(self.publication.write.job);
         writing.is_some_and(|it| it.intent.is_none() && it.lost_races == self.lost_races)
     }
 
     /// A cluster that was restored from a backup of this one deletes the job's objects when it has
     /// committed the job. So the table is asked before a job fails for the lack of one.
-    fn fail(&mut self, failure: Failure, cluster: &mut Cluster) {
+    fn fail(&mut self, failure: Failure, now: Duration, log: &mut Log) {
         let (job, folder) = (self.publication.write.job, self.publication.output.folder.clone());
-        let write =
-            cluster.catalog().jobs().running(job).and_then(|it| forgotten_write(it, folder));
+        let write = log.catalog().jobs().running(job).and_then(|it| forgotten_write(it, folder));
         match write.filter(|_| matches!(failure, Failure::ObjectLost(_))) {
             Some(write) => {
-                self.timer.advance(cluster);
+                self.timer.advance(now);
                 self.loss = Some((failure, write, HedgedRequest::default()));
             }
-            None => cluster.fail(job, failure),
+            None => log.fail(job, failure),
         }
     }
 
-    fn inspected(&self, response: StorageResponse, cluster: &mut Cluster) {
+    fn inspected(&self, response: StorageResponse, cluster: &mut Proposer) {
         let (job, table) = (self.publication.write.job, self.publication.write.table.clone());
         match response {
             StorageResponse::Committed(commit) => {
@@ -251,16 +258,17 @@ impl Finishing {
             StorageResponse::Inspected { intent, .. } if self.lost_races >= LOST_RACES_MAX => {
                 let (version, reason) =
                     (intent.version.saturating_sub(1), format!("won {LOST_RACES_MAX} such races"));
-                cluster.fail(job, Failure::CommitConflict { table, version, reason });
+                cluster.log.fail(job, Failure::CommitConflict { table, version, reason });
             }
             StorageResponse::Inspected { intent, totals, warnings } => {
                 // This carries the ledger's check of row counts through the compaction.
-                let rows: u64 = segments(job, cluster).iter().map(|it| it.stats.rows).sum();
+                let rows: u64 =
+                    segments(job, cluster.catalog()).iter().map(|it| it.stats.rows).sum();
                 if totals.rows != rows {
                     let detail = format!("the files have {} rows, and not {rows}", totals.rows);
-                    return cluster.fail(job, Failure::Mismatch(detail));
+                    return cluster.log.fail(job, Failure::Mismatch(detail));
                 }
-                let mut summary = Box::new(sealed(job, cluster).summary.clone());
+                let mut summary = Box::new(sealed(job, cluster.catalog()).summary.clone());
                 (summary.files, summary.rows, summary.bytes) = (totals.files, rows, totals.bytes);
                 let (catalog, now) = (cluster.catalog(), cluster.timestamp());
                 let millis = catalog.history_store().get(job).map_or(0, |it| it.millis_at(now));
@@ -269,38 +277,28 @@ impl Finishing {
                 summary.warnings.extend(self.compacting.warning());
                 summary.warnings.extend(warnings.into_iter().filter(|_| self.lost_races == 0));
                 tracing::info!(%job, %table, intent.version, "a job is bound to publish");
-                cluster.conclude(job, ObjectCommand::Intend { job, intent, summary });
+                cluster.log.conclude(job, ObjectCommand::Intend { job, intent, summary });
             }
             _ => {}
         }
     }
 }
 
-fn writing(job: JobId, cluster: &Cluster) -> &Writing {
-    cluster.catalog().jobs().writing(job).expect("the job has its layout")
+fn writing(job: JobId, catalog: &Catalog) -> &Writing {
+    catalog.jobs().writing(job).expect("the job has its layout")
 }
 
-pub(super) fn sealed(job: JobId, cluster: &Cluster) -> &Sealed {
-    writing(job, cluster).sealed.as_ref().expect("the job is sealed")
+pub(super) fn sealed(job: JobId, catalog: &Catalog) -> &Sealed {
+    writing(job, catalog).sealed.as_ref().expect("the job is sealed")
 }
 
-pub(super) fn publication(job: JobId, cluster: &Cluster) -> Arc<Publication> {
-    let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, cluster);
-    let output = writing(job, cluster).output.clone();
-    Arc::new(Publication { write: running_write(job, cluster), output, lists, matches })
+pub(super) fn publication(job: JobId, catalog: &Catalog) -> Arc<Publication> {
+    let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, catalog);
+    let output = writing(job, catalog).output.clone();
+    Arc::new(Publication { write: running_write(job, catalog), output, lists, matches })
 }
 
-fn segments(job: JobId, cluster: &Cluster) -> Vec<Segment> {
-    let join = cluster.catalog().jobs().join(job).expect("the join is running");
+fn segments(job: JobId, catalog: &Catalog) -> Vec<Segment> {
+    let join = catalog.jobs().join(job).expect("the join is running");
     join.ledger.segments().map(|it| it.segment).collect()
-}
-
-/// Whether this job may inspect the table now. Two jobs that inspected one table at once would
-/// intend to write the same version, and one of them would lose.
-fn take_turn(job: JobId, table: &Url, cluster: &mut Cluster) -> bool {
-    let jobs = cluster.log.catalog().jobs();
-    cluster.publish_turns.retain(|_, holder| jobs.running(*holder).is_some());
-    let mut bound = jobs.all_running().iter().filter(|other| jobs.intent(other.id).is_some());
-    !bound.any(|other| other.request.destination().as_ref() == Some(table))
-        && *cluster.publish_turns.entry(table.clone()).or_insert(job) == job
 }

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{Direction, Failure, Url, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
@@ -11,8 +12,8 @@ use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::some_of;
 use rand::seq::IndexedRandom;
 
-use crate::Cluster;
 use crate::cluster::outbox::Topic;
+use crate::cluster::views::{Asker, Observer};
 
 /// Another worker is asked after this long, and after twice as long each further time.
 const SLOW_AFTER: Duration = Duration::from_secs(5);
@@ -36,10 +37,10 @@ impl HedgedRequest {
     pub fn send(
         &mut self,
         topic: Topic,
-        cluster: &mut Cluster,
-        make_request: impl FnOnce(&Cluster) -> StorageRequest,
+        cluster: &mut Asker,
+        make_request: impl FnOnce(&Catalog) -> StorageRequest,
     ) {
-        let (fleet, outbox) = (&cluster.fleet, &cluster.outbox);
+        let (fleet, outbox) = (cluster.fleet, &cluster.outbox);
         let (now, owed) = (fleet.now(), self.asked.len());
         let is_asked = |worker| outbox.is_asking(worker, |open| *open == topic);
         self.asked.retain(|&worker| fleet.is_live(worker) && is_asked(worker));
@@ -57,10 +58,11 @@ impl HedgedRequest {
         };
         let fewest = able.iter().map(drawbacks).min();
         able.retain(|worker| Some(drawbacks(worker)) == fewest);
-        if let Some(&worker) = able.choose(&mut cluster.random) {
+        if let Some(&worker) = able.choose(cluster.random) {
             self.next_at = now + SLOW_AFTER * (1 << self.asked.len().min(10));
             self.asked.push(worker);
-            cluster.outbox.ask(worker, Question::StorageRequest(make_request(cluster)), topic);
+            let question = Question::StorageRequest(make_request(cluster.catalog()));
+            cluster.outbox.ask(worker, question, topic);
         }
     }
 
@@ -71,7 +73,7 @@ impl HedgedRequest {
         worker: WorkerId,
         answer: Answer,
         url: &Url,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> Result<Option<StorageResponse>, Failure> {
         self.asked.retain(|&other| other != worker);
         self.next_at = cluster.fleet.now() + RETRY_GAP;
@@ -102,9 +104,9 @@ impl HedgedRequest {
     }
 
     /// Explains why there is no response yet.
-    pub fn obstacle(&self, url: &Url, cluster: &Cluster) -> String {
+    pub fn obstacle(&self, url: &Url, cluster: Observer) -> String {
         // Most requests are not sent until the step that leads to them has been witnessed.
-        let known = cluster.log.obstacle(&cluster.fleet).or_else(|| self.last_error.clone());
+        let known = cluster.log.obstacle(cluster.fleet).or_else(|| self.last_error.clone());
         known.unwrap_or_else(|| match self.asked.first() {
             Some(&worker) => {
                 format!("{} has no answer from the store about `{url}`", cluster.address(worker))

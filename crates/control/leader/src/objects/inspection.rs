@@ -4,16 +4,17 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use lazyjoin_catalog::ObjectCommand;
+use lazyjoin_catalog::{Catalog, ObjectCommand};
 use lazyjoin_model::{Checksum, JobId, JobRequest, Plan, Sides, Work, WorkerId};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::hedged_request::HedgedRequest;
-use crate::Cluster;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Decider, Proposer};
+use crate::progress::stall_timer::StallTimer;
 
 pub(crate) struct Preflight {
     write: Arc<TableWrite>,
@@ -25,48 +26,50 @@ pub(crate) struct Preflight {
 }
 
 impl Preflight {
-    pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Preflight {
-        let (write, request) = (running_write(job, cluster), HedgedRequest::default());
+    pub fn new(job: JobId, timer: StallTimer, catalog: &Catalog) -> Preflight {
+        let (write, request) = (running_write(job, catalog), HedgedRequest::default());
         Preflight { write, timer, request, logged_at: None }
     }
 
-    pub fn is_passed(&self, cluster: &Cluster) -> bool {
-        self.logged_at.is_some_and(|sequence| cluster.log.is_witnessed(sequence))
+    pub fn is_passed(&self, log: &Log) -> bool {
+        self.logged_at.is_some_and(|sequence| log.is_witnessed(sequence))
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
-        if self.timer.has_expired(cluster) {
-            self.timer.give_up(vec![self.request.obstacle(&self.write.table, cluster)], cluster);
+    pub fn review(&mut self, cluster: &mut Decider) {
+        if self.timer.has_expired(cluster.fleet.now()) {
+            let obstacle = self.request.obstacle(&self.write.table, cluster.observer());
+            self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         } else if self.logged_at.is_none() {
             let topic = Topic::Job(self.write.job, Subject::Preflight);
-            self.request.send(topic, cluster, |_| StorageRequest::Prepare(self.write.clone()));
+            self.request
+                .send(topic, &mut cluster.asker(), |_| StorageRequest::Prepare(self.write.clone()));
         }
     }
 
-    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
         let job = self.write.job;
         if self.logged_at.is_some() || cluster.catalog().jobs().running(job).is_none() {
             return;
         }
-        match self.request.receive(worker, answer, &self.write.table, cluster) {
+        match self.request.receive(worker, answer, &self.write.table, cluster.observer()) {
             Ok(Some(StorageResponse::Prepared(output))) => {
-                cluster.conclude(job, ObjectCommand::Prepare { job, output });
+                cluster.log.conclude(job, ObjectCommand::Prepare { job, output });
                 self.logged_at = Some(cluster.log.to_witness());
             }
             Ok(Some(StorageResponse::Committed(commit))) => {
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
             Ok(_) => {}
-            Err(failure) => cluster.fail(job, failure),
+            Err(failure) => cluster.log.fail(job, failure),
         }
     }
 }
 
 /// What an adapter is told of a running join into object storage.
-pub(super) fn running_write(id: JobId, cluster: &Cluster) -> Arc<TableWrite> {
-    let job = cluster.catalog().jobs().running(id).expect("the job is running");
+pub(super) fn running_write(id: JobId, catalog: &Catalog) -> Arc<TableWrite> {
+    let job = catalog.jobs().running(id).expect("the job is running");
     let (join, digests) = job.join.as_ref().zip(job.input_digests).expect("the job is a join");
-    table_write(id, &job.request, &join.plan, digests, cluster)
+    table_write(id, &job.request, &join.plan, digests, catalog)
 }
 
 pub(super) fn table_write(
@@ -74,13 +77,13 @@ pub(super) fn table_write(
     request: &JobRequest,
     plan: &Plan,
     digests: Sides<Checksum>,
-    cluster: &Cluster,
+    catalog: &Catalog,
 ) -> Arc<TableWrite> {
     let Work::Join(join) = &request.work else { unreachable!("only a join has a destination") };
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let mut arguments = Xxh3::new();
     (&join.spec, mode, &partition_by).hash(&mut arguments);
-    let origin = |input| cluster.catalog().tables().version(input)?.table.origin;
+    let origin = |input| catalog.tables().version(input)?.table.origin;
     let inputs = Sides::from_fn(|side| (digests[side], origin(plan.inputs[side])));
     Arc::new(TableWrite {
         job,

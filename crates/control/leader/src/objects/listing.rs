@@ -13,10 +13,10 @@ use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageRe
 use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
-use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::attach::{Schemas, evolution_warning};
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Decider, Proposer};
+use crate::progress::stall_timer::StallTimer;
+use crate::schemas::{Schemas, evolution_warning};
 
 /// Reading this many footers is a few seconds of work for one worker.
 const BATCH_OBJECTS: usize = 64;
@@ -38,7 +38,7 @@ pub(crate) struct Listing {
     /// Whether every file is known, and the table waits for its schemas to be unified or for witnesses.
     is_concluding: bool,
     /// The objects that are yet to be described.
-    batches: BTreeMap<usize, Batch>,
+    batches: BTreeMap<usize, FooterBatch>,
     files: Vec<TableFile>,
     schemas: Schemas,
     version: Option<u64>,
@@ -47,7 +47,7 @@ pub(crate) struct Listing {
 }
 
 /// Objects whose footers one worker is asked to read.
-struct Batch {
+struct FooterBatch {
     request: HedgedRequest,
     objects: Vec<ListedObject>,
 }
@@ -76,9 +76,9 @@ impl Listing {
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Decider) {
         if self.is_concluding && cluster.catalog().jobs().running(self.job).is_some() {
-            return self.conclude(cluster);
+            return self.conclude(&mut cluster.proposer());
         }
         if let Some(lister) = &mut self.lister {
             let topic = Topic::Job(self.job, Subject::Files);
@@ -86,27 +86,31 @@ impl Listing {
             let other =
                 self.other_side.as_ref().and_then(|it| cluster.catalog().tables().named(it));
             let pinned = other.and_then(|it| it.table.origin);
-            lister.send(topic, cluster, |_| StorageRequest::List {
+            lister.send(topic, &mut cluster.asker(), |_| StorageRequest::List {
                 folder: folder.clone(),
                 filter: filter.clone(),
                 pinned,
                 marks: self.marks,
             });
         }
-        if self.awaits_client && self.timer.has_expired(cluster) {
+        if self.awaits_client && self.timer.has_expired(cluster.fleet.now()) {
             let obstacle = "the client has not sent its list of files".into();
-            return self.timer.give_up(vec![obstacle], cluster);
+            return self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
         // A table's files bear its marks.
         let marks = if self.schemas.snapshot.is_some() { Marks::Ignored } else { self.marks };
         let batches_max = BATCHES_PER_WORKER * cluster.fleet.live().count();
-        for (&number, Batch { request, objects }) in self.batches.iter_mut().take(batches_max) {
+        for (&number, FooterBatch { request, objects }) in self.batches.iter_mut().take(batches_max)
+        {
             let topic = Topic::Job(self.job, Subject::Footers(number));
-            request.send(topic, cluster, |_| StorageRequest::Describe(objects.clone(), marks));
+            request.send(topic, &mut cluster.asker(), |_| {
+                StorageRequest::Describe(objects.clone(), marks)
+            });
         }
         let awaited = self.lister.as_ref().or(self.batches.values().next().map(|it| &it.request));
-        if let Some(request) = awaited.filter(|_| self.timer.has_expired(cluster)) {
-            self.timer.give_up(vec![request.obstacle(&self.folder, cluster)], cluster);
+        if let Some(request) = awaited.filter(|_| self.timer.has_expired(cluster.fleet.now())) {
+            let obstacle = request.obstacle(&self.folder, cluster.observer());
+            self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
     }
 
@@ -115,7 +119,7 @@ impl Listing {
         worker: WorkerId,
         subject: Subject,
         answer: Answer,
-        cluster: &mut Cluster,
+        cluster: &mut Decider,
     ) {
         let request = match subject {
             Subject::Footers(number) => self.batches.get_mut(&number).map(|it| &mut it.request),
@@ -123,7 +127,7 @@ impl Listing {
         };
         // Another worker may have been quicker.
         let Some(request) = request else { return };
-        match (request.receive(worker, answer, &self.folder, cluster), subject) {
+        match (request.receive(worker, answer, &self.folder, cluster.observer()), subject) {
             (Ok(Some(StorageResponse::Listed(listed))), Subject::Files) => self.take_list(listed),
             (
                 Ok(Some(StorageResponse::Described { schemas, footers })),
@@ -139,13 +143,13 @@ impl Listing {
                 }
             }
             (Ok(_), _) => return,
-            (Err(failure), _) => return cluster.fail(self.job, failure),
+            (Err(failure), _) => return cluster.log.fail(self.job, failure),
         }
         self.proceed(cluster);
     }
 
     /// The client repeats its list until the job has ended, and only the first one counts.
-    pub fn hear_client(&mut self, listed: Listed, cluster: &mut Cluster) {
+    pub fn hear_client(&mut self, listed: Listed, cluster: &mut Decider) {
         if std::mem::take(&mut self.awaits_client) {
             self.take_list(listed);
             self.proceed(cluster);
@@ -163,21 +167,27 @@ impl Listing {
             )
         }));
         self.lister = None;
-        let batch = |it: &[_]| Batch { request: HedgedRequest::default(), objects: it.to_vec() };
+        let batch =
+            |it: &[_]| FooterBatch { request: HedgedRequest::default(), objects: it.to_vec() };
         let uncounted = self.add_counted(listed.objects);
         let batches = uncounted.chunks(BATCH_OBJECTS).map(batch);
         self.batches = batches.enumerate().collect();
     }
 
-    fn proceed(&mut self, cluster: &mut Cluster) {
-        self.timer.advance(cluster);
-        if self.batches.is_empty() { self.conclude(cluster) } else { self.review(cluster) }
+    fn proceed(&mut self, cluster: &mut Decider) {
+        self.timer.advance(cluster.fleet.now());
+        if self.batches.is_empty() {
+            self.conclude(&mut cluster.proposer())
+        } else {
+            self.review(cluster)
+        }
     }
 
-    fn conclude(&mut self, cluster: &mut Cluster) {
+    fn conclude(&mut self, cluster: &mut Proposer) {
         if self.files.is_empty() && self.schemas.snapshot.is_none() {
             let reason = "it has no Parquet objects; check the folder's name".into();
-            return cluster.fail(self.job, Failure::BadObject { url: self.folder.clone(), reason });
+            let failure = Failure::BadObject { url: self.folder.clone(), reason };
+            return cluster.log.fail(self.job, failure);
         }
         self.is_concluding = !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster);
         if self.is_concluding {
@@ -190,9 +200,11 @@ impl Listing {
                 self.warnings.extend(evolution_warning(&table));
                 let (warnings, table_version) = (self.warnings.clone(), self.version);
                 let summary = Summary { warnings, table_version, ..Summary::default() };
-                cluster.conclude(self.job, JobCommand::Publish { table, summary: summary.into() })
+                cluster
+                    .log
+                    .conclude(self.job, JobCommand::Publish { table, summary: summary.into() })
             }
-            Err(failure) => cluster.fail(self.job, failure),
+            Err(failure) => cluster.log.fail(self.job, failure),
         }
     }
 

@@ -16,6 +16,7 @@ mod preview;
 mod publishing;
 mod rechecking;
 mod searches;
+mod turns;
 
 pub(crate) use cleanup::OrphanCleanup;
 pub(crate) use finishing::{Finishing, seal};
@@ -25,3 +26,4 @@ pub(crate) use preview::Preview;
 pub(crate) use publishing::Publishing;
 pub(crate) use rechecking::Rechecking;
 pub(crate) use searches::Searches;
+pub(crate) use turns::PublishTurns;

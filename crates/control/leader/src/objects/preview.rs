@@ -11,9 +11,9 @@ use rand::Rng;
 
 use super::hedged_request::HedgedRequest;
 use super::inspection::table_write;
-use crate::cluster::outbox::Topic;
-use crate::submit::Inquiry;
-use crate::{Cluster, Ticket};
+use crate::cluster::outbox::{Inquiry, Topic};
+use crate::cluster::views::{Asker, Observer};
+use crate::interface::Ticket;
 
 /// The check must end before the client asks again, whatever the stall timeout.
 const TIME_MAX: Duration = Duration::from_secs(7);
@@ -28,21 +28,22 @@ pub(crate) struct Preview {
 
 impl Preview {
     /// For a join into object storage. Any plan of it will do, even one made before its samples.
-    pub fn new(request: &JobRequest, plan: Plan, ticket: Ticket, cluster: &mut Cluster) -> Preview {
+    pub fn new(request: &JobRequest, plan: Plan, ticket: Ticket, cluster: &mut Asker) -> Preview {
         let tables = cluster.catalog().tables();
         let digests =
             plan.inputs.map(|&it| tables.version(it).expect("it is planned").table.digest());
         // The made-up id names the test object with which the worker tries its right to write.
-        let write = table_write(JobId(cluster.random.random()), request, &plan, digests, cluster);
+        let write =
+            table_write(JobId(cluster.random.random()), request, &plan, digests, cluster.catalog());
         let write = Arc::new(TableWrite { is_dry_run: true, ..Arc::unwrap_or_clone(write) });
         let (until, request) = (cluster.fleet.now() + TIME_MAX, HedgedRequest::default());
         Preview { ticket, write, until, request, outcome: None }
     }
 
     /// Returns whether the check has ended.
-    pub fn advance(&mut self, cluster: &mut Cluster) -> bool {
+    pub fn advance(&mut self, cluster: &mut Asker) -> bool {
         if self.outcome.is_none() && cluster.fleet.now() >= self.until {
-            let obstacles = vec![self.request.obstacle(&self.write.table, cluster)];
+            let obstacles = vec![self.request.obstacle(&self.write.table, cluster.observer())];
             let stall_timeout_seconds = TIME_MAX.as_secs();
             self.outcome = Some(Err(Failure::Stuck { stall_timeout_seconds, obstacles }));
         } else if self.outcome.is_none() {
@@ -52,7 +53,7 @@ impl Preview {
         self.outcome.is_some()
     }
 
-    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &Cluster) {
+    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: Observer) {
         let response = self.request.receive(worker, answer, &self.write.table, cluster);
         self.outcome = self.outcome.take().or(response.map(|it| it.map(drop)).transpose());
     }

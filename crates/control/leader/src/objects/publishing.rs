@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_catalog::{ObjectCommand, Writing};
+use lazyjoin_catalog::{Catalog, ObjectCommand, Writing};
 use lazyjoin_model::{Commit, Intent, JobId, Summary, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Phase, Progress};
@@ -14,10 +14,12 @@ use lazyjoin_protocol::session::Answer;
 
 use super::finishing::{publication, sealed};
 use super::hedged_request::HedgedRequest;
-use crate::Cluster;
+use super::turns::PublishTurns;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::stall_timer::StallTimer;
-use crate::join::note_end;
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::progress::history::note_end;
+use crate::progress::stall_timer::StallTimer;
 
 pub(crate) struct Publishing {
     publication: Arc<Publication>,
@@ -35,20 +37,20 @@ pub(crate) struct Publishing {
 }
 
 impl Publishing {
-    pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Publishing {
+    pub fn new(job: JobId, timer: StallTimer, turns: &PublishTurns, log: &Log) -> Publishing {
         let Some(Writing { intent: Some(intent), lost_races, .. }) =
-            cluster.catalog().jobs().writing(job)
+            log.catalog().jobs().writing(job)
         else {
             unreachable!("the job is bound")
         };
-        let publication = publication(job, cluster);
+        let publication = publication(job, log.catalog());
         // A job takes its turn from the leader that then logs its intent.
-        let is_inherited = cluster.publish_turns.get(&publication.write.table) != Some(&job);
+        let is_inherited = turns.holder(&publication.write.table) != Some(job);
         Publishing {
             publication,
             intent: intent.clone(),
             lost_races: *lost_races,
-            sequence: cluster.log.to_witness(),
+            sequence: log.to_witness(),
             timer,
             request: HedgedRequest::default(),
             requests_sent: is_inherited.into(),
@@ -57,21 +59,21 @@ impl Publishing {
     }
 
     /// Whether the job is still bound by this intent.
-    pub fn is_current(&self, cluster: &Cluster) -> bool {
-        let writing = cluster.catalog().jobs().writing(self.publication.write.job);
+    pub fn is_current(&self, catalog: &Catalog) -> bool {
+        let writing = catalog.jobs().writing(self.publication.write.job);
         writing.is_some_and(|it| it.lost_races == self.lost_races)
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
-        if !self.is_current(cluster) {
+    pub fn review(&mut self, cluster: &mut Decider) {
+        if !self.is_current(cluster.catalog()) {
             return;
         }
-        if self.timer.is_hopeless(cluster) {
-            self.abandon(cluster);
+        if self.timer.is_hopeless(cluster.fleet.now()) {
+            self.abandon(&mut cluster.proposer());
         } else if cluster.log.is_witnessed(self.sequence) {
             let topic =
                 Topic::Job(self.publication.write.job, Subject::Publication(self.lost_races));
-            self.request.send(topic, cluster, |_| {
+            self.request.send(topic, &mut cluster.asker(), |_| {
                 self.requests_sent = self.requests_sent.saturating_add(1);
                 StorageRequest::Publish(self.publication.clone(), self.intent.clone())
             });
@@ -83,19 +85,21 @@ impl Publishing {
         worker: WorkerId,
         subject: Subject,
         answer: Answer,
-        cluster: &mut Cluster,
+        cluster: &mut Proposer,
     ) {
         let (job, lost_races) = (self.publication.write.job, self.lost_races);
-        if subject != Subject::Publication(lost_races) || !self.is_current(cluster) {
+        if subject != Subject::Publication(lost_races) || !self.is_current(cluster.catalog()) {
             return;
         }
         let is_undecided = matches!(
             answer,
             Answer::Failed { fault: Fault::Unreadable(_) | Fault::FailsJob(_), .. }
         );
-        match self.request.receive(worker, answer, &self.publication.write.table, cluster) {
+        let table = &self.publication.write.table;
+        match self.request.receive(worker, answer, table, cluster.observer()) {
             Ok(Some(StorageResponse::Published(version))) => {
-                let Summary { files, rows, bytes, matches, .. } = sealed(job, cluster).summary;
+                let Summary { files, rows, bytes, matches, .. } =
+                    sealed(job, cluster.catalog()).summary;
                 let commit = Commit { version, files, rows, bytes, matches };
                 note_end(job, cluster);
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit });
@@ -109,8 +113,8 @@ impl Publishing {
             // One such answer may come from a worker that met the log while it was being cleaned.
             _ if is_undecided => {
                 let mut fresh = self.timer;
-                fresh.advance(cluster);
-                if self.undecided.get_or_insert(fresh).has_expired(cluster) {
+                fresh.advance(cluster.fleet.now());
+                if self.undecided.get_or_insert(fresh).has_expired(cluster.fleet.now()) {
                     self.abandon(cluster);
                 }
             }
@@ -118,16 +122,16 @@ impl Publishing {
         }
     }
 
-    fn abandon(&self, cluster: &mut Cluster) {
-        let reason = self.request.obstacle(&self.publication.write.table, cluster);
-        cluster.abandon(self.publication.write.job, reason);
+    fn abandon(&self, cluster: &mut Proposer) {
+        let reason = self.request.obstacle(&self.publication.write.table, cluster.observer());
+        cluster.log.abandon(self.publication.write.job, reason);
     }
 
     /// Once the stall timeout has passed, this tells the client that the outcome is unknown, and
     /// why.
-    pub fn progress(&self, cluster: &Cluster) -> Progress {
+    pub fn progress(&self, cluster: Observer) -> Progress {
         let obstacle = || self.request.obstacle(&self.publication.write.table, cluster);
-        let unknown_outcome = self.timer.has_expired(cluster).then(obstacle);
+        let unknown_outcome = self.timer.has_expired(cluster.fleet.now()).then(obstacle);
         let (phase, warnings) = (Phase::Publishing, Vec::from_iter(unknown_outcome.clone()));
         Progress { phase, fraction: 1.0, unknown_outcome, warnings, ..Progress::default() }
     }

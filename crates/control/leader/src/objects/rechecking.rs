@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_catalog::ObjectCommand;
+use lazyjoin_catalog::{Catalog, ObjectCommand};
 use lazyjoin_model::{Failure, JobId, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse, TableWrite};
@@ -13,9 +13,9 @@ use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
 use super::inspection::running_write;
-use crate::Cluster;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::progress::stall_timer::StallTimer;
 
 pub(crate) struct Rechecking {
     write: Arc<TableWrite>,
@@ -24,27 +24,28 @@ pub(crate) struct Rechecking {
 }
 
 impl Rechecking {
-    pub fn new(job: JobId, timer: StallTimer, cluster: &Cluster) -> Rechecking {
-        Rechecking { write: running_write(job, cluster), timer, request: HedgedRequest::default() }
+    pub fn new(job: JobId, timer: StallTimer, catalog: &Catalog) -> Rechecking {
+        Rechecking { write: running_write(job, catalog), timer, request: HedgedRequest::default() }
     }
 
-    pub fn is_current(&self, cluster: &Cluster) -> bool {
-        cluster.catalog().jobs().is_irrevocable(self.write.job)
+    pub fn is_current(&self, catalog: &Catalog) -> bool {
+        catalog.jobs().is_irrevocable(self.write.job)
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
-        if self.timer.is_hopeless(cluster) {
-            let reason = self.request.obstacle(&self.write.table, cluster);
-            return cluster.abandon(self.write.job, reason);
+    pub fn review(&mut self, cluster: &mut Decider) {
+        if self.timer.is_hopeless(cluster.fleet.now()) {
+            let reason = self.request.obstacle(&self.write.table, cluster.observer());
+            return cluster.log.abandon(self.write.job, reason);
         }
         let topic = Topic::Job(self.write.job, Subject::Recheck);
-        self.request.send(topic, cluster, |_| StorageRequest::Prepare(self.write.clone()));
+        self.request
+            .send(topic, &mut cluster.asker(), |_| StorageRequest::Prepare(self.write.clone()));
     }
 
-    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
         let job = self.write.job;
-        match self.request.receive(worker, answer, &self.write.table, cluster) {
-            _ if !self.is_current(cluster) => {}
+        match self.request.receive(worker, answer, &self.write.table, cluster.observer()) {
+            _ if !self.is_current(cluster.catalog()) => {}
             Ok(Some(StorageResponse::Committed(commit))) => {
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
@@ -61,9 +62,9 @@ impl Rechecking {
         }
     }
 
-    pub fn progress(&self, cluster: &Cluster) -> Progress {
+    pub fn progress(&self, cluster: Observer) -> Progress {
         let obstacle = || self.request.obstacle(&self.write.table, cluster);
-        let unknown_outcome = self.timer.has_expired(cluster).then(obstacle);
+        let unknown_outcome = self.timer.has_expired(cluster.fleet.now()).then(obstacle);
         let warnings = Vec::from_iter(unknown_outcome.clone());
         Progress { phase: Phase::Waiting, unknown_outcome, warnings, ..Progress::default() }
     }

@@ -20,9 +20,9 @@ use lazyjoin_protocol::session::Answer;
 
 use super::cleanup::forgotten_write;
 use super::hedged_request::HedgedRequest;
-use crate::cluster::outbox::Topic;
-use crate::submit::Inquiry;
-use crate::{Cluster, Ticket};
+use crate::cluster::outbox::{Inquiry, Outbox, Topic};
+use crate::cluster::views::{Asker, Observer, Proposer};
+use crate::interface::Ticket;
 
 const SEARCHES_MAX: usize = 64;
 /// A search stops when its client has not asked about it for this long.
@@ -52,7 +52,7 @@ impl Searches {
         &mut self,
         request: &JobRequest,
         ticket: Ticket,
-        cluster: &mut Cluster,
+        cluster: &mut Asker,
     ) -> Option<Result<(), Refusal>> {
         let Some(write) = sought_by(request, cluster.catalog()) else { return Some(Ok(())) };
         let (now, token) = (cluster.fleet.now(), request.token);
@@ -67,8 +67,8 @@ impl Searches {
             Search { write, token, request, answer: None, began_at: now, wanted_at: now }
         });
         if search.answer.is_some() || now - search.began_at >= request.stall_timeout.max(TIME_MIN) {
-            let verdict = search.verdict(cluster);
-            self.stop(id, cluster);
+            let verdict = search.verdict(cluster.observer());
+            self.stop(id, cluster.outbox);
             return Some(verdict);
         }
         search.wanted_at = now;
@@ -77,10 +77,11 @@ impl Searches {
         None
     }
 
-    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
         let Some(search) = self.0.get_mut(&id) else { return };
         let ForgottenWrite { job, job_name, table, .. } = &search.write;
-        let Some(response) = search.request.receive(worker, answer, table, cluster).transpose()
+        let Some(response) =
+            search.request.receive(worker, answer, table, cluster.observer()).transpose()
         else {
             return;
         };
@@ -94,21 +95,20 @@ impl Searches {
         search.answer.get_or_insert(response.map(|it| it != StorageResponse::NoCommit));
     }
 
-    pub fn stop_unwanted(&mut self, cluster: &mut Cluster) {
-        let now = cluster.fleet.now();
+    pub fn stop_unwanted(&mut self, now: Duration, outbox: &mut Outbox) {
         while let Some((&id, _)) = self.0.iter().find(|it| now > it.1.wanted_at + UNWANTED_AFTER) {
-            self.stop(id, cluster);
+            self.stop(id, outbox);
         }
     }
 
-    fn stop(&mut self, id: Ticket, cluster: &mut Cluster) {
+    fn stop(&mut self, id: Ticket, outbox: &mut Outbox) {
         self.0.remove(&id);
-        cluster.outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Search));
+        outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Search));
     }
 }
 
 impl Search {
-    fn verdict(&self, cluster: &Cluster) -> Result<(), Refusal> {
+    fn verdict(&self, cluster: Observer) -> Result<(), Refusal> {
         let ForgottenWrite { job_name: job, table, reported_version, .. } = &self.write;
         let Some(version) = reported_version else { return Ok(()) };
         let obstacle = match &self.answer {

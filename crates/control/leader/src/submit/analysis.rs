@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use lazyjoin_model::{Failure, JobId, JoinSpec, PartitionValues, Schema, Sides, Table};
 use lazyjoin_rows::{ResolvedJoin, guarded};
 
-use crate::Ticket;
+use crate::interface::Ticket;
 
 /// A join to be checked against its tables. It borrows nothing from the leader.
 pub struct Analysis {

@@ -8,9 +8,9 @@ use lazyjoin_model::{Direction, Outcome, Plan, Redundancy, Side, Sides};
 use lazyjoin_protocol::forecast::{ClusterThroughput, Forecast, InputForecast};
 
 use super::planning::Planned;
-use crate::Cluster;
+use crate::cluster::views::Observer;
 
-pub(crate) fn forecast(planned: Planned, redundancy: Redundancy, cluster: &Cluster) -> Forecast {
+pub(crate) fn forecast(planned: Planned, redundancy: Redundancy, cluster: Observer) -> Forecast {
     let Planned { plan, resolved, draft } = planned;
     let inputs = Sides::from_fn(|side| InputForecast {
         files: draft.tables[side].files.len() as u64,
@@ -67,7 +67,7 @@ fn shuffled_bytes(plan: &Plan, workers: u64) -> u64 {
 
 /// Estimates what all links carry together, from their present rates, or else from those that the
 /// latest join measured.
-fn throughput(workers: u64, cluster: &Cluster) -> Option<ClusterThroughput> {
+fn throughput(workers: u64, cluster: Observer) -> Option<ClusterThroughput> {
     let total = |rates: Vec<[u64; 2]>| {
         let mean = |way: usize| {
             let known = Vec::from_iter(rates.iter().map(|it| it[way]).filter(|&rate| rate > 0));
@@ -75,7 +75,7 @@ fn throughput(workers: u64, cluster: &Cluster) -> Option<ClusterThroughput> {
         };
         Some(mean(0)?.min(mean(1)?) * workers).filter(|&total| total > 0)
     };
-    let fleet = &cluster.fleet;
+    let fleet = cluster.fleet;
     let ways = [Direction::Inbound, Direction::Outbound];
     let now = fleet.willing().map(|it| ways.map(|way| fleet.measured_rate(it, way).unwrap_or(0)));
     if let Some(bytes_per_second) = total(now.collect()) {

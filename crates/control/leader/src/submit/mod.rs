@@ -10,7 +10,7 @@ mod resubmission;
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Denial, JobCommand};
+use lazyjoin_catalog::{Catalog, Denial, JobCommand};
 use lazyjoin_model::{
     Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
 };
@@ -20,15 +20,16 @@ use rand::Rng;
 
 pub use self::analysis::{Analysis, Analyzed};
 use self::forecast::forecast;
-use self::planning::{PlanQuestion, Planned, Planning};
+use self::planning::{Planned, Planning};
 use self::relisting::Relistings;
 use crate::clients::status::job_reply;
-use crate::cluster::ARRIVAL_TIME;
-use crate::cluster::outbox::Topic;
+use crate::cluster::arrivals::ARRIVAL_TIME;
+use crate::cluster::outbox::{Inquiry, Outbox, Topic};
+use crate::cluster::views::{Asker, Decider, Observer};
+use crate::interface::Ticket;
 use crate::jobs::Jobs;
-use crate::join::note_submission;
 use crate::objects::{Preview, Searches};
-use crate::{Cluster, Ticket};
+use crate::progress::history::note_submission;
 
 const NAME_CHARS_MAX: usize = 200;
 /// The client of a repeat that waits for the workers is told to ask again after this long, since it waits only seconds
@@ -67,19 +68,6 @@ pub enum Mode {
     Forecast,
 }
 
-/// What a worker has been asked on behalf of a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Inquiry {
-    /// A size estimate or a sample, for a join's plan.
-    Plan(PlanQuestion),
-    /// The files that now lie in the folder of a repeated attach, or their checksums.
-    Relisting,
-    /// The table in object storage that a dry run's join would write.
-    Preview,
-    /// The commit of a repeated join.
-    Search,
-}
-
 impl Submissions {
     pub fn submit(
         &mut self,
@@ -87,7 +75,7 @@ impl Submissions {
         request: JobRequest,
         mode: Mode,
         jobs: &mut Jobs,
-        cluster: &mut Cluster,
+        cluster: &mut Decider,
     ) {
         let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
         let planning = Planning::new(ticket, cluster.random.random());
@@ -112,14 +100,14 @@ impl Submissions {
         worker: WorkerId,
         answer: Answer,
         jobs: &mut Jobs,
-        cluster: &mut Cluster,
+        cluster: &mut Decider,
     ) {
         if inquiry == Inquiry::Relisting {
-            self.relistings.answer(ticket, worker, answer, cluster);
+            self.relistings.answer(ticket, worker, answer, cluster.fleet.now());
             return self.review(jobs, cluster);
         }
         if inquiry == Inquiry::Search {
-            self.searches.answer(ticket, worker, answer, cluster);
+            self.searches.answer(ticket, worker, answer, &mut cluster.proposer());
             return self.review(jobs, cluster);
         }
         let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == ticket) else {
@@ -127,30 +115,30 @@ impl Submissions {
         };
         match (inquiry, &mut submission.preview) {
             (Inquiry::Plan(asked), _) => submission.planning.hear(asked, answer),
-            (Inquiry::Preview, Some(preview)) => preview.answer(worker, answer, cluster),
+            (Inquiry::Preview, Some(preview)) => preview.answer(worker, answer, cluster.observer()),
             (Inquiry::Preview, None) | (Inquiry::Relisting | Inquiry::Search, _) => return,
         }
         self.review(jobs, cluster);
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.relistings.hear(worker, heartbeat, cluster);
     }
 
     /// Starts the analysis of the oldest request that waits for one: a dry run's if `mode` is that, and
     /// otherwise a real job's.
-    pub fn next_analysis(&mut self, mode: Mode, cluster: &Cluster) -> Option<Analysis> {
+    pub fn next_analysis(&mut self, mode: Mode, catalog: &Catalog) -> Option<Analysis> {
         let is_alike = |other| (other == Mode::Forecast) == (mode == Mode::Forecast);
         let is_due = |it: &&mut Submission| is_alike(it.mode) && it.planning.awaits_analysis();
         self.pending.iter_mut().filter(is_due).find_map(
             |Submission { request, planning, .. }| {
                 let Work::Join(join) = &request.work else { return None };
-                planning.start_analysis(&with_listings(join, request), cluster)
+                planning.start_analysis(&with_listings(join, request), catalog)
             },
         )
     }
 
-    pub fn analyzed(&mut self, analyzed: Analyzed, jobs: &mut Jobs, cluster: &mut Cluster) {
+    pub fn analyzed(&mut self, analyzed: Analyzed, jobs: &mut Jobs, cluster: &mut Decider) {
         if let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == analyzed.ticket) {
             submission.planning.finish_analysis(analyzed);
             self.review(jobs, cluster);
@@ -158,19 +146,20 @@ impl Submissions {
     }
 
     /// Answers each request that has nothing more to wait for.
-    pub fn review(&mut self, jobs: &mut Jobs, cluster: &mut Cluster) {
-        self.relistings.stop_unwanted(cluster);
-        self.searches.stop_unwanted(cluster);
+    pub fn review(&mut self, jobs: &mut Jobs, cluster: &mut Decider) {
+        self.relistings.stop_unwanted(cluster.fleet.now(), cluster.outbox);
+        self.searches.stop_unwanted(cluster.fleet.now(), cluster.outbox);
         self.pending.retain_mut(|submission| {
-            let is_ready = submission.advance(&mut self.relistings, &mut self.searches, cluster);
+            let is_ready =
+                submission.advance(&mut self.relistings, &mut self.searches, &mut cluster.asker());
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
-                cluster.reply(submission.ticket, reply);
-                cancel_questions(submission.ticket, cluster);
+                cluster.log.reply(submission.ticket, reply);
+                cancel_questions(submission.ticket, cluster.outbox);
                 // This comes last, so that neither the reply nor the job waits for it to be logged.
                 if submission.mode != Mode::Forecast {
                     let at = cluster.settings.began_at + submission.submitted_at;
-                    note_submission(&submission.request.name, at, cluster);
+                    note_submission(&submission.request.name, at, cluster.log);
                 }
             }
             !is_ready
@@ -178,10 +167,10 @@ impl Submissions {
     }
 
     /// Drops a dry run whose client has gone. A real job starts all the same.
-    pub fn abandon(&mut self, ticket: Ticket, cluster: &mut Cluster) {
+    pub fn abandon(&mut self, ticket: Ticket, outbox: &mut Outbox) {
         let is_abandoned = |it: &mut Submission| it.ticket == ticket && it.mode == Mode::Forecast;
         if self.pending.extract_if(.., is_abandoned).count() > 0 {
-            cancel_questions(ticket, cluster);
+            cancel_questions(ticket, outbox);
         }
     }
 }
@@ -192,13 +181,15 @@ impl Submission {
         &mut self,
         relistings: &mut Relistings,
         searches: &mut Searches,
-        cluster: &mut Cluster,
+        cluster: &mut Asker,
     ) -> bool {
         let (now, request) = (cluster.fleet.now(), &self.request);
         self.await_workers_until.take_if(|until| !cluster.is_awaiting_workers() || *until <= now);
         let is_ready = self.await_workers_until.is_none()
             && match &request.work {
-                Work::Join(join) if is_new(request, cluster) || self.mode == Mode::Forecast => {
+                Work::Join(join)
+                    if is_new(request, cluster.catalog()) || self.mode == Mode::Forecast =>
+                {
                     self.planning.advance(&with_listings(join, request), cluster)
                 }
                 Work::Join(_) => {
@@ -217,8 +208,8 @@ impl Submission {
             && self.preview.is_none()
             && self.mode == Mode::Forecast
             && request.destination().is_some()
-            && is_new(request, cluster)
-            && let Ok(Some(Planned { plan, .. })) = self.check(cluster)
+            && is_new(request, cluster.catalog())
+            && let Ok(Some(Planned { plan, .. })) = self.check(cluster.observer())
         {
             self.preview = Some(Preview::new(request, plan, self.ticket, cluster));
         }
@@ -234,7 +225,7 @@ impl Submission {
     }
 
     /// Starts the job unless its name is known already, or makes the dry run's forecast.
-    fn accept(&self, jobs: &mut Jobs, cluster: &mut Cluster) -> Reply {
+    fn accept(&self, jobs: &mut Jobs, cluster: &mut Decider) -> Reply {
         if cluster.catalog().needs_recovery() {
             return Err(Refusal::CatalogLost);
         }
@@ -242,7 +233,7 @@ impl Submission {
         resubmission::check(request, cluster.catalog())?;
         self.relisting.clone()?;
         if self.mode != Mode::Forecast {
-            if is_new(request, cluster)
+            if is_new(request, cluster.catalog())
                 && let Err(failure) = self.start_job(jobs, cluster)
             {
                 if self.mode == Mode::Start {
@@ -252,24 +243,26 @@ impl Submission {
                 let failure = failure.abridged();
                 cluster.log.must_apply(JobCommand::Refuse { job, request, failure });
             }
-            let mut response = job_reply(&request.name, jobs, cluster)?;
+            let mut response = job_reply(&request.name, jobs, cluster.observer())?;
             if let Response::Job(job) = &mut response {
                 job.repeat_warning = resubmission::warning(request, cluster.catalog());
             }
             return Ok(response);
         }
-        let planned = self.check(cluster)?;
+        let planned = self.check(cluster.observer())?;
         let planned = planned.ok_or_else(|| Failure::BadJoin("only a join has a plan".into()))?;
-        if is_new(request, cluster) {
+        if is_new(request, cluster.catalog()) {
             cluster.catalog().check_target(request)?;
         }
         self.preview.as_ref().map(Preview::verdict).transpose()?;
         self.planning.check_rows()?;
-        Ok(Response::Forecast(forecast(planned, self.redundancy(cluster)?, cluster).into()))
+        Ok(Response::Forecast(
+            forecast(planned, self.redundancy(cluster.observer())?, cluster.observer()).into(),
+        ))
     }
 
     /// Checks the request's names, and returns its plan if it is a join.
-    fn check<'a>(&'a self, cluster: &'a Cluster) -> Result<Option<Planned<'a>>, Failure> {
+    fn check<'a>(&'a self, cluster: Observer<'a>) -> Result<Option<Planned<'a>>, Failure> {
         let request = &self.request;
         check_name(&request.name)?;
         check_places(request)?;
@@ -277,7 +270,7 @@ impl Submission {
         self.planning.plan(&with_listings(join, request), cluster).map(Some)
     }
 
-    fn redundancy(&self, cluster: &Cluster) -> Result<Redundancy, Failure> {
+    fn redundancy(&self, cluster: Observer) -> Result<Redundancy, Failure> {
         let (request, roster) = (&self.request, cluster.catalog().roster());
         match request.work {
             _ if request.destination().is_some() => Ok(Redundancy::ObjectStore),
@@ -301,14 +294,14 @@ impl Submission {
         }
     }
 
-    fn start_job(&self, jobs: &mut Jobs, cluster: &mut Cluster) -> Result<(), Failure> {
+    fn start_job(&self, jobs: &mut Jobs, cluster: &mut Decider) -> Result<(), Failure> {
         let request = &self.request;
-        let plan = self.check(cluster)?.map(|planned| planned.plan);
-        let redundancy = self.redundancy(cluster)?;
+        let plan = self.check(cluster.observer())?.map(|planned| planned.plan);
+        let redundancy = self.redundancy(cluster.observer())?;
         let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
         match cluster.log.apply(JobCommand::Submit { job, request, redundancy, plan }) {
             Ok(()) => {
-                jobs.add(job, cluster);
+                jobs.add(job, cluster.catalog());
                 Ok(())
             }
             Err(Denial::Request(failure)) => Err(failure),
@@ -317,12 +310,12 @@ impl Submission {
     }
 }
 
-fn is_new(request: &JobRequest, cluster: &Cluster) -> bool {
-    cluster.catalog().jobs().named(&request.name).is_none()
+fn is_new(request: &JobRequest, catalog: &Catalog) -> bool {
+    catalog.jobs().named(&request.name).is_none()
 }
 
-fn cancel_questions(ticket: Ticket, cluster: &mut Cluster) {
-    cluster.outbox.cancel_questions(|topic| {
+fn cancel_questions(ticket: Ticket, outbox: &mut Outbox) {
+    outbox.cancel_questions(|topic| {
         matches!(topic, Topic::Submission(of, Inquiry::Plan(_) | Inquiry::Preview) if *of == ticket)
     });
 }

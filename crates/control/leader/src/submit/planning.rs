@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
     Estimate, Failure, JobId, JoinRequest, KeySample, Plan, Side, Sides, Table, WorkerId,
 };
@@ -15,10 +16,10 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
 use lazyjoin_scheduler::Draft;
 
-use super::Inquiry;
 use super::analysis::{Analysis, Analyzed, Resolution};
-use crate::cluster::outbox::Topic;
-use crate::{Cluster, Ticket};
+use crate::cluster::outbox::{Inquiry, PlanQuestion, Topic};
+use crate::cluster::views::{Asker, Observer};
+use crate::interface::Ticket;
 
 /// A round takes longer when files are large, since a worker verifies a whole file before it trusts
 /// any of it. Both rounds must end before the client asks again.
@@ -65,13 +66,6 @@ struct Round {
     until: Duration,
 }
 
-/// What one worker was asked for the plan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PlanQuestion {
-    SizeEstimate(Side),
-    Sample,
-}
-
 /// A plan, and what it was made from.
 pub(crate) struct Planned<'a> {
     pub plan: Plan,
@@ -86,8 +80,8 @@ impl Planning {
     }
 
     /// Starts the next round if it is due. Returns whether the plan can now be made.
-    pub fn advance(&mut self, join: &JoinRequest, cluster: &mut Cluster) -> bool {
-        let Ok(tables) = tables(join, cluster) else { return true };
+    pub fn advance(&mut self, join: &JoinRequest, cluster: &mut Asker) -> bool {
+        let Ok(tables) = tables(join, cluster.catalog()) else { return true };
         // A table may be replaced while the request waits.
         let versions = tables.map(|table| table.job);
         self.analysis.take_if(|it| it.versions != versions);
@@ -103,7 +97,7 @@ impl Planning {
                 Some(_) => (true, self.ask_for_samples(join, cluster)),
                 None => (false, self.ask_for_size_estimates(join, cluster)),
             };
-            let until = now + round_time(join, cluster);
+            let until = now + round_time(join, cluster.catalog());
             self.round = Some(Round { is_sampling, answers_wanted, until });
         }
     }
@@ -112,8 +106,8 @@ impl Planning {
         self.analysis.as_ref().is_some_and(|it| matches!(it.stage, AnalysisStage::Waiting))
     }
 
-    pub fn start_analysis(&mut self, join: &JoinRequest, cluster: &Cluster) -> Option<Analysis> {
-        let (tables, waiter) = (tables(join, cluster).ok()?, Arc::default());
+    pub fn start_analysis(&mut self, join: &JoinRequest, catalog: &Catalog) -> Option<Analysis> {
+        let (tables, waiter) = (tables(join, catalog).ok()?, Arc::default());
         let analysis = Analysis::new(self.ticket, &join.spec, tables, &waiter);
         let stage = AnalysisStage::Running { _waiter: waiter };
         self.analysis = Some(AnalysisState { versions: tables.map(|table| table.job), stage });
@@ -160,7 +154,7 @@ impl Planning {
     pub fn plan<'a>(
         &'a self,
         join: &JoinRequest,
-        cluster: &'a Cluster,
+        cluster: Observer<'a>,
     ) -> Result<Planned<'a>, Failure> {
         let (draft, resolved) = self.draft(join, cluster)?;
         let plan = draft.plan(resolved.result.clone(), self.seed, &self.samples);
@@ -169,10 +163,10 @@ impl Planning {
 
     /// Returns how many answers to wait for. That is all of them, since the quickest to answer are
     /// the workers that found nothing to read.
-    fn ask_for_size_estimates(&self, join: &JoinRequest, cluster: &mut Cluster) -> usize {
+    fn ask_for_size_estimates(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
         let mut sides = Side::BOTH.to_vec();
         sides.retain(|&side| join.spec.predicates[side].is_some() || !join.spec.select.is_empty());
-        let drafted = (!sides.is_empty()).then(|| self.draft(join, cluster));
+        let drafted = (!sides.is_empty()).then(|| self.draft(join, cluster.observer()));
         let Some(Ok((draft, _))) = drafted else { return 0 };
         let scans = sides.into_iter().flat_map(|side| draft.size_estimates_wanted(side));
         let questions = self.questions(join, &draft, scans);
@@ -185,8 +179,8 @@ impl Planning {
         count
     }
 
-    fn ask_for_samples(&self, join: &JoinRequest, cluster: &mut Cluster) -> usize {
-        let Ok((draft, _)) = self.draft(join, cluster) else { return 0 };
+    fn ask_for_samples(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
+        let Ok((draft, _)) = self.draft(join, cluster.observer()) else { return 0 };
         let questions = self.questions(join, &draft, draft.samples_wanted());
         let count = questions.len();
         for (worker, sample) in questions {
@@ -214,15 +208,15 @@ impl Planning {
     fn draft<'a>(
         &'a self,
         join: &JoinRequest,
-        cluster: &'a Cluster,
+        cluster: Observer<'a>,
     ) -> Result<(Draft<'a>, &'a Resolution), Failure> {
-        let tables = tables(join, cluster)?;
+        let tables = tables(join, cluster.log.catalog())?;
         let resolved = match self.analysis.as_ref().map(|it| &it.stage) {
             Some(AnalysisStage::Done(outcome)) => outcome.as_ref().map_err(Failure::clone)?,
             _ => unreachable!("a join is analyzed before it is drafted"),
         };
         let racks = cluster.catalog().roster().racks();
-        let mut draft = Draft::new(tables, join.spec.how, join.policy, &cluster.fleet, racks);
+        let mut draft = Draft::new(tables, join.spec.how, join.policy, cluster.fleet, racks);
         for side in Side::BOTH {
             draft.rule_out(side, &resolved.ruled_out[side]);
             draft.note_size_estimates(side, &self.size_estimates[side]);
@@ -231,15 +225,15 @@ impl Planning {
     }
 }
 
-fn tables<'a>(join: &JoinRequest, cluster: &'a Cluster) -> Result<Sides<&'a Table>, Failure> {
+fn tables<'a>(join: &JoinRequest, catalog: &'a Catalog) -> Result<Sides<&'a Table>, Failure> {
     Sides::try_from_fn(|side| {
-        let (name, tables) = (&join.tables[side], cluster.catalog().tables());
+        let (name, tables) = (&join.tables[side], catalog.tables());
         tables.named(name).map(|it| &it.table).ok_or_else(|| Failure::NoSuchTable(name.clone()))
     })
 }
 
-fn round_time(join: &JoinRequest, cluster: &Cluster) -> Duration {
-    let tables = Side::BOTH.map(|side| cluster.catalog().tables().named(&join.tables[side]));
+fn round_time(join: &JoinRequest, catalog: &Catalog) -> Duration {
+    let tables = Side::BOTH.map(|side| catalog.tables().named(&join.tables[side]));
     let mean_bytes = |table: &Table| table.bytes() / table.files.len().max(1) as u64;
     let file_bytes = tables.into_iter().flatten().map(|it| mean_bytes(&it.table)).max();
     let seconds = file_bytes.unwrap_or(0) as f64 / READ_BYTES_PER_SECOND;

@@ -14,11 +14,12 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
+use lazyjoin_scheduler::Fleet;
 
-use super::Inquiry;
 use super::resubmission::{check, outdated, repeated_commit};
-use crate::cluster::outbox::Topic;
-use crate::{Cluster, Ticket};
+use crate::cluster::outbox::{Inquiry, Outbox, Topic};
+use crate::cluster::views::{Asker, Observer};
+use crate::interface::Ticket;
 
 const RELISTINGS_MAX: usize = 64;
 const FILES_AT_ONCE: usize = 256;
@@ -53,7 +54,7 @@ impl Relistings {
         &mut self,
         request: &JobRequest,
         ticket: Ticket,
-        cluster: &mut Cluster,
+        cluster: &mut Asker,
     ) -> Option<Result<(), Refusal>> {
         let (catalog, now) = (cluster.catalog(), cluster.fleet.now());
         let Work::Attach { folder, options } = &request.work else { return Some(Ok(())) };
@@ -71,22 +72,22 @@ impl Relistings {
         let id = known.unwrap_or(ticket);
         let relisting = self.0.entry(id).or_insert_with(|| Relisting::new(of, &version.table, now));
         relisting.wanted_at = now;
-        let verdict = relisting.verdict(request, options, &version.table, cluster);
+        let verdict = relisting.verdict(request, options, &version.table, cluster.observer());
         match verdict {
-            Some(_) => self.stop(id, cluster),
-            None => relisting.ask(folder, options.marks, id, cluster),
+            Some(_) => self.stop(id, cluster.outbox),
+            None => relisting.ask(folder, options.marks, id, cluster.fleet, cluster.outbox),
         }
         verdict
     }
 
-    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &Cluster) {
+    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, now: Duration) {
         if let Some(relisting) = self.0.get_mut(&id) {
-            relisting.advanced_at = cluster.fleet.now();
+            relisting.advanced_at = now;
             relisting.answer(worker, answer);
         }
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         for &number in &heartbeat.advancing_questions {
             if let Some(Topic::Submission(id, Inquiry::Relisting)) =
                 cluster.outbox.topic(worker, number)
@@ -97,17 +98,16 @@ impl Relistings {
         }
     }
 
-    pub fn stop_unwanted(&mut self, cluster: &mut Cluster) {
-        let now = cluster.fleet.now();
+    pub fn stop_unwanted(&mut self, now: Duration, outbox: &mut Outbox) {
         let unwanted = self.0.iter().filter(|(_, it)| now > it.wanted_at + UNWANTED_AFTER);
         for id in Vec::from_iter(unwanted.map(|(&id, _)| id)) {
-            self.stop(id, cluster);
+            self.stop(id, outbox);
         }
     }
 
-    fn stop(&mut self, id: Ticket, cluster: &mut Cluster) {
+    fn stop(&mut self, id: Ticket, outbox: &mut Outbox) {
         self.0.remove(&id);
-        cluster.outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Relisting));
+        outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Relisting));
     }
 }
 
@@ -125,10 +125,10 @@ impl Relisting {
             && self.unread.get(&worker).is_none_or(|it| !it.is_empty() && !self.unproven.is_empty())
     }
 
-    fn ask(&mut self, folder: &str, marks: Marks, id: Ticket, cluster: &mut Cluster) {
+    fn ask(&mut self, folder: &str, marks: Marks, id: Ticket, fleet: &Fleet, outbox: &mut Outbox) {
         let topic = Topic::Submission(id, Inquiry::Relisting);
-        for worker in Vec::from_iter(cluster.fleet.live()) {
-            if !self.is_awaited(worker) || cluster.outbox.is_asking(worker, |it| *it == topic) {
+        for worker in Vec::from_iter(fleet.live()) {
+            if !self.is_awaited(worker) || outbox.is_asking(worker, |it| *it == topic) {
                 continue;
             }
             let question = match self.unread.get_mut(&worker) {
@@ -139,7 +139,7 @@ impl Relisting {
                     Question::VerifyInputs(next.map(|it| (it.clone(), self.files[it])).collect())
                 }
             };
-            cluster.outbox.ask(worker, question, topic.clone());
+            outbox.ask(worker, question, topic.clone());
         }
     }
 
@@ -177,7 +177,7 @@ impl Relisting {
         request: &JobRequest,
         options: &AttachOptions,
         table: &Table,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> Option<Result<(), Refusal>> {
         let changed = |change| Some(Err(outdated(request, change).into()));
         if let Some(change) = &self.change {

@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazyjoin_model::{JobId, TableFile, Work, WorkerId};
 use lazyjoin_protocol::session::{ALLOWED_FILES_MAX, Access, Order};
 
-use crate::{Action, Cluster};
+use crate::cluster::log::Log;
+use crate::cluster::views::{Decider, Proposer};
+use crate::interface::Action;
 
 #[derive(Default)]
 pub(crate) struct Authorization {
@@ -27,7 +29,7 @@ pub(crate) struct Authorization {
 
 impl Authorization {
     /// Answers a worker that asks whether it may serve a file or take an upload.
-    pub fn answer(&mut self, worker: WorkerId, number: u64, access: Access, cluster: &mut Cluster) {
+    pub fn answer(&mut self, worker: WorkerId, number: u64, access: Access, cluster: &mut Decider) {
         let catalog = cluster.catalog();
         let order = |is_allowed| Action::Order(worker, Order::Authorization { number, is_allowed });
         let is_allowed = match access {
@@ -43,7 +45,7 @@ impl Authorization {
                     let named = catalog.tables().files_at(&location).filter(|it| is_it(it.1));
                     let waits = |&it: &JobId| !cluster.log.is_clear_of_waiting_commits(it);
                     if let Some(version) = named.map(|it| it.0).min_by_key(waits) {
-                        self.allow_reads(version, cluster);
+                        self.allow_reads(version, &mut cluster.proposer());
                         return cluster.when_version_readable(version, order(true));
                     }
                     false
@@ -62,7 +64,7 @@ impl Authorization {
 
     /// Tells each holder of a table which of its files it may serve, unless it has been told. It
     /// costs one pass over the table's files.
-    pub fn allow_reads(&mut self, version: JobId, cluster: &mut Cluster) {
+    pub fn allow_reads(&mut self, version: JobId, cluster: &mut Proposer) {
         if cluster.hides_decisions() {
             return;
         }
@@ -88,17 +90,17 @@ impl Authorization {
 
     /// Revokes reads of the tables that were dropped or replaced. Only a command that needs
     /// witnesses can do that, so there is nothing to check until there is a new one.
-    pub fn follow_catalog(&mut self, cluster: &mut Cluster) {
-        if std::mem::replace(&mut self.reviewed, cluster.log.to_witness()) == self.reviewed {
+    pub fn follow_catalog(&mut self, log: &mut Log) {
+        if std::mem::replace(&mut self.reviewed, log.to_witness()) == self.reviewed {
             return;
         }
-        let catalog = cluster.catalog();
+        let catalog = log.catalog();
         let named = BTreeSet::from_iter(catalog.tables().all_named().map(|(_, it)| it.table.job));
         // A worker that has no session now may have one by the time that an approval is released.
         let workers = Vec::from_iter(catalog.roster().iter().map(|(worker, _)| worker));
         for (version, _) in self.told.extract_if(.., |version, _| !named.contains(version)) {
             for &worker in &workers {
-                cluster.log.when_safe(Action::Order(worker, Order::RevokeReads(version)));
+                log.when_safe(Action::Order(worker, Order::RevokeReads(version)));
             }
         }
     }

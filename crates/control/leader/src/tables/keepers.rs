@@ -10,19 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
-use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{ClusterId, DataLoss, Direction, JobId, WorkerId, WorkerState};
-use lazyjoin_protocol::packed::PackedText;
+use lazyjoin_model::{DataLoss, JobId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
-use lazyjoin_scheduler::Fleet;
 
+use crate::cluster::log::Log;
+use crate::cluster::manifests::{KEEPERS, ask_keepers};
 use crate::cluster::outbox::{Outbox, Topic};
-use crate::{Action, Cluster};
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::interface::Action;
 
-pub(crate) const KEEPERS: usize = 3;
-/// A worker receives a manifest in one compressed message. An attached table of more than about 150,000 files
-/// goes without one, since it can be attached again.
-const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
 const REVIEW_GAP: Duration = Duration::from_millis(500);
 /// How long to wait before trying again, after new keepers were asked in vain.
 const RETRY_GAP: Duration = Duration::from_secs(30);
@@ -50,20 +46,20 @@ pub(crate) struct Keepers {
 
 impl Keepers {
     /// Whether some healthy worker has yet to list its manifests.
-    pub fn is_listing(cluster: &Cluster) -> bool {
+    pub fn is_listing(cluster: Observer) -> bool {
         is_awaiting(cluster, |topic| *topic == Topic::Manifests)
     }
 
-    pub fn ask_for_list(&mut self, worker: WorkerId, cluster: &mut Cluster) {
+    pub fn ask_for_list(&mut self, worker: WorkerId, outbox: &mut Outbox) {
         self.failing.remove(&worker);
         self.listed.remove(&worker);
         self.stored.remove(&worker);
-        cluster.outbox.ask(worker, Question::Manifests, Topic::Manifests);
+        outbox.ask(worker, Question::Manifests, Topic::Manifests);
     }
 
     /// Takes a worker's list of manifests, and deletes those with tombstones. A keeper may have no
     /// other file of the table, so the listing of its store would not reveal them.
-    pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
         let Answer::Manifests(jobs, damaged) = answer else {
             self.stored.remove(&worker);
             return drop(self.kept.remove(&worker));
@@ -86,12 +82,12 @@ impl Keepers {
         self.stored.entry(worker).or_default().retain(|job| jobs.contains(job));
         self.kept.insert(worker, jobs);
         self.listed.insert(worker, BTreeSet::new());
-        self.report_kept(cluster);
+        self.report_kept(cluster.log);
     }
 
-    fn report_kept(&self, cluster: &mut Cluster) {
-        let rivalled = rivalled(cluster.catalog());
-        cluster.log.note_kept(|job| self.kept.keys().any(|&it| self.keeps(it, job, &rivalled)));
+    fn report_kept(&self, log: &mut Log) {
+        let rivalled = rivalled(log.catalog());
+        log.note_kept(|job| self.kept.keys().any(|&it| self.keeps(it, job, &rivalled)));
     }
 
     /// Whether the worker has the manifest of the very commit that the catalog has.
@@ -103,64 +99,58 @@ impl Keepers {
     /// Only a job that has committed has a manifest. So a doubtful tombstone is withdrawn if any
     /// worker has one, even a damaged one, and is acted on only once every worker of the roster has
     /// listed its own.
-    fn review_doubtful(&mut self, cluster: &mut Cluster) {
-        let doubtful = Vec::from_iter(cluster.catalog().tables().doubtful_tombstones());
-        for worker in cluster.outbox.sessions() {
-            let is_asked = cluster.outbox.is_asking(worker, |topic| *topic == Topic::Manifests);
+    fn review_doubtful(&mut self, log: &mut Log, outbox: &mut Outbox) {
+        let doubtful = Vec::from_iter(log.catalog().tables().doubtful_tombstones());
+        for worker in outbox.sessions() {
+            let is_asked = outbox.is_asking(worker, |topic| *topic == Topic::Manifests);
             if !(doubtful.is_empty() || is_asked || self.listed.contains_key(&worker)) {
-                self.ask_for_list(worker, cluster);
+                self.ask_for_list(worker, outbox);
             }
         }
         let has_listed = |worker| self.listed.contains_key(&worker);
-        let have_all_listed = cluster.catalog().roster().iter().all(|(it, _)| has_listed(it));
+        let have_all_listed = log.catalog().roster().iter().all(|(it, _)| has_listed(it));
         self.listed.values_mut().for_each(|told| told.retain(|job| doubtful.contains(job)));
         for job in doubtful {
             if self.kept.values().chain(self.damaged.values()).any(|jobs| jobs.contains(&job)) {
                 tracing::warn!(%job, "a failed job has a manifest, so its files are kept");
-                cluster.log.must_apply(TableCommand::MayHaveCommitted(job));
+                log.must_apply(TableCommand::MayHaveCommitted(job));
             } else if have_all_listed {
                 for (&worker, told) in &mut self.listed {
-                    if cluster.outbox.is_in_session(worker) && told.insert(job) {
-                        cluster.outbox.order(worker, Order::DeleteJob(job));
+                    if outbox.is_in_session(worker) && told.insert(job) {
+                        outbox.order(worker, Order::DeleteJob(job));
                     }
                 }
             }
         }
     }
 
-    pub fn answered(
-        &mut self,
-        worker: WorkerId,
-        job: JobId,
-        answer: &Answer,
-        cluster: &mut Cluster,
-    ) {
+    pub fn answered(&mut self, worker: WorkerId, job: JobId, answer: &Answer, log: &mut Log) {
         if *answer == Answer::Synced {
             // A worker that is leaving may be asked for one that it has, which gains nothing.
             let is_new = self.kept.entry(worker).or_default().insert(job);
             let is_proof = self.stored.entry(worker).or_default().insert(job);
-            if is_new || (is_proof && rivalled(cluster.catalog()).contains(&job)) {
+            if is_new || (is_proof && rivalled(log.catalog()).contains(&job)) {
                 self.asked_at.remove(&job);
             }
         } else if self.failing.insert(worker) {
             self.asked_at.remove(&job);
         }
         if let Answer::Failed { fault, .. } = answer {
-            cluster.log.manifest_refused(worker, job, fault);
+            log.manifest_refused(worker, job, fault);
         }
-        self.report_kept(cluster);
+        self.report_kept(log);
     }
 
     /// How many versions have a manifest on a live worker, and no trace in the catalog.
-    pub fn unknown_tables(&self, cluster: &Cluster) -> u64 {
+    pub fn unknown_tables(&self, cluster: Observer) -> u64 {
         let live = self.kept.iter().filter(|(worker, _)| cluster.fleet.is_live(**worker));
         unknown_among(live.flat_map(|(_, jobs)| jobs).copied(), cluster.catalog())
     }
 
     /// How many of the manifests on this retiring worker have yet to be stored by workers that stay.
     /// Workers whose disks refuse them are not waited for, unless the last copy would go unasked.
-    pub fn left_on(&self, leaver: WorkerId, losses: DataLoss, cluster: &Cluster) -> u64 {
-        let (catalog, fleet) = (cluster.catalog(), &cluster.fleet);
+    pub fn left_on(&self, leaver: WorkerId, losses: DataLoss, cluster: Observer) -> u64 {
+        let (catalog, fleet) = (cluster.catalog(), cluster.fleet);
         let staying = Vec::from_iter(fleet.live().filter(|&it| catalog.roster().stays(it)));
         let is_able = |it: &&WorkerId| !self.failing.contains(it) && !fleet.is_disk_stalled(**it);
         let fewest = usize::from(losses == DataLoss::Refused && !staying.is_empty());
@@ -175,22 +165,22 @@ impl Keepers {
     }
 
     /// Finds the tables that have too few keepers, and asks more workers.
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Decider) {
         let now = cluster.fleet.now();
         // A worker that hears nothing never answers, and must not leave every table short of keepers.
         let is_patient = now < self.reviewed_at + RETRY_GAP;
         let is_ours = |topic: &Topic| matches!(topic, Topic::Manifests | Topic::Keep(_));
         let is_due = now >= self.reviewed_at + REVIEW_GAP && !cluster.is_awaiting_workers();
-        if !is_due || (is_patient && is_awaiting(cluster, is_ours)) {
+        if !is_due || (is_patient && is_awaiting(cluster.observer(), is_ours)) {
             return;
         }
         self.reviewed_at = now;
         // The orders are not held back for the log, since they must not reach a later session.
         if cluster.log.is_witnessed(cluster.log.to_witness()) {
-            self.review_doubtful(cluster);
+            self.review_doubtful(cluster.log, cluster.outbox);
         }
         self.asked_at.retain(|_, at| now < *at + RETRY_GAP);
-        let Cluster { log, fleet, outbox, settings, .. } = cluster;
+        let Decider { log, fleet, outbox, settings, .. } = cluster;
         let catalog = log.catalog();
         let tombstoned = BTreeSet::from_iter(catalog.tables().tombstones());
         let mut keepers: BTreeMap<JobId, Vec<WorkerId>> = BTreeMap::new();
@@ -228,7 +218,7 @@ fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
     jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole)).collect()
 }
 
-fn is_awaiting(cluster: &Cluster, is_about: impl Fn(&Topic) -> bool) -> bool {
+fn is_awaiting(cluster: Observer, is_about: impl Fn(&Topic) -> bool) -> bool {
     let mut able = cluster.fleet.live().filter(|&it| !cluster.fleet.is_disk_stalled(it));
     able.any(|worker| cluster.outbox.is_asking(worker, &is_about))
 }
@@ -240,75 +230,4 @@ fn unknown_among(jobs: impl Iterator<Item = JobId>, catalog: &Catalog) -> u64 {
         catalog.known_versions().for_each(|job| _ = unknown.remove(&job));
     }
     unknown.len() as u64
-}
-
-/// Sends a version's manifest to enough workers besides the `keepers` that have it, and returns
-/// all, or `None` if it is to have no manifest. The version's commit must be in the quorum's log.
-pub(crate) fn ask_keepers(
-    job: JobId,
-    cluster: ClusterId,
-    mut keepers: Vec<WorkerId>,
-    failing: &BTreeSet<WorkerId>,
-    catalog: &Catalog,
-    fleet: &Fleet,
-    outbox: &mut Outbox,
-) -> Option<Vec<WorkerId>> {
-    let version = catalog.tables().version(job)?;
-    // A worker whose disk hangs would hold every one that it is sent in memory.
-    let is_asked = |&worker: &WorkerId| outbox.is_asking(worker, |it| *it == Topic::Keep(job));
-    let unasked = Vec::from_iter(fleet.live().filter(|worker| !is_asked(worker)));
-    if unasked.is_empty() {
-        return Some(keepers);
-    }
-    let manifest = manifest_of(version, cluster, catalog).encode();
-    if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
-        return None;
-    }
-    let (manifest, roster) = (PackedText::new(&manifest), catalog.roster());
-    let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
-    while keepers.len() < KEEPERS {
-        let penalty = |worker: &WorkerId| {
-            let site = &roster[*worker].site;
-            let sites = || keepers.iter().map(|&keeper| &roster[keeper].site);
-            (
-                fleet.is_disk_stalled(*worker)
-                    || failing.contains(worker)
-                    || !roster.stays(*worker),
-                // The commit waits for the keepers, and a manifest can be megabytes.
-                fleet.is_slow(*worker, Direction::Inbound),
-                sites().any(|other| other.machine == site.machine),
-                sites().any(|other| other.rack == site.rack),
-                !holders.contains(worker),
-                // Each table has other keepers, so that no three workers have all manifests.
-                (job.0 ^ u64::from(worker.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15),
-            )
-        };
-        let candidates = unasked.iter().copied().filter(|worker| !keepers.contains(worker));
-        let Some(keeper) = candidates.min_by_key(penalty) else { break };
-        let question = Question::StoreManifest { job, manifest: manifest.clone() };
-        outbox.ask(keeper, question, Topic::Keep(job));
-        keepers.push(keeper);
-    }
-    Some(keepers)
-}
-
-fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Manifest {
-    let job = version.table.job;
-    let made_by = catalog.jobs().ended(job).map(|ended| &ended.job);
-    let mut workers = Vec::new();
-    for (id, member) in catalog.roster().iter() {
-        workers.resize(id.0 as usize, None);
-        workers.push(Some((member.address.clone(), member.site.clone())));
-    }
-    Manifest {
-        // A version may have been replaced by a command that is not logged yet, and may never be.
-        name: Some(version.name.clone()),
-        cluster: Some(cluster),
-        order: version.order,
-        table: version.table.clone(),
-        workers,
-        redundancy: version.redundancy,
-        request: made_by.map(|job| (*job.request).clone()),
-        input_digests: made_by.and_then(|job| job.input_digests),
-    }
 }

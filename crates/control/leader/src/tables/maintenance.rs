@@ -16,8 +16,10 @@ use lazyjoin_scheduler::Step;
 use super::repairs::Repairs;
 use super::trimming::Trimming;
 use super::verification::batch;
-use crate::cluster::outbox::Topic;
-use crate::{Action, Cluster};
+use crate::cluster::log::Log;
+use crate::cluster::outbox::{Outbox, Topic};
+use crate::cluster::views::{Decider, Director, Observer, Proposer};
+use crate::interface::Action;
 
 /// A *sweep* has a worker list what it stores of one job, so that the garbage can be deleted. It
 /// waits this long for the ended job's tasks to stop, since their segments would otherwise be
@@ -100,21 +102,20 @@ impl Maintenance {
 
     /// Has every worker in session list its store and verify its files. Returns how many workers
     /// those are.
-    pub fn scrub(&mut self, cluster: &mut Cluster) -> u64 {
-        let workers = cluster.outbox.sessions();
+    pub fn scrub(&mut self, outbox: &mut Outbox) -> u64 {
+        let workers = outbox.sessions();
         self.inventories_due.extend(&workers);
-        cluster.outbox.broadcast(Order::Scrub);
+        outbox.broadcast(Order::Scrub);
         workers.len() as u64
     }
 
     /// Asks all due workers at once, so that one pass over the catalog's files serves them all.
-    fn ask_for_inventories(&mut self, cluster: &mut Cluster) {
+    fn ask_for_inventories(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
         if self.inventories_due.is_empty() {
             return;
         }
         let due = std::mem::take(&mut self.inventories_due).into_iter();
         let mut credited = BTreeMap::from_iter(due.map(|worker| (worker, Vec::new())));
-        let catalog = cluster.catalog();
         let files = catalog.tables().versions().flat_map(|version| &version.table.files);
         let published = files.filter_map(|file| Some((file.location.segment()?, &file.holders)));
         let published = published.flat_map(|(id, all)| all.iter().map(move |&holder| (id, holder)));
@@ -125,7 +126,7 @@ impl Maintenance {
             credited.entry(holder).and_modify(|segments| segments.push(segment));
         }
         for (worker, segments) in credited {
-            cluster.outbox.ask(worker, Question::Inventory(None), Topic::Inventory(segments));
+            outbox.ask(worker, Question::Inventory(None), Topic::Inventory(segments));
         }
     }
 
@@ -136,10 +137,11 @@ impl Maintenance {
         worker: WorkerId,
         mut credited: Vec<SegmentId>,
         answer: Answer,
-        cluster: &mut Cluster,
+        log: &mut Log,
+        outbox: &mut Outbox,
     ) -> Vec<SegmentId> {
         let Answer::Inventory(stored) = answer else { return Vec::new() };
-        let tables = cluster.catalog().tables();
+        let tables = log.catalog().tables();
         // A file with the right serial and other contents is no copy of the catalog's file.
         let is_copy = |copy: &&StoredCopy| {
             let file = tables.version(copy.segment.job).and_then(|it| it.stored(copy.segment));
@@ -153,21 +155,23 @@ impl Maintenance {
                 file.holders.contains(&worker).then_some((segment, file.stats))
             });
             self.unshown.insert(worker, unshown.collect());
-            end_failed_uploads(worker, cluster);
+            end_failed_uploads(worker, log);
         }
-        self.reconcile_store(worker, &stored, cluster);
+        self.reconcile_store(worker, &stored, log, outbox);
         credited
     }
 
-    pub fn swept(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Cluster) {
+    pub fn swept(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Decider) {
         match answer {
-            Answer::Inventory(stored) => self.reconcile_store(worker, &stored, cluster),
-            _ => self.sweep_soon(job, worker, cluster),
+            Answer::Inventory(stored) => {
+                self.reconcile_store(worker, &stored, cluster.log, cluster.outbox)
+            }
+            _ => self.sweep_soon(job, worker, cluster.fleet.now()),
         }
     }
 
     /// Has every worker delete the data of the jobs that have got tombstones since the last call.
-    pub fn delete_tombstoned(&mut self, cluster: &mut Cluster) {
+    pub fn delete_tombstoned(&mut self, cluster: &mut Proposer) {
         let tombstones = cluster.catalog().tables().tombstones().rev();
         let new: Vec<_> =
             tombstones.take_while(|&job| Some(job) != self.newest_tombstone).collect();
@@ -181,25 +185,27 @@ impl Maintenance {
 
     /// Schedules a sweep, because the worker may have stored something of this job that the catalog
     /// does not name.
-    pub fn sweep_soon(&mut self, job: JobId, worker: WorkerId, cluster: &Cluster) {
-        self.sweeps.insert((job, worker), cluster.fleet.now() + SWEEP_DELAY);
+    pub fn sweep_soon(&mut self, job: JobId, worker: WorkerId, now: Duration) {
+        self.sweeps.insert((job, worker), now + SWEEP_DELAY);
     }
 
     /// Schedules a sweep of every worker if the job has published files in their stores, since tasks
     /// that lost a race will have left others. A job that failed has a tombstone instead.
-    pub fn job_ended(&mut self, job: JobId, cluster: &Cluster) {
+    pub fn job_ended(&mut self, job: JobId, cluster: Observer) {
         if cluster.catalog().tables().version(job).is_some_and(Version::is_stored) {
-            cluster.outbox.sessions().into_iter().for_each(|it| self.sweep_soon(job, it, cluster));
+            for worker in cluster.outbox.sessions() {
+                self.sweep_soon(job, worker, cluster.fleet.now());
+            }
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Director) {
         let now = cluster.fleet.now();
         let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
         for ((job, worker), _) in self.sweeps.extract_if(.., |_, at| *at <= now) {
             cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }
-        self.ask_for_inventories(cluster);
+        self.ask_for_inventories(cluster.log.catalog(), cluster.outbox);
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
         }
@@ -208,20 +214,20 @@ impl Maintenance {
             if !self.has_listed_store(worker) && !cluster.outbox.is_asking(worker, is_listing) {
                 self.take_inventory(worker);
             }
-            self.ask_about_found(worker, cluster);
+            self.ask_about_found(worker, cluster.outbox);
         }
-        for (job, worker) in self.trimming.review(cluster) {
-            self.sweep_soon(job, worker, cluster);
+        for (job, worker) in self.trimming.review(&mut cluster.decider()) {
+            self.sweep_soon(job, worker, cluster.fleet.now());
         }
 
-        let steps = self.repairs.review(cluster);
+        let steps = self.repairs.review(cluster.observer());
         self.carry_out(steps, cluster);
         self.lost_early
             .retain(|&(_, segment)| self.repairs.copies.wanted().any(|it| it == segment));
     }
 
-    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
-        self.repairs.copies.hear(worker, heartbeat, cluster.fleet.now());
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {
+        self.repairs.copies.hear(worker, heartbeat, now);
     }
 
     pub fn copied(
@@ -229,21 +235,21 @@ impl Maintenance {
         worker: WorkerId,
         segment: SegmentId,
         result: Result<(), Fault>,
-        cluster: &mut Cluster,
+        cluster: &mut Director,
     ) {
         let mut steps = Vec::new();
         if self.lost_early.remove(&(worker, segment)) {
-            self.sweep_soon(segment.job, worker, cluster);
+            self.sweep_soon(segment.job, worker, cluster.fleet.now());
         } else if result.is_ok() {
-            self.credit(worker, segment, cluster);
+            self.credit(worker, segment, cluster.fleet.now(), cluster.log);
             // A copy ordered in an earlier session can outlive its table.
             let version = cluster.catalog().tables().version(segment.job);
             if version.and_then(|version| version.stored(segment)).is_none() {
-                self.sweep_soon(segment.job, worker, cluster);
+                self.sweep_soon(segment.job, worker, cluster.fleet.now());
             }
         } else if matches!(result, Err(Fault::Disk(_) | Fault::DiskFull)) {
             // The file may be there, and only its sync have failed.
-            self.sweep_soon(segment.job, worker, cluster);
+            self.sweep_soon(segment.job, worker, cluster.fleet.now());
         }
         self.repairs.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
         self.carry_out(steps, cluster);
@@ -251,48 +257,52 @@ impl Maintenance {
 
     /// Logs the worker as a holder of the segment. If its copy is being trimmed, its report may be
     /// older than the deletion, so it is asked again instead.
-    fn credit(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+    fn credit(&mut self, worker: WorkerId, segment: SegmentId, now: Duration, log: &mut Log) {
         match self.trimming.is_deleting(worker, segment) {
-            true => self.sweep_soon(segment.job, worker, cluster),
-            false => {
-                cluster.log.must_apply(TableCommand::SetHolder { segment, worker, holds: true })
-            }
+            true => self.sweep_soon(segment.job, worker, now),
+            false => log.must_apply(TableCommand::SetHolder { segment, worker, holds: true }),
         }
     }
 
-    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Cluster) {
+    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, log: &mut Log) {
         self.repairs.invalidate();
-        if !cluster.catalog().credits(worker, segment)
+        if !log.catalog().credits(worker, segment)
             && self.repairs.copies.wanted().any(|it| it == segment)
         {
             self.lost_early.insert((worker, segment));
         }
         self.found.entry(worker).or_default().remove(&segment);
         self.unshown.entry(worker).or_default().remove(&segment);
-        cluster.log.must_apply(TableCommand::SetHolder { segment, worker, holds: false });
+        log.must_apply(TableCommand::SetHolder { segment, worker, holds: false });
     }
 
-    fn carry_out(&mut self, steps: Vec<Step>, cluster: &mut Cluster) {
+    fn carry_out(&mut self, steps: Vec<Step>, cluster: &mut Director) {
         for step in steps {
             // The copy may land all the same, and turn out to be the only one.
             if let Step::Order(worker, Order::AbandonCopy(segment)) = step {
-                self.sweep_soon(segment.job, worker, cluster);
+                self.sweep_soon(segment.job, worker, cluster.fleet.now());
             }
             cluster.carry_out(step);
         }
     }
 
     /// Deletes the garbage among a worker's segments, and notes the copies that nobody knew of.
-    fn reconcile_store(&mut self, worker: WorkerId, stored: &[StoredCopy], cluster: &mut Cluster) {
+    fn reconcile_store(
+        &mut self,
+        worker: WorkerId,
+        stored: &[StoredCopy],
+        log: &mut Log,
+        outbox: &mut Outbox,
+    ) {
         let mut by_job: BTreeMap<JobId, Vec<_>> = BTreeMap::new();
         stored.iter().for_each(|copy| by_job.entry(copy.segment.job).or_default().push(copy));
-        let tombstones = cluster.catalog().tables().tombstones();
+        let tombstones = log.catalog().tables().tombstones();
         let tombstoned = BTreeSet::from_iter(tombstones.filter(|job| by_job.contains_key(job)));
         for &job in &tombstoned {
-            cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+            log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
         }
         for (job, segments) in by_job {
-            let Some(version) = cluster.catalog().tables().version(job) else { continue };
+            let Some(version) = log.catalog().tables().version(job) else { continue };
             let (mut orphans, mut found) = (Vec::new(), Vec::new());
             for copy in segments {
                 match version.stored(copy.segment) {
@@ -305,22 +315,20 @@ impl Maintenance {
             }
             self.found.entry(worker).or_default().extend(found);
             // They may be the files of the job's other commit.
-            if !orphans.is_empty() && !cluster.catalog().may_be_mended(version) {
-                cluster.log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
+            if !orphans.is_empty() && !log.catalog().may_be_mended(version) {
+                log.when_safe(Action::Order(worker, Order::DeleteSegments(orphans)));
             }
         }
-        self.ask_about_found(worker, cluster);
+        self.ask_about_found(worker, outbox);
     }
 
-    fn ask_about_found(&self, worker: WorkerId, cluster: &mut Cluster) {
+    fn ask_about_found(&self, worker: WorkerId, outbox: &mut Outbox) {
         // A found copy may be the only one, so it does not wait for the others.
         let due = self.found.get(&worker).filter(|it| !it.is_empty()).or(self.unshown.get(&worker));
         let copies = batch(due.into_iter().flatten().map(|(&id, &it)| (id, it)));
-        if !copies.is_empty()
-            && !cluster.outbox.is_asking(worker, |it| matches!(it, Topic::Found(_)))
-        {
+        if !copies.is_empty() && !outbox.is_asking(worker, |it| matches!(it, Topic::Found(_))) {
             let topic = Topic::Found(copies.iter().map(|&(segment, _)| segment).collect());
-            cluster.outbox.ask(worker, Question::Confirm(copies), topic);
+            outbox.ask(worker, Question::Confirm(copies), topic);
         }
     }
 
@@ -331,14 +339,14 @@ impl Maintenance {
         worker: WorkerId,
         mut asked: Vec<SegmentId>,
         answer: Answer,
-        cluster: &mut Cluster,
+        cluster: &mut Decider,
     ) {
         if let Answer::MissingCopies(missing) = &answer {
             for &segment in &asked {
                 let was_unshown =
                     self.unshown.entry(worker).or_default().remove(&segment).is_some();
                 if was_unshown && missing.contains(&segment) {
-                    self.lost(worker, segment, cluster);
+                    self.lost(worker, segment, cluster.log);
                 }
             }
         }
@@ -347,21 +355,23 @@ impl Maintenance {
         for segment in asked {
             match &answer {
                 Answer::MissingCopies(missing) if missing.contains(&segment) => {}
-                Answer::MissingCopies(_) => self.credit(worker, segment, cluster),
-                _ => self.sweep_soon(segment.job, worker, cluster),
+                Answer::MissingCopies(_) => {
+                    self.credit(worker, segment, cluster.fleet.now(), cluster.log)
+                }
+                _ => self.sweep_soon(segment.job, worker, cluster.fleet.now()),
             }
         }
         // A disk that fails is asked again only at the next review.
         if matches!(answer, Answer::MissingCopies(_)) {
-            self.ask_about_found(worker, cluster);
+            self.ask_about_found(worker, cluster.outbox);
         }
     }
 }
 
 /// A worker that had no session when a load failed was not told of that. An upload that is still on its
 /// way there is in no listing, and would be stored for good.
-fn end_failed_uploads(worker: WorkerId, cluster: &mut Cluster) {
-    let catalog = cluster.catalog();
+fn end_failed_uploads(worker: WorkerId, log: &mut Log) {
+    let catalog = log.catalog();
     let is_failed_load = |&job: &JobId| {
         catalog.jobs().ended(job).is_some_and(|ended| {
             matches!(ended.job.request.work, Work::Load { .. })
@@ -370,7 +380,7 @@ fn end_failed_uploads(worker: WorkerId, cluster: &mut Cluster) {
     };
     let recent = catalog.tables().tombstones().rev().take(RECENT_TOMBSTONES);
     for job in Vec::from_iter(recent.filter(is_failed_load)) {
-        cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+        log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
     }
 }
 

@@ -9,7 +9,7 @@ use lazyjoin_model::{
 use lazyjoin_scheduler::{Copies, Fleet, Shares, Step};
 
 use super::rules::Attainable;
-use crate::Cluster;
+use crate::cluster::views::Observer;
 
 /// How many repairs run at once. They are few enough to leave most of each link to running jobs.
 const REPAIRS_PER_WORKER: usize = 3;
@@ -45,8 +45,8 @@ impl Repairs {
         self.all_sound_in = None;
     }
 
-    pub fn review(&mut self, cluster: &Cluster) -> Vec<Step> {
-        let (catalog, fleet, mut steps) = (cluster.catalog(), &cluster.fleet, Vec::new());
+    pub fn review(&mut self, cluster: Observer) -> Vec<Step> {
+        let (catalog, fleet, mut steps) = (cluster.catalog(), cluster.fleet, Vec::new());
         let workers = catalog.roster().iter().map(|(worker, _)| worker);
         let uncounted = workers.filter(|&it| !counts(it, fleet) || !catalog.roster().stays(it));
         let versions = catalog.tables().versions().map(|version| version.table.job);
@@ -74,8 +74,8 @@ impl Repairs {
     }
 
     /// Begins as many repairs as there is room for, of the files that have somewhere to go.
-    fn begin(&mut self, mut shortages: BTreeMap<SegmentId, Shortage>, cluster: &Cluster) {
-        let (roster, fleet) = (cluster.catalog().roster(), &cluster.fleet);
+    fn begin(&mut self, mut shortages: BTreeMap<SegmentId, Shortage>, cluster: Observer) {
+        let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let repairs_max = REPAIRS_PER_WORKER * fleet.live().count();
         let later = self.begun_last.map(|last| shortages.split_off(&last)).unwrap_or_default();
         let mut has_target = HashMap::new();
@@ -94,10 +94,10 @@ impl Repairs {
 
     fn find_shortages(
         &mut self,
-        cluster: &Cluster,
+        cluster: Observer,
         steps: &mut Vec<Step>,
     ) -> BTreeMap<SegmentId, Shortage> {
-        let (roster, fleet) = (cluster.catalog().roster(), &cluster.fleet);
+        let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let versions = cluster.catalog().tables().versions();
         let stored = versions.filter_map(|it| Some((it.redundancy?, &it.table.files)));
         let (mut shortages, attainable) = (BTreeMap::new(), Attainable::now(cluster));

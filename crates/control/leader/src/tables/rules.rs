@@ -2,7 +2,7 @@
 
 use lazyjoin_model::{Redundancy, WorkerId, WorkerState};
 
-use crate::Cluster;
+use crate::cluster::views::Observer;
 
 const RULES: [Redundancy; 5] = {
     use Redundancy::*;
@@ -14,11 +14,11 @@ const RULES: [Redundancy; 5] = {
 pub(crate) struct Attainable(Vec<Redundancy>);
 
 impl Attainable {
-    pub fn now(cluster: &Cluster) -> Attainable {
+    pub fn now(cluster: Observer) -> Attainable {
         Attainable::without(None, cluster)
     }
 
-    pub fn without(leaver: Option<WorkerId>, cluster: &Cluster) -> Attainable {
+    pub fn without(leaver: Option<WorkerId>, cluster: Observer) -> Attainable {
         let roster = cluster.catalog().roster();
         let staying = roster.staying().map(|(worker, _)| worker).filter(|&it| Some(it) != leaver);
         let there =

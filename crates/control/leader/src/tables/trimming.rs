@@ -11,13 +11,14 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::TableCommand;
+use lazyjoin_catalog::{Catalog, TableCommand};
 use lazyjoin_model::{FileStats, JobId, SegmentId, TableFile, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
+use lazyjoin_scheduler::Fleet;
 
 use super::rules::Attainable;
-use crate::Cluster;
 use crate::cluster::outbox::Topic;
+use crate::cluster::views::{Asker, Decider, Observer};
 
 /// Each verification reads a whole file from a disk that running joins also use.
 const VERIFYING_PER_WORKER_MAX: usize = 4;
@@ -74,8 +75,8 @@ impl Trimming {
 
     /// Returns each worker whose trim was aborted after it was logged, with the file's job. It
     /// still has its copy, so it should be swept to be credited with that again.
-    pub fn review(&mut self, cluster: &mut Cluster) -> Vec<(JobId, WorkerId)> {
-        let (mut spared, attainable) = (Vec::new(), Attainable::now(cluster));
+    pub fn review(&mut self, cluster: &mut Decider) -> Vec<(JobId, WorkerId)> {
+        let (mut spared, attainable) = (Vec::new(), Attainable::now(cluster.observer()));
         self.trims.retain(|&segment, trim| {
             let goes_on = trim.advance(segment, &attainable, cluster);
             if !goes_on && matches!(trim.stage, Stage::Logged(_)) {
@@ -83,11 +84,11 @@ impl Trimming {
             }
             goes_on
         });
-        self.begin(&attainable, cluster);
+        self.begin(&attainable, &mut cluster.asker());
         spared
     }
 
-    fn begin(&mut self, attainable: &Attainable, cluster: &mut Cluster) {
+    fn begin(&mut self, attainable: &Attainable, cluster: &mut Asker) {
         let mut verifying = BTreeMap::<_, usize>::new();
         for &worker in self.trims.values().flat_map(|trim| &trim.awaited) {
             *verifying.entry(worker).or_default() += 1;
@@ -98,7 +99,9 @@ impl Trimming {
         let idle = versions.filter(|version| !catalog.jobs().is_reading(version.table.job));
         for file in idle.flat_map(|version| &version.table.files).filter(|it| it.holders.len() > 2)
         {
-            let Some((segment, trim)) = Trim::of(file, attainable, cluster) else { continue };
+            let Some((segment, trim)) = Trim::of(file, attainable, cluster.observer()) else {
+                continue;
+            };
             let has_room = |it| verifying.get(it).is_none_or(|&n| n < VERIFYING_PER_WORKER_MAX);
             if self.trims.contains_key(&segment) || !trim.retained.iter().all(has_room) {
                 continue;
@@ -120,13 +123,15 @@ impl Trim {
     fn of(
         file: &TableFile,
         attainable: &Attainable,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> Option<(SegmentId, Trim)> {
         let segment = file.location.segment()?;
-        let up = Vec::from_iter(file.holders.iter().copied().filter(|&it| is_up(it, cluster)));
+        let up =
+            Vec::from_iter(file.holders.iter().copied().filter(|&it| is_up(it, cluster.fleet)));
         let mut pairs = (0..up.len()).flat_map(|late| (0..late).map(move |early| [early, late]));
         let retained = pairs.find_map(|pair| {
-            Some(pair.map(|at| up[at])).filter(|&it| are_enough(segment, it, attainable, cluster))
+            Some(pair.map(|at| up[at]))
+                .filter(|&it| are_enough(segment, it, attainable, cluster.catalog()))
         })?;
         let surplus = up.into_iter().rfind(|worker| !retained.contains(worker))?;
         let (stats, stage, awaited) = (file.stats, Stage::Verifying, retained.to_vec());
@@ -138,12 +143,12 @@ impl Trim {
         &mut self,
         segment: SegmentId,
         attainable: &Attainable,
-        cluster: &mut Cluster,
+        cluster: &mut Decider,
     ) -> bool {
         let Trim { retained, surplus, .. } = *self;
         let is_safe = !self.is_aborted
-            && retained.iter().all(|&holder| is_up(holder, cluster))
-            && are_enough(segment, retained, attainable, cluster);
+            && retained.iter().all(|&holder| is_up(holder, cluster.fleet))
+            && are_enough(segment, retained, attainable, cluster.catalog());
         match self.stage {
             // Even an aborted trim waits for its answers, so that they are never taken for those of
             // a later trim.
@@ -178,14 +183,13 @@ fn are_enough(
     segment: SegmentId,
     retained: [WorkerId; 2],
     attainable: &Attainable,
-    cluster: &Cluster,
+    catalog: &Catalog,
 ) -> bool {
-    let catalog = cluster.catalog();
     let rule = catalog.tables().version(segment.job).and_then(|version| version.redundancy);
     catalog.are_enough_holders(segment, retained)
         && rule.is_some_and(|rule| catalog.roster().spreads(attainable.demanded(rule), retained))
 }
 
-fn is_up(worker: WorkerId, cluster: &Cluster) -> bool {
-    cluster.fleet.state(worker) == WorkerState::Up
+fn is_up(worker: WorkerId, fleet: &Fleet) -> bool {
+    fleet.state(worker) == WorkerState::Up
 }

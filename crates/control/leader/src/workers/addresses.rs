@@ -12,8 +12,9 @@ use lazyjoin_catalog::WorkerCommand;
 use lazyjoin_model::{Incarnation, InputChange, WorkerId};
 use lazyjoin_protocol::session::{Hello, HelloReply, Question};
 
-use crate::Cluster;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::Topic;
+use crate::cluster::views::{Asker, Proposer};
 
 /// A supervisor may restart a refused worker without end, so the list of rivals is cleared at this
 /// length. A rival that was forgotten is simply checked again.
@@ -38,7 +39,7 @@ struct Rival {
 
 impl Addresses {
     /// Returns the reply to a process whose address is, or may be, in use by another.
-    pub fn check(&mut self, hello: &Hello, cluster: &mut Cluster) -> Option<HelloReply> {
+    pub fn check(&mut self, hello: &Hello, cluster: &mut Asker) -> Option<HelloReply> {
         let roster = cluster.catalog().roster();
         let worker = roster.find(&hello.address)?;
         if roster[worker].incarnation == hello.incarnation || !cluster.fleet.is_live(worker) {
@@ -62,10 +63,10 @@ impl Addresses {
 
     /// Gives the address to the worker that was just welcomed. If its `--input` was on record as
     /// refused, attaches need no longer worry about it.
-    pub fn assign(&mut self, worker: WorkerId, input_path: Option<String>, cluster: &mut Cluster) {
-        let refused = cluster.catalog().inputs().refused();
+    pub fn assign(&mut self, worker: WorkerId, input_path: Option<String>, log: &mut Log) {
+        let refused = log.catalog().inputs().refused();
         if let Some(path) = input_path.clone().filter(|path| refused.contains_key(path)) {
-            cluster.log.must_apply(WorkerCommand::Input(InputChange::Resolved { path }));
+            log.must_apply(WorkerCommand::Input(InputChange::Resolved { path }));
         }
         self.owners.insert(worker, Owner { input_path, rivals: BTreeMap::new() });
     }
@@ -80,7 +81,7 @@ impl Addresses {
         &mut self,
         worker: WorkerId,
         incarnation: Incarnation,
-        cluster: &mut Cluster,
+        cluster: &mut Proposer,
     ) {
         let owner = self.owners.get_mut(&worker);
         let Some(rival) = owner.and_then(|it| it.rivals.get_mut(&incarnation)) else { return };

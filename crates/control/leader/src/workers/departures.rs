@@ -9,20 +9,24 @@
 //! the set, or the operator's word that the absent members are gone for good.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use lazyjoin_catalog::{Version, WorkerCommand};
+use lazyjoin_catalog::{Catalog, Version, WorkerCommand};
 use lazyjoin_model::{
     Address, DataLoss, Failure, JobId, RecoveryState, SegmentId, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::client::{Reply, Response, Retirement};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order};
+use lazyjoin_scheduler::Fleet;
 
 use super::remaining_copies::RemainingCopies;
-use crate::Cluster;
-use crate::cluster::outbox::Topic;
+use crate::cluster::log::Log;
+use crate::cluster::manifests::KEEPERS;
+use crate::cluster::outbox::{Outbox, Topic};
+use crate::cluster::views::{Asker, Director, Observer};
 use crate::jobs::{Jobs, Runner};
-use crate::join::watermark::{ATTEMPTS_MAX, Watermark};
-use crate::tables::keepers::{KEEPERS, Keepers};
+use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
+use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
 
@@ -75,7 +79,7 @@ impl Departures {
         address: &Address,
         losses: Option<DataLoss>,
         jobs: &Jobs,
-        cluster: &mut Cluster,
+        cluster: &mut Director,
     ) -> Reply {
         if let Some(worker) = cluster.catalog().roster().find(address) {
             // A client sends its request again when the reply is late. A refusal would tell it that
@@ -83,7 +87,8 @@ impl Departures {
             let is_repeated = cluster.catalog().roster().retiring().get(&worker).copied() == losses;
             if !is_repeated
                 && losses == Some(DataLoss::Refused)
-                && let Some(reason) = self.remainder(worker, DataLoss::Refused, cluster).stranded
+                && let Some(reason) =
+                    self.remainder(worker, DataLoss::Refused, cluster.observer()).stranded
             {
                 return Err(Failure::CannotRetire { worker: address.clone(), reason }.into());
             }
@@ -92,13 +97,13 @@ impl Departures {
                 cluster.log.must_apply(WorkerCommand::SetRetiring(worker, losses));
             }
             cluster.fleet.set_retiring(worker, losses.is_some());
-            self.forget_ended(cluster);
+            self.forget_ended(cluster.log.catalog(), cluster.outbox);
         }
-        self.retirement(address, jobs, cluster)
+        self.retirement(address, jobs, cluster.observer())
     }
 
     /// Reports how far the retirement of the worker at this address has come.
-    pub fn retirement(&self, address: &Address, jobs: &Jobs, cluster: &Cluster) -> Reply {
+    pub fn retirement(&self, address: &Address, jobs: &Jobs, cluster: Observer) -> Reply {
         let roster = cluster.catalog().roster();
         let Some(worker) = roster.find(address) else {
             roster.retired(address).ok_or_else(|| Failure::NoSuchWorker(address.clone()))?;
@@ -120,33 +125,34 @@ impl Departures {
 
     /// Dismisses each draining worker that no join needs. Call it after the joins have been
     /// reviewed, which is when they take note of who is leaving.
-    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Cluster) {
+    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Asker) {
         for worker in cluster.outbox.sessions() {
             let is_needed = |runner: &Runner| {
-                is_needed_by(runner, worker, cluster) || may_be_needed_by(runner, worker, cluster)
+                is_needed_by(runner, worker, cluster.observer())
+                    || may_be_needed_by(runner, worker, cluster.observer())
             };
             if cluster.fleet.is_draining(worker) && !jobs.iter().any(is_needed) {
                 cluster.outbox.order(worker, Order::DrainComplete);
             }
         }
-        self.forget_ended(cluster);
+        self.forget_ended(cluster.log.catalog(), cluster.outbox);
     }
 
-    fn forget_ended(&mut self, cluster: &mut Cluster) {
-        let retiring = cluster.log.catalog().roster().retiring();
+    fn forget_ended(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
+        let retiring = catalog.roster().retiring();
         for (worker, _) in self.retiring.extract_if(.., |it, _| !retiring.contains_key(it)) {
-            cluster.outbox.cancel_questions(|topic| *topic == Topic::Retirement(worker));
+            outbox.cancel_questions(|topic| *topic == Topic::Retirement(worker));
         }
     }
 
     /// Begins to retire every worker that is down, as a hosted cluster has no operator to do so.
     /// No file is given up, and the retirement is called off if the worker returns before its end.
-    pub fn retire_down_workers(&self, cluster: &mut Cluster) {
-        let staying = cluster.catalog().roster().staying().map(|(worker, _)| worker);
-        let down = staying.filter(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
+    pub fn retire_down_workers(&self, log: &mut Log, fleet: &mut Fleet) {
+        let staying = log.catalog().roster().staying().map(|(worker, _)| worker);
+        let down = staying.filter(|&worker| fleet.state(worker) == WorkerState::Down);
         for worker in Vec::from_iter(down) {
-            cluster.log.must_apply(WorkerCommand::SetRetiring(worker, Some(DataLoss::Refused)));
-            cluster.fleet.set_retiring(worker, true);
+            log.must_apply(WorkerCommand::SetRetiring(worker, Some(DataLoss::Refused)));
+            fleet.set_retiring(worker, true);
         }
     }
 
@@ -158,11 +164,11 @@ impl Departures {
         jobs: &Jobs,
         maintenance: &Maintenance,
         keepers: &mut Keepers,
-        cluster: &mut Cluster,
+        cluster: &mut Asker,
     ) -> bool {
         let retiring = self.retiring.entry(worker).or_insert_with(|| Retiring {
             earlier_jobs: cluster.catalog().jobs().all_running().iter().map(|job| job.id).collect(),
-            copies: verify_afresh(worker, keepers, cluster),
+            copies: verify_afresh(worker, keepers, cluster.fleet.now(), cluster.outbox),
             restarts: 0,
             manifests_left: 0,
             steps: 0,
@@ -170,32 +176,36 @@ impl Departures {
             doubt: None,
         });
         retiring.doubt = match losses {
-            DataLoss::Refused => doubt(worker, maintenance, keepers, cluster),
+            DataLoss::Refused => doubt(worker, maintenance, keepers, cluster.observer()),
             DataLoss::Accepted => None,
         };
         let may_have_more = retiring.doubt.is_some();
-        retiring.manifests_left = keepers.left_on(worker, losses, cluster);
-        let are_manifests_safe = retiring.manifests_left == 0 && !Keepers::is_listing(cluster);
+        retiring.manifests_left = keepers.left_on(worker, losses, cluster.observer());
+        let are_manifests_safe =
+            retiring.manifests_left == 0 && !Keepers::is_listing(cluster.observer());
 
-        let files = Vec::from_iter(self.unsafe_files(worker, losses, cluster).map(|it| it.1));
+        let files =
+            Vec::from_iter(self.unsafe_files(worker, losses, cluster.observer()).map(|it| it.1));
         let is_ready = cluster.log.is_witnessed(cluster.log.to_witness())
             && !cluster.catalog().witnesses().contains(&worker)
-            && self.job_in_the_way(worker, jobs, cluster).is_none()
+            && self.job_in_the_way(worker, jobs, cluster.observer()).is_none()
             && are_manifests_safe
             && !may_have_more
             && files.is_empty();
-        let due = self.retiring[&worker].copies.due(files.into_iter(), cluster);
+        let due = self.retiring[&worker].copies.due(files.into_iter(), cluster.observer());
         let retiring = self.retiring.get_mut(&worker).expect("it was just entered");
-        due.into_iter().for_each(|(holder, files)| retiring.copies.ask(holder, files, cluster));
+        due.into_iter().for_each(|(holder, files)| {
+            retiring.copies.ask(holder, files, cluster.fleet.now(), cluster.outbox)
+        });
         if is_ready && !retiring.copies.is_fresh(cluster.fleet.now(), retiring.restarts) {
-            retiring.copies = verify_afresh(worker, keepers, cluster);
+            retiring.copies = verify_afresh(worker, keepers, cluster.fleet.now(), cluster.outbox);
             retiring.restarts += 1;
             return false;
         }
         is_ready
     }
 
-    pub fn hear(&mut self, holder: WorkerId, heartbeat: &Heartbeat, cluster: &Cluster) {
+    pub fn hear(&mut self, holder: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         for &number in &heartbeat.advancing_questions {
             if let Some(Topic::Retirement(leaver)) = cluster.outbox.topic(holder, number)
                 && let Some(retiring) = self.retiring.get_mut(leaver)
@@ -215,15 +225,9 @@ impl Departures {
     }
 
     /// A holder has answered about the copies that are to outlive those of `leaver`.
-    pub fn verified(
-        &mut self,
-        leaver: WorkerId,
-        holder: WorkerId,
-        answer: &Answer,
-        cluster: &Cluster,
-    ) {
+    pub fn verified(&mut self, leaver: WorkerId, holder: WorkerId, answer: &Answer, fleet: &Fleet) {
         if let Some(retiring) = self.retiring.get_mut(&leaver) {
-            retiring.copies.answered(holder, answer, cluster);
+            retiring.copies.answered(holder, answer, fleet);
         }
     }
 
@@ -231,7 +235,7 @@ impl Departures {
         self.retiring.values_mut().for_each(|retiring| retiring.copies.end_session(worker));
     }
 
-    fn remainder(&self, worker: WorkerId, losses: DataLoss, cluster: &Cluster) -> Remainder {
+    fn remainder(&self, worker: WorkerId, losses: DataLoss, cluster: Observer) -> Remainder {
         let mut remainder = Remainder::default();
         for (version, file, safety) in self.unsafe_files(worker, losses, cluster) {
             remainder.files += 1;
@@ -248,10 +252,10 @@ impl Departures {
         &self,
         worker: WorkerId,
         losses: DataLoss,
-        cluster: &'a Cluster,
+        cluster: Observer<'a>,
     ) -> impl Iterator<Item = (&'a Version, &'a TableFile, FileSafety)> {
         let attainable = Attainable::without(Some(worker), cluster);
-        files_of(worker, cluster).filter_map(move |(version, file)| {
+        files_of(worker, cluster.log.catalog()).filter_map(move |(version, file)| {
             let safety = self.safety(version, file, worker, losses, &attainable, cluster);
             let is_given_up = safety == FileSafety::Stranded && losses == DataLoss::Accepted;
             (safety != FileSafety::Safe && !is_given_up).then_some((version, file, safety))
@@ -265,9 +269,9 @@ impl Departures {
         leaver: WorkerId,
         losses: DataLoss,
         attainable: &Attainable,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> FileSafety {
-        let (roster, fleet) = (cluster.catalog().roster(), &cluster.fleet);
+        let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let copies = self.retiring.get(&leaver).map(|retiring| &retiring.copies);
         let is_there = |&worker: &WorkerId| fleet.state(worker) != WorkerState::Down;
         let stays =
@@ -300,13 +304,13 @@ impl Departures {
 
     /// Names a job that needs the worker. An attach may yet name it as a holder, and so may a load
     /// that began before the retirement.
-    fn job_in_the_way(&self, worker: WorkerId, jobs: &Jobs, cluster: &Cluster) -> Option<String> {
+    fn job_in_the_way(&self, worker: WorkerId, jobs: &Jobs, cluster: Observer) -> Option<String> {
         let is_earlier =
             |job| self.retiring.get(&worker).is_none_or(|it| it.earlier_jobs.contains(&job));
         let job = cluster.catalog().jobs().all_running().iter().find(|job| {
             match jobs.get(job.id) {
                 // An attach may itself be waiting for a dead worker to be retired.
-                Some(Runner::Attach(attach)) => attach.may_name(worker, cluster),
+                Some(Runner::Attach(attach)) => attach.may_name(worker, cluster.fleet),
                 runner => {
                     (job.join.is_none() && is_earlier(job.id))
                         || runner.is_some_and(|it| is_needed_by(it, worker, cluster))
@@ -321,14 +325,15 @@ impl Departures {
 fn verify_afresh(
     leaver: WorkerId,
     keepers: &mut Keepers,
-    cluster: &mut Cluster,
+    now: Duration,
+    outbox: &mut Outbox,
 ) -> RemainingCopies {
-    for worker in cluster.outbox.sessions() {
-        if !cluster.outbox.is_asking(worker, |topic| *topic == Topic::Manifests) {
-            keepers.ask_for_list(worker, cluster);
+    for worker in outbox.sessions() {
+        if !outbox.is_asking(worker, |topic| *topic == Topic::Manifests) {
+            keepers.ask_for_list(worker, outbox);
         }
     }
-    RemainingCopies::new(leaver, cluster)
+    RemainingCopies::new(leaver, now, outbox)
 }
 
 /// Says why the catalog may not know of something that only this worker has. No listing can rule that
@@ -337,9 +342,9 @@ fn doubt(
     worker: WorkerId,
     maintenance: &Maintenance,
     keepers: &Keepers,
-    cluster: &Cluster,
+    cluster: Observer,
 ) -> Option<String> {
-    let (catalog, fleet) = (cluster.catalog(), &cluster.fleet);
+    let (catalog, fleet) = (cluster.catalog(), cluster.fleet);
     if maintenance.has_found_copies(worker) {
         return Some("it has yet to show what it stores".into());
     }
@@ -365,14 +370,14 @@ fn doubt(
     })
 }
 
-fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {
+fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: Observer) -> bool {
     let Runner::Join(join) = runner else { return false };
     cluster.view(join.job).is_some_and(|view| join.schedule.needs(worker, view))
 }
 
 /// A join needs nothing of a silent worker, nor of one that has too few others to hand over to. But a
 /// dismissal is final, so it waits until those who are silent have been heard, or are down.
-fn may_be_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> bool {
+fn may_be_needed_by(runner: &Runner, worker: WorkerId, cluster: Observer) -> bool {
     let Runner::Join(join) = runner else { return false };
     let Some(view) = cluster.view(join.job) else { return false };
     let are_enough = |states: &[WorkerState]| {
@@ -386,7 +391,7 @@ fn may_be_needed_by(runner: &Runner, worker: WorkerId, cluster: &Cluster) -> boo
 }
 
 /// Explains why the worker cannot leave the set of witnesses, if too few of them are up.
-fn witnesses_in_the_way(worker: WorkerId, cluster: &Cluster) -> Option<String> {
+fn witnesses_in_the_way(worker: WorkerId, cluster: Observer) -> Option<String> {
     let sets = cluster.catalog().witnesses();
     let shortfall = cluster.catalog().witness_shortfall(|&it| cluster.fleet.is_live(it));
     (sets.contains(&worker) && shortfall > 0).then(|| {
@@ -397,13 +402,13 @@ fn witnesses_in_the_way(worker: WorkerId, cluster: &Cluster) -> Option<String> {
     })
 }
 
-fn files_of(worker: WorkerId, cluster: &Cluster) -> impl Iterator<Item = (&Version, &TableFile)> {
-    let versions = cluster.catalog().tables().versions();
+fn files_of(worker: WorkerId, catalog: &Catalog) -> impl Iterator<Item = (&Version, &TableFile)> {
+    let versions = catalog.tables().versions();
     let files = versions.flat_map(|it| it.table.files.iter().map(move |file| (it, file)));
     files.filter(move |(_, file)| file.holders.contains(&worker))
 }
 
-fn explain_stranding(version: &Version, file: &TableFile, cluster: &Cluster) -> String {
+fn explain_stranding(version: &Version, file: &TableFile, cluster: Observer) -> String {
     let table = match cluster.catalog().tables().name_of(version.table.job) {
         Some(name) => format!("table `{name}`"),
         None => "a table that a join is reading".into(),

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use lazyjoin_protocol::session::Order;
+use lazyjoin_scheduler::Fleet;
 
-use crate::Cluster;
+use crate::cluster::outbox::Outbox;
 
 /// How often the leader and the workers send heartbeats while there is no work.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -20,7 +21,7 @@ pub(crate) struct Heartbeats {
 }
 
 impl Heartbeats {
-    pub fn announce(&mut self, is_busy: bool, Cluster { fleet, outbox, .. }: &mut Cluster) {
+    pub fn announce(&mut self, is_busy: bool, fleet: &mut Fleet, outbox: &mut Outbox) {
         let now = fleet.now();
         if is_busy {
             self.busy_at = now;

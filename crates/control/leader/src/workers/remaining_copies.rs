@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use lazyjoin_model::{Checksum, FileStats, Location, TableFile, WorkerId};
 use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_scheduler::Fleet;
 
-use crate::Cluster;
-use crate::cluster::outbox::Topic;
+use crate::cluster::outbox::{Outbox, Topic};
+use crate::cluster::views::Observer;
 use crate::tables::verification::{batch, reading_time};
 
 /// How old the first verification may be when the worker leaves, beyond twice the time that
@@ -46,9 +47,9 @@ struct Holder {
 
 impl RemainingCopies {
     /// Forgets any earlier question about this worker's files.
-    pub fn new(leaver: WorkerId, cluster: &mut Cluster) -> RemainingCopies {
-        cluster.outbox.cancel_questions(|topic| *topic == Topic::Retirement(leaver));
-        RemainingCopies { leaver, began_at: cluster.fleet.now(), holders: BTreeMap::new() }
+    pub fn new(leaver: WorkerId, now: Duration, outbox: &mut Outbox) -> RemainingCopies {
+        outbox.cancel_questions(|topic| *topic == Topic::Retirement(leaver));
+        RemainingCopies { leaver, began_at: now, holders: BTreeMap::new() }
     }
 
     pub fn is_sound(&self, holder: WorkerId, file: &TableFile) -> bool {
@@ -85,9 +86,9 @@ impl RemainingCopies {
     pub fn due<'a>(
         &self,
         files: impl Iterator<Item = &'a TableFile>,
-        cluster: &Cluster,
+        cluster: Observer,
     ) -> BTreeMap<WorkerId, Vec<(Location, FileStats)>> {
-        let (roster, fleet) = (cluster.catalog().roster(), &cluster.fleet);
+        let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let open = self.holders.iter().filter_map(|(&id, it)| Some((id, it.asked.as_ref()?)));
         let overdue =
             open.filter(|(_, (files, at))| fleet.now() > *at + OVERDUE_AFTER + reading_time(files));
@@ -126,7 +127,8 @@ impl RemainingCopies {
         &mut self,
         holder: WorkerId,
         files: Vec<(Location, FileStats)>,
-        cluster: &mut Cluster,
+        now: Duration,
+        outbox: &mut Outbox,
     ) {
         let (mut stored, mut attached) = (Vec::new(), Vec::new());
         for (location, stats) in &files {
@@ -140,12 +142,12 @@ impl RemainingCopies {
             true => Question::VerifyInputs(attached),
             false => Question::Verify(stored),
         };
-        cluster.outbox.ask(holder, question, Topic::Retirement(self.leaver));
-        self.holders.entry(holder).or_default().asked = Some((files, cluster.fleet.now()));
+        outbox.ask(holder, question, Topic::Retirement(self.leaver));
+        self.holders.entry(holder).or_default().asked = Some((files, now));
     }
 
-    pub fn answered(&mut self, holder: WorkerId, answer: &Answer, cluster: &Cluster) {
-        let (holder, now) = (self.holders.entry(holder).or_default(), cluster.fleet.now());
+    pub fn answered(&mut self, holder: WorkerId, answer: &Answer, fleet: &Fleet) {
+        let (holder, now) = (self.holders.entry(holder).or_default(), fleet.now());
         let Some((files, asked_at)) = holder.asked.take() else { return };
         let are_sound = match answer {
             Answer::InputsVerified(are_sound) => are_sound.clone(),
@@ -161,7 +163,7 @@ impl RemainingCopies {
         holder.failures = holder.failures.saturating_add(are_sound.contains(&false).into());
         if are_sound.contains(&true) {
             // The next question is asked only at the next tick.
-            holder.busy += now - asked_at + cluster.fleet.heartbeat_interval();
+            holder.busy += now - asked_at + fleet.heartbeat_interval();
         }
         for ((location, stats), is_sound) in files.into_iter().zip(are_sound) {
             let file = (location, stats.checksum);

@@ -9,16 +9,20 @@
 //! is sent no orders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, WorkerCommand};
-use lazyjoin_model::{Address, Incarnation, Site, WorkerId, WorkerRecord};
+use lazyjoin_model::{Address, Build, Incarnation, Site, WorkerId, WorkerRecord};
 use lazyjoin_protocol::session::{Capacity, Hello, HelloReply, Order, RecordsCursor};
+use lazyjoin_scheduler::Fleet;
 
 use super::addresses::Addresses;
 use super::records;
-use crate::Cluster;
-use crate::clients::keys::revocations;
-use crate::handover::coordinators;
+use crate::cluster::announcements::{coordinators, members, peers, revocations};
+use crate::cluster::arrivals::Arrivals;
+use crate::cluster::log::Log;
+use crate::cluster::outbox::Outbox;
+use crate::cluster::views::{Asker, Director};
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -31,11 +35,13 @@ pub(crate) struct Sessions {
     /// The members of the roster whose addresses the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
     pub addresses: Addresses,
+    /// What each worker ran when it last called.
+    pub builds: BTreeMap<WorkerId, Build>,
 }
 
 impl Sessions {
     /// Returns the reply to a worker that must not be welcomed, or not yet.
-    pub fn turn_away(&mut self, hello: &Hello, cluster: &mut Cluster) -> Option<HelloReply> {
+    pub fn turn_away(&mut self, hello: &Hello, cluster: &mut Asker) -> Option<HelloReply> {
         if hello.is_retired_from(cluster.catalog().roster()) {
             return Some(HelloReply::Retired);
         }
@@ -43,18 +49,24 @@ impl Sessions {
     }
 
     /// Puts the worker on the roster, or brings its record up to date.
-    pub fn enrol(&mut self, hello: &Hello, cluster: &mut Cluster) -> WorkerId {
+    pub fn enrol(
+        &mut self,
+        hello: &Hello,
+        now: Duration,
+        arrivals: &mut Arrivals,
+        log: &mut Log,
+    ) -> WorkerId {
         let (address, site) = (hello.address.clone(), hello.site.clone());
         let record = WorkerRecord { address, site, incarnation: hello.incarnation };
-        let roster = cluster.catalog().roster();
+        let roster = log.catalog().roster();
         let (worker, is_new) =
             (roster.id_for(&hello.address), roster.find(&hello.address).is_none());
         if roster.get(worker) != Some(&record) {
             tracing::info!(%worker, address = %record.address, "a worker has started");
-            cluster.log.must_apply(WorkerCommand::Enrol(record));
+            log.must_apply(WorkerCommand::Enrol(record));
         }
         if is_new {
-            cluster.arrivals.note_enrolment(cluster.fleet.now());
+            arrivals.note_enrolment(now);
             self.newcomers.push(worker);
         }
         worker
@@ -62,32 +74,32 @@ impl Sessions {
 
     /// Enrols a worker that a recovery knows only from other disks. It then shows as down, so that an
     /// attach does not overlook the files that it has.
-    pub fn enrol_absent(&mut self, address: Address, site: Site, cluster: &mut Cluster) {
-        let roster = cluster.catalog().roster();
+    pub fn enrol_absent(&mut self, address: Address, site: Site, log: &mut Log) {
+        let roster = log.catalog().roster();
         if roster.find(&address).is_none() && roster.retired(&address).is_none() {
             self.newcomers.push(roster.id_for(&address));
             let record = WorkerRecord { address, site, incarnation: Incarnation(0) };
-            cluster.log.must_apply(WorkerCommand::Enrol(record));
+            log.must_apply(WorkerCommand::Enrol(record));
         }
     }
 
-    pub fn welcome(&mut self, worker: WorkerId, hello: Hello, cluster: &mut Cluster) {
+    pub fn welcome(&mut self, worker: WorkerId, hello: Hello, log: &mut Log) {
         self.welcomed.insert(worker, hello.capacity);
         self.epochs.insert(worker, hello.witnessed_position.map_or(0, |it| it.epoch()));
-        cluster.builds.insert(worker, hello.build);
-        self.addresses.assign(worker, hello.input_path, cluster);
+        self.builds.insert(worker, hello.build);
+        self.addresses.assign(worker, hello.input_path, log);
     }
 
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
-    pub fn begin(&mut self, worker: WorkerId, cluster: &mut Cluster) -> bool {
+    pub fn begin(&mut self, worker: WorkerId, cluster: &mut Director) -> bool {
         let Some(capacity) = self.welcomed.remove(&worker) else { return false };
-        self.announce_newcomers(cluster);
+        self.announce_newcomers(cluster.log.catalog(), cluster.outbox);
         // A hosted worker retires because it was down. One that means to leave asks again.
         if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
             cluster.log.must_apply(WorkerCommand::SetRetiring(worker, None));
         }
-        let Cluster { log, fleet, outbox, .. } = cluster;
+        let Director { log, fleet, outbox, .. } = cluster;
         let catalog = log.catalog();
         fleet.connect(
             worker,
@@ -109,11 +121,17 @@ impl Sessions {
         true
     }
 
-    pub fn send_records(&mut self, worker: WorkerId, cursor: RecordsCursor, cluster: &mut Cluster) {
+    pub fn send_records(
+        &mut self,
+        worker: WorkerId,
+        cursor: RecordsCursor,
+        catalog: &Catalog,
+        outbox: &mut Outbox,
+    ) {
         let cursor =
             if self.lacking_records.remove(&worker) { RecordsCursor::default() } else { cursor };
-        let page = records::next_page(cursor, cluster.catalog());
-        cluster.outbox.order(worker, Order::EarlierRecords(page));
+        let page = records::next_page(cursor, catalog);
+        outbox.order(worker, Order::EarlierRecords(page));
     }
 
     /// A recovery on a working catalog can recall job names, and begins no new epoch to show that.
@@ -126,27 +144,17 @@ impl Sessions {
         self.epochs.get(&worker).is_some_and(|&epoch| epoch < catalog.recovery().epoch())
     }
 
-    pub fn end(&mut self, worker: WorkerId, cluster: &mut Cluster) {
+    pub fn end(&mut self, worker: WorkerId, fleet: &mut Fleet, outbox: &mut Outbox) {
         self.epochs.remove(&worker);
         self.welcomed.remove(&worker);
         self.addresses.release(worker);
-        cluster.fleet.disconnect(worker);
-        cluster.outbox.end_session(worker);
+        fleet.disconnect(worker);
+        outbox.end_session(worker);
     }
 
-    pub fn announce_newcomers(&mut self, cluster: &mut Cluster) {
+    pub fn announce_newcomers(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
         if !self.newcomers.is_empty() {
-            cluster.outbox.broadcast(peers(cluster.log.catalog(), self.newcomers.drain(..)));
+            outbox.broadcast(peers(catalog, self.newcomers.drain(..)));
         }
     }
-}
-
-/// A catalog that awaits recovery may lack workers, and must not erase the record of them.
-pub(crate) fn members(catalog: &Catalog) -> Order {
-    let all = catalog.roster().iter().map(|(id, it)| (id, it.address.clone())).collect();
-    if catalog.needs_recovery() { Order::Peers(all) } else { Order::Members(all) }
-}
-
-fn peers(catalog: &Catalog, workers: impl Iterator<Item = WorkerId>) -> Order {
-    Order::Peers(workers.map(|id| (id, catalog.roster()[id].address.clone())).collect())
 }

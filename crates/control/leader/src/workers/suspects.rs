@@ -11,13 +11,15 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Suspect, WorkerCommand};
+use lazyjoin_catalog::{Catalog, Suspect, WorkerCommand};
 use lazyjoin_model::{JobId, Location, SplitId, WorkerId};
 use lazyjoin_protocol::objects::StorageRequest;
 use lazyjoin_protocol::session::{Answer, Event, JobEvent, JobOrder, Order, Question, Scan};
+use lazyjoin_scheduler::Fleet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Action, Cluster};
+use crate::cluster::log::Log;
+use crate::interface::Action;
 
 /// The reads of input files that each worker has been ordered to do, and has not finished.
 #[derive(Default)]
@@ -32,11 +34,11 @@ enum Read {
 impl ReadsInFlight {
     /// Notes the reads that these actions order, and puts [`Order::IsolateNext`] before each read
     /// of a suspect.
-    pub fn guard(&mut self, actions: Vec<Action>, cluster: &Cluster) -> Vec<Action> {
+    pub fn guard(&mut self, actions: Vec<Action>, catalog: &Catalog) -> Vec<Action> {
         let mut guarded = Vec::with_capacity(actions.len());
         for action in actions {
             if let Action::Order(worker, order) = &action
-                && self.note(*worker, order).is_some_and(|it| cluster.catalog().is_suspect(it))
+                && self.note(*worker, order).is_some_and(|it| catalog.is_suspect(it))
             {
                 guarded.push(Action::Order(*worker, Order::IsolateNext));
             }
@@ -70,7 +72,7 @@ impl ReadsInFlight {
     }
 
     /// Notes that a read has ended. A suspect that was read to its end is cleared.
-    pub fn hear(&mut self, worker: WorkerId, event: &Event, cluster: &mut Cluster) {
+    pub fn hear(&mut self, worker: WorkerId, event: &Event, log: &mut Log) {
         let (read, is_whole) = match event {
             Event::Job(job, JobEvent::Scanned(done)) => (Read::Scan(*job, done.split), true),
             Event::Job(job, JobEvent::ScanFailed { split, .. }) => {
@@ -83,23 +85,23 @@ impl ReadsInFlight {
             _ => return,
         };
         let suspect = self.end(worker, read).filter(|_| is_whole);
-        if let Some(suspect) = suspect.filter(|&it| cluster.catalog().is_suspect(it)) {
-            cluster.log.must_apply(WorkerCommand::ClearSuspect(suspect));
+        if let Some(suspect) = suspect.filter(|&it| log.catalog().is_suspect(it)) {
+            log.must_apply(WorkerCommand::ClearSuspect(suspect));
         }
     }
 
     /// Suspects the reads of workers that have fallen silent. One that dumps its core or swaps is
     /// silent long before its session ends, and its work is given to others meanwhile.
-    pub fn review(&self, cluster: &mut Cluster) {
+    pub fn review(&self, fleet: &Fleet, log: &mut Log) {
         for (&worker, reads) in &self.0 {
-            if !cluster.fleet.is_live(worker) {
-                suspect_all(reads, cluster);
+            if !fleet.is_live(worker) {
+                suspect_all(reads, log);
             }
         }
     }
 
-    pub fn end_session(&mut self, worker: WorkerId, cluster: &mut Cluster) {
-        suspect_all(&self.0.remove(&worker).unwrap_or_default(), cluster);
+    pub fn end_session(&mut self, worker: WorkerId, log: &mut Log) {
+        suspect_all(&self.0.remove(&worker).unwrap_or_default(), log);
     }
 
     fn end(&mut self, worker: WorkerId, read: Read) -> Option<Suspect> {
@@ -107,11 +109,11 @@ impl ReadsInFlight {
     }
 }
 
-fn suspect_all(reads: &BTreeMap<Read, Suspect>, cluster: &mut Cluster) {
-    let new = reads.values().copied().filter(|&it| !cluster.catalog().is_suspect(it));
+fn suspect_all(reads: &BTreeMap<Read, Suspect>, log: &mut Log) {
+    let new = reads.values().copied().filter(|&it| !log.catalog().is_suspect(it));
     let new = Vec::from_iter(new);
     if !new.is_empty() {
-        cluster.log.must_apply(WorkerCommand::Suspect(new));
+        log.must_apply(WorkerCommand::Suspect(new));
     }
 }
 

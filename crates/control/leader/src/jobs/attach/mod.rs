@@ -4,7 +4,6 @@
 //! no file can have been missed, unless the user has accepted that some may be.
 
 mod evidence;
-mod schemas;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,12 +14,15 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
+use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
-pub(crate) use self::schemas::{Schemas, evolution_warning};
-use crate::Cluster;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::jobs::stall_timer::StallTimer;
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::progress::recent::RecentProgress;
+use crate::progress::stall_timer::StallTimer;
+use crate::schemas::{Schemas, evolution_warning};
 
 pub(crate) struct Attach {
     job: JobId,
@@ -43,7 +45,7 @@ impl Attach {
         Attach { job, folder, options, timer, answered, missed, files, evidence, schemas }
     }
 
-    pub fn review(&mut self, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Decider) {
         if cluster.catalog().jobs().running(self.job).is_none() {
             return;
         }
@@ -52,9 +54,9 @@ impl Attach {
             .filter(|worker| !self.answered.contains(worker))
             .partition(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
         self.missed.extend(down.iter().map(|&worker| cluster.address(worker)));
-        let are_hung = self.timer.has_expired(cluster);
+        let are_hung = self.timer.has_expired(cluster.fleet.now());
         if (awaited.is_empty() || are_hung) && !cluster.outbox.is_checking_a_rival() {
-            return self.conclude(&down, &awaited, cluster);
+            return self.conclude(&down, &awaited, &mut cluster.proposer());
         }
 
         for &worker in &awaited {
@@ -67,13 +69,13 @@ impl Attach {
     }
 
     /// Whether the table may come to name this worker as a holder.
-    pub fn may_name(&self, worker: WorkerId, cluster: &Cluster) -> bool {
-        self.answered.contains(&worker) || cluster.fleet.state(worker) != WorkerState::Down
+    pub fn may_name(&self, worker: WorkerId, fleet: &Fleet) -> bool {
+        self.answered.contains(&worker) || fleet.state(worker) != WorkerState::Down
     }
 
     /// Publishes, fails, or goes on waiting for the workers that may yet start.
-    fn conclude(&mut self, down: &[WorkerId], hung: &[WorkerId], cluster: &mut Cluster) {
-        let mut evidence = self.evidence(down, cluster);
+    fn conclude(&mut self, down: &[WorkerId], hung: &[WorkerId], cluster: &mut Proposer) {
+        let mut evidence = self.evidence(down, cluster.observer());
         evidence.gaps.extend(hung.iter().map(|&worker| Gap::Hung(cluster.address(worker))));
         let may_improve = self.answered.is_empty()
             || evidence
@@ -95,13 +97,13 @@ impl Attach {
             Err(objection) => objection.as_error(&self.folder),
         };
         if !may_improve {
-            cluster.fail(self.job, Failure::IncompleteInput(obstacle));
-        } else if self.timer.has_expired(cluster) {
+            cluster.log.fail(self.job, Failure::IncompleteInput(obstacle));
+        } else if self.timer.has_expired(cluster.fleet.now()) {
             self.timer.give_up(vec![obstacle], cluster);
         }
     }
 
-    fn evidence(&self, down: &[WorkerId], cluster: &Cluster) -> Evidence {
+    fn evidence(&self, down: &[WorkerId], cluster: Observer) -> Evidence {
         let (catalog, mut evidence) = (cluster.catalog(), self.evidence.clone());
         evidence.gaps.extend(down.iter().map(|&worker| Gap::Down(cluster.address(worker))));
         let mut known = catalog.roster().iter().len();
@@ -122,20 +124,20 @@ impl Attach {
         evidence
     }
 
-    fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Cluster) {
+    fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Proposer) {
         if !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster) {
             return;
         }
         let files = std::mem::take(&mut self.files).into_values().collect();
         let table = match self.schemas.table(self.job, &self.folder, files) {
             Ok(table) => table,
-            Err(failure) => return cluster.fail(self.job, failure),
+            Err(failure) => return cluster.log.fail(self.job, failure),
         };
         // This comes after the faults of the files themselves, which no flag would mend.
         if let Some(objection) = evidence.single_copies(&self.options) {
             if !self.options.allows_absent {
                 let error = objection.as_error(&self.folder);
-                return cluster.fail(self.job, Failure::IncompleteInput(error));
+                return cluster.log.fail(self.job, Failure::IncompleteInput(error));
             }
             warnings.push(objection.as_warning());
         }
@@ -151,25 +153,33 @@ impl Attach {
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
         let summary = Summary { warnings, files_by_copies: counts.collect(), ..Summary::default() };
-        cluster.conclude(self.job, JobCommand::Publish { table, summary: summary.into() });
+        cluster.log.conclude(self.job, JobCommand::Publish { table, summary: summary.into() });
     }
 
     /// Checks what a worker saw against the history of its input.
-    fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Cluster) {
+    fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Proposer) {
         let (address, state) = (cluster.address(worker), &described.input);
         if self.options.accepted_inputs.contains(&address) {
-            return set_history(worker, InputHistory::default().including(state), cluster);
+            return set_history(worker, InputHistory::default().including(state), cluster.log);
         }
-        note_input_state(worker, state, cluster);
+        note_input_state(worker, state, cluster.log);
         match cluster.catalog().inputs().history(worker).fault(state) {
             Some(fault) => self.evidence.gaps.push(Gap::Input(address, fault)),
             None => self.evidence.empty.extend(described.is_empty_folder.then_some(address)),
         }
     }
 
-    pub fn described(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Cluster) {
+    pub fn described(
+        &mut self,
+        worker: WorkerId,
+        answer: Answer,
+        progress: &mut RecentProgress,
+        cluster: &mut Decider,
+    ) {
         let outcome = match answer {
-            Answer::Described(described) => self.merge(worker, described, cluster),
+            Answer::Described(described) => {
+                self.merge(worker, described, progress, &mut cluster.proposer())
+            }
             Answer::Failed { file, fault } => {
                 let file = file.unwrap_or_else(|| self.folder.clone());
                 Err(match fault {
@@ -197,7 +207,7 @@ impl Attach {
                 self.review(cluster)
             }
             Ok(()) => {}
-            Err(failure) => cluster.fail(self.job, failure),
+            Err(failure) => cluster.log.fail(self.job, failure),
         }
     }
 
@@ -205,10 +215,11 @@ impl Attach {
         &mut self,
         worker: WorkerId,
         described: Described,
-        cluster: &mut Cluster,
+        progress: &mut RecentProgress,
+        cluster: &mut Proposer,
     ) -> Result<(), Failure> {
         self.answered.insert(worker);
-        self.timer.note_progress(cluster);
+        self.timer.note_progress(progress, cluster.fleet.now());
         self.note_input(worker, &described, cluster);
         self.evidence
             .without_files
@@ -231,12 +242,12 @@ impl Attach {
     }
 }
 
-pub(crate) fn note_input_state(worker: WorkerId, state: &InputState, cluster: &mut Cluster) {
-    set_history(worker, cluster.catalog().inputs().history(worker).including(state), cluster);
+pub(crate) fn note_input_state(worker: WorkerId, state: &InputState, log: &mut Log) {
+    set_history(worker, log.catalog().inputs().history(worker).including(state), log);
 }
 
-pub(crate) fn set_history(worker: WorkerId, history: InputHistory, cluster: &mut Cluster) {
-    if cluster.catalog().inputs().history(worker) != history {
-        cluster.log.must_apply(WorkerCommand::Input(InputChange::History(worker, history)));
+pub(crate) fn set_history(worker: WorkerId, history: InputHistory, log: &mut Log) {
+    if log.catalog().inputs().history(worker) != history {
+        log.must_apply(WorkerCommand::Input(InputChange::History(worker, history)));
     }
 }

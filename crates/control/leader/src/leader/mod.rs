@@ -1,5 +1,8 @@
 //! Routes each input to the parts of the leader that it concerns.
 
+mod input;
+mod shared;
+
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, QuorumCommand, WorkerCommand};
@@ -7,14 +10,18 @@ use lazyjoin_model::{Failure, KeyInfo, Role, SegmentId, WorkerId, WorkerState};
 use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork};
 
+pub use self::input::Input;
+use self::shared::Cluster;
 use crate::clients::keys::Keys;
 use crate::clients::overview::Reporter;
 use crate::clients::polls::Polls;
-use crate::clients::{dropping, limits, status};
+use crate::clients::{dropping, status};
+use crate::cluster::announcements::members;
 use crate::cluster::outbox::Topic;
 use crate::handover::{self, Handover};
+use crate::interface::{Action, Settings, Ticket};
+use crate::jobs::Jobs;
 use crate::jobs::attach::note_input_state;
-use crate::jobs::{Jobs, Runner};
 use crate::objects::OrphanCleanup;
 use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
@@ -22,9 +29,9 @@ use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::workers::departures::Departures;
 use crate::workers::heartbeats::Heartbeats;
-use crate::workers::sessions::{Sessions, members};
+use crate::workers::sessions::Sessions;
 use crate::workers::suspects::ReadsInFlight;
-use crate::{Action, Cluster, Input, Settings, Ticket, recovery};
+use crate::{limits, recovery};
 
 /// How long the reply to a finished upload, or to a list of files, waits for the job to commit.
 const LOADED_WAIT: Duration = Duration::from_secs(1);
@@ -84,22 +91,24 @@ impl Leader {
             Input::Event(..) => {}
             Input::SessionEnded(worker) => self.end_session(worker),
             Input::Request(ticket, role, request) => self.request(ticket, role, request),
-            Input::Abandoned(ticket) => self.submissions.abandon(ticket, cluster),
-            Input::Analyzed(it) => self.submissions.analyzed(*it, &mut self.jobs, cluster),
+            Input::Abandoned(ticket) => self.submissions.abandon(ticket, &mut cluster.outbox),
+            Input::Analyzed(it) => {
+                self.submissions.analyzed(*it, &mut self.jobs, &mut cluster.decider())
+            }
             Input::ChangeMembership(ticket, new) => {
-                handover::change_membership(ticket, new, cluster)
+                handover::change_membership(ticket, new, &mut cluster.log, &mut cluster.outbox)
             }
             Input::Logged(position) => cluster.log.logged(position),
             Input::Confirmed => cluster.log.confirmed(&mut cluster.outbox),
         }
         self.follow_catalog();
-        self.authorization.follow_catalog(&mut self.cluster);
+        self.authorization.follow_catalog(&mut self.cluster.log);
     }
 
     /// Returns work that may take long, for a request in this mode. Ask whenever a thread is free
     /// for it, run it there, and send [`Input::Analyzed`].
     pub fn next_analysis(&mut self, mode: Mode) -> Option<Analysis> {
-        self.submissions.next_analysis(mode, &self.cluster)
+        self.submissions.next_analysis(mode, self.cluster.catalog())
     }
 
     /// As [`Leader::handle`], for a driver with a virtual clock, which runs each analysis at once.
@@ -117,7 +126,7 @@ impl Leader {
     pub fn take_actions(&mut self) -> Vec<Action> {
         let Cluster { log, fleet, outbox, arrivals, .. } = &mut self.cluster;
         log.advance(fleet, arrivals.expected(fleet.now()), outbox);
-        self.reads.guard(outbox.take_actions(), &self.cluster)
+        self.reads.guard(outbox.take_actions(), self.cluster.catalog())
     }
 
     /// The catalog as this leader has it, with the commands that are not logged yet.
@@ -132,15 +141,16 @@ impl Leader {
     /// Returns the reply to a worker that must not be given a [`Leader::welcome`], or not yet.
     pub fn turn_away(&mut self, now: Duration, hello: &Hello) -> Option<HelloReply> {
         self.cluster.fleet.set_now(now);
-        self.sessions.turn_away(hello, &mut self.cluster)
+        self.sessions.turn_away(hello, &mut self.cluster.asker())
     }
 
     /// Accepts a worker's connection, in place of any earlier one from the same address.
     pub fn welcome(&mut self, now: Duration, hello: Hello) -> WorkerId {
         self.cluster.fleet.set_now(now);
-        let worker = self.sessions.enrol(&hello, &mut self.cluster);
+        let Cluster { log, fleet, arrivals, .. } = &mut self.cluster;
+        let worker = self.sessions.enrol(&hello, fleet.now(), arrivals, log);
         self.end_session(worker);
-        self.sessions.welcome(worker, hello, &mut self.cluster);
+        self.sessions.welcome(worker, hello, &mut self.cluster.log);
         worker
     }
 
@@ -153,7 +163,7 @@ impl Leader {
 
     /// Call this before welcoming a worker that proves that the quorum's `epoch` began on old disks.
     pub fn note_stale_founding(&mut self, epoch: u64) {
-        if recovery::note_stale_founding(epoch, &mut self.cluster) {
+        if recovery::note_stale_founding(epoch, &mut self.cluster.log) {
             self.follow_catalog();
         }
     }
@@ -165,39 +175,39 @@ impl Leader {
 
     /// Adds a key that a node is using to the catalog's list.
     pub fn register_key(&mut self, key: &KeyInfo) {
-        self.keys.register(key, &mut self.cluster);
+        self.keys.register(key, &mut self.cluster.proposer());
     }
 
     /// Call this just before passing in a request that came with a key.
     pub fn check_caller(&mut self, caller: &KeyInfo, request: &Request) -> Result<(), Refusal> {
-        self.keys.check_caller(caller, request, &mut self.cluster)
+        self.keys.check_caller(caller, request, &mut self.cluster.proposer())
     }
 
     /// Whether to transfer the lead now, to the follower that `seekers` workers without a leader
     /// are calling. Ask after each tick.
     pub fn should_hand_over(&mut self, seekers: usize) -> bool {
-        self.handover.is_due(seekers, &self.jobs, &mut self.cluster)
+        self.handover.is_due(seekers, &self.jobs, &mut self.cluster.proposer())
     }
 
     fn tick(&mut self) {
         self.cluster.fleet.tick();
         self.cluster.arrivals.tick(self.cluster.fleet.now());
-        self.reads.review(&mut self.cluster);
+        self.reads.review(&self.cluster.fleet, &mut self.cluster.log);
         self.hang_up_on_down_workers();
-        self.sessions.announce_newcomers(&mut self.cluster);
+        self.sessions.announce_newcomers(self.cluster.log.catalog(), &mut self.cluster.outbox);
         self.announce_heartbeats();
-        self.jobs.review(&mut self.cluster);
+        self.jobs.review(&mut self.cluster.director());
         if !self.cluster.catalog().needs_recovery() {
-            self.maintenance.review(&mut self.cluster);
-            self.keepers.review(&mut self.cluster);
+            self.maintenance.review(&mut self.cluster.director());
+            self.keepers.review(&mut self.cluster.decider());
         }
-        self.cleanup.review(&mut self.cluster);
-        if !self.cluster.is_awaiting_workers() {
+        self.cleanup.review(&mut self.cluster.decider());
+        if !self.cluster.observer().is_awaiting_workers() {
             self.review_departures();
         }
-        self.submissions.review(&mut self.jobs, &mut self.cluster);
-        self.polls.review(&self.jobs, &mut self.cluster);
-        self.keys.warn_of_expiry(&self.cluster);
+        self.submissions.review(&mut self.jobs, &mut self.cluster.decider());
+        self.polls.review(&self.jobs, &mut self.cluster.proposer());
+        self.keys.warn_of_expiry(self.cluster.observer());
         self.cluster.log.review_witnesses();
         self.cluster.log.flush();
     }
@@ -205,44 +215,48 @@ impl Leader {
     /// Acts on whatever the last input changed in the catalog.
     fn follow_catalog(&mut self) {
         self.stop_ended_jobs();
-        if self.jobs.start_waiting(&mut self.cluster) {
+        if self.jobs.start_waiting(&mut self.cluster.director()) {
             self.announce_heartbeats();
             // A job can end in its first review.
             self.stop_ended_jobs();
         }
-        self.maintenance.delete_tombstoned(&mut self.cluster);
+        self.maintenance.delete_tombstoned(&mut self.cluster.proposer());
     }
 
     fn stop_ended_jobs(&mut self) {
-        let ended = self.jobs.stop_ended(&mut self.cluster);
+        let ended = self.jobs.stop_ended(&mut self.cluster.decider());
         if !ended.is_empty() {
-            ended.into_iter().for_each(|job| self.maintenance.job_ended(job, &self.cluster));
-            self.polls.review(&self.jobs, &mut self.cluster);
+            ended
+                .into_iter()
+                .for_each(|job| self.maintenance.job_ended(job, self.cluster.observer()));
+            self.polls.review(&self.jobs, &mut self.cluster.proposer());
         }
     }
 
     fn announce_heartbeats(&mut self) {
         let is_busy = self.jobs.iter().next().is_some() || self.maintenance.is_repairing();
-        self.heartbeats.announce(is_busy, &mut self.cluster);
+        self.heartbeats.announce(is_busy, &mut self.cluster.fleet, &mut self.cluster.outbox);
     }
 
     fn begin_session(&mut self, worker: WorkerId, retained: RetainedWork) {
-        if !self.sessions.begin(worker, &mut self.cluster) {
+        if !self.sessions.begin(worker, &mut self.cluster.director()) {
             return;
         }
         let is_last = self.cluster.arrivals.arrive(worker, self.cluster.fleet.now());
-        self.keepers.ask_for_list(worker, &mut self.cluster);
+        self.keepers.ask_for_list(worker, &mut self.cluster.outbox);
         self.maintenance.take_inventory(worker);
         self.follow_catalog();
-        self.jobs.adopt(worker, retained, &mut self.maintenance, &mut self.cluster);
+        for job in self.jobs.adopt(worker, retained, &mut self.cluster.director()) {
+            self.maintenance.sweep_soon(job, worker, self.cluster.fleet.now());
+        }
         if is_last {
-            self.jobs.review(&mut self.cluster);
+            self.jobs.review(&mut self.cluster.director());
         }
     }
 
     fn end_session(&mut self, worker: WorkerId) {
-        self.sessions.end(worker, &mut self.cluster);
-        self.reads.end_session(worker, &mut self.cluster);
+        self.sessions.end(worker, &mut self.cluster.fleet, &mut self.cluster.outbox);
+        self.reads.end_session(worker, &mut self.cluster.log);
         self.maintenance.forget(worker);
         self.authorization.end_session(worker);
         self.departures.end_session(worker);
@@ -257,7 +271,7 @@ impl Leader {
     fn hang_up_on_down_workers(&mut self) {
         for worker in self.cluster.outbox.sessions() {
             if self.cluster.fleet.state(worker) == WorkerState::Down {
-                tracing::warn!(%worker, address = %self.cluster.address(worker), "a worker is down");
+                tracing::warn!(%worker, address = %self.cluster.observer().address(worker), "a worker is down");
                 self.hang_up(worker);
             }
         }
@@ -265,9 +279,9 @@ impl Leader {
 
     fn review_departures(&mut self) {
         if self.cluster.settings.is_hosted {
-            self.departures.retire_down_workers(&mut self.cluster);
+            self.departures.retire_down_workers(&mut self.cluster.log, &mut self.cluster.fleet);
         }
-        self.departures.review(&self.jobs, &mut self.cluster);
+        self.departures.review(&self.jobs, &mut self.cluster.asker());
         for (worker, losses) in self.cluster.catalog().roster().retiring().clone() {
             if self.departures.advance(
                 worker,
@@ -275,9 +289,9 @@ impl Leader {
                 &self.jobs,
                 &self.maintenance,
                 &mut self.keepers,
-                &mut self.cluster,
+                &mut self.cluster.asker(),
             ) {
-                tracing::info!(%worker, address = %self.cluster.address(worker), "a worker has retired");
+                tracing::info!(%worker, address = %self.cluster.observer().address(worker), "a worker has retired");
                 self.hang_up(worker);
                 self.cluster.arrivals.stop_awaiting(worker);
                 self.cluster.log.must_apply(WorkerCommand::Retire(worker));
@@ -288,37 +302,35 @@ impl Leader {
 
     fn event(&mut self, worker: WorkerId, event: Event) {
         let Leader { cluster, jobs, maintenance, .. } = self;
+        let cluster = &mut cluster.director();
         cluster.fleet.note_outcome(worker, &event);
-        self.reads.hear(worker, &event, cluster);
+        self.reads.hear(worker, &event, cluster.log);
         match event {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);
-                maintenance.hear(worker, &heartbeat, cluster);
-                self.departures.hear(worker, &heartbeat, cluster);
-                jobs.hear(worker, &heartbeat, cluster);
-                self.submissions.hear(worker, &heartbeat, cluster);
+                maintenance.hear(worker, &heartbeat, cluster.fleet.now());
+                self.departures.hear(worker, &heartbeat, cluster.observer());
+                jobs.hear(worker, &heartbeat, cluster.observer());
+                self.submissions.hear(worker, &heartbeat, cluster.observer());
             }
-            Event::Job(job, event) => {
-                if let Some(Runner::Join(join)) = jobs.get_mut(job) {
-                    join.handle(worker, event, cluster);
-                }
+            Event::Job(job, event) => jobs.handle(worker, job, event, cluster),
+            Event::Copied(segment, result) if jobs.is_storing(segment.job) => {
+                jobs.copied(worker, segment, result, cluster)
             }
-            Event::Copied(segment, result) => match jobs.get_mut(segment.job) {
-                Some(Runner::Join(join)) => join.copied(worker, segment, result, cluster),
-                Some(Runner::Load(load)) => load.copied(worker, segment, result, cluster),
-                _ => maintenance.copied(worker, segment, result, cluster),
-            },
-            Event::Input(state) => note_input_state(worker, &state, cluster),
+            Event::Copied(segment, result) => maintenance.copied(worker, segment, result, cluster),
+            Event::Input(state) => note_input_state(worker, &state, cluster.log),
             Event::InputHistory(history) => {
-                recovery::recall_input(worker, history, &self.sessions, cluster)
+                recovery::recall_input(worker, history, &self.sessions, cluster.log, cluster.outbox)
             }
-            Event::ManifestLost => self.keepers.ask_for_list(worker, cluster),
-            Event::RecordsWanted(cursor) => self.sessions.send_records(worker, cursor, cluster),
+            Event::ManifestLost => self.keepers.ask_for_list(worker, cluster.outbox),
+            Event::RecordsWanted(cursor) => {
+                self.sessions.send_records(worker, cursor, cluster.log.catalog(), cluster.outbox)
+            }
             Event::Lost(segment) => self.lost(worker, [segment]),
             Event::Uploaded(job) if jobs.get(job).is_some() => {}
-            Event::Uploaded(job) => maintenance.sweep_soon(job, worker, cluster),
+            Event::Uploaded(job) => maintenance.sweep_soon(job, worker, cluster.fleet.now()),
             Event::Authorize { number, access } => {
-                self.authorization.answer(worker, number, access, cluster)
+                self.authorization.answer(worker, number, access, &mut cluster.decider())
             }
             Event::AnswerPart(number, part) => cluster.outbox.add_part(worker, number, part),
             Event::Answer(number, answer) => {
@@ -331,37 +343,44 @@ impl Leader {
 
     fn answer(&mut self, worker: WorkerId, topic: Topic, answer: Answer) {
         let Leader { cluster, jobs, maintenance, .. } = self;
+        let cluster = &mut cluster.director();
         match topic {
             Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
-            Topic::Room(sequence) => cluster.log.witnessed_for_room(worker, sequence, &answer),
-            Topic::Rival(rival) => self.sessions.addresses.refuse_rival(worker, rival, cluster),
+            Topic::EarlyDrops(sequence) => {
+                cluster.log.witnessed_early_drops(worker, sequence, &answer)
+            }
+            Topic::Rival(rival) => {
+                self.sessions.addresses.refuse_rival(worker, rival, &mut cluster.proposer())
+            }
             Topic::Submission(ticket, inquiry) => {
+                let cluster = &mut cluster.decider();
                 self.submissions.answer(ticket, inquiry, worker, answer, jobs, cluster)
             }
-            Topic::Keep(job) => self.keepers.answered(worker, job, &answer, cluster),
-            Topic::Manifests => self.keepers.listed(worker, answer, cluster),
-            Topic::DeleteOrphans(job) => self.cleanup.answer(worker, job, answer, cluster),
+            Topic::Keep(job) => self.keepers.answered(worker, job, &answer, cluster.log),
+            Topic::Manifests => self.keepers.listed(worker, answer, &mut cluster.proposer()),
+            Topic::DeleteOrphans(job) => {
+                self.cleanup.answer(worker, job, answer, &mut cluster.proposer())
+            }
             Topic::Retirement(leaver) => {
-                self.departures.verified(leaver, worker, &answer, cluster);
+                self.departures.verified(leaver, worker, &answer, cluster.fleet);
                 if let Answer::MissingCopies(missing) = answer {
                     self.lost(worker, missing);
                 }
             }
-            Topic::Found(asked) => maintenance.found_confirmed(worker, asked, answer, cluster),
+            Topic::Found(asked) => {
+                maintenance.found_confirmed(worker, asked, answer, &mut cluster.decider())
+            }
             Topic::Trim(segment) => {
                 let is_lost = maintenance.trimming.answer(worker, segment, &answer);
                 self.lost(worker, is_lost.then_some(segment));
             }
-            Topic::Sweep(job) => maintenance.swept(worker, job, answer, cluster),
+            Topic::Sweep(job) => maintenance.swept(worker, job, answer, &mut cluster.decider()),
             Topic::Inventory(credited) => {
-                let missing = maintenance.inventory(worker, credited, answer, cluster);
+                let missing =
+                    maintenance.inventory(worker, credited, answer, cluster.log, cluster.outbox);
                 self.lost(worker, missing);
             }
-            Topic::Probe(job) => {
-                if let Some(Runner::Join(join)) = jobs.get_mut(job) {
-                    join.stalls.probes.answered(worker, answer, &mut cluster.fleet);
-                }
-            }
+            Topic::Probe(job) => jobs.probed(worker, job, answer, cluster.fleet),
             Topic::Job(job, subject) => jobs.answer(worker, (job, subject), answer, cluster),
         }
     }
@@ -373,10 +392,9 @@ impl Leader {
             if self.cluster.catalog().credits(worker, segment) {
                 tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
             }
-            match self.jobs.get_mut(segment.job) {
-                Some(Runner::Join(join)) => join.lost(worker, segment, &mut self.cluster),
-                Some(Runner::Load(load)) => load.lost(worker, &[segment]),
-                _ => self.maintenance.lost(worker, segment, &mut self.cluster),
+            match self.jobs.is_storing(segment.job) {
+                true => self.jobs.lost(worker, segment, &mut self.cluster.director()),
+                false => self.maintenance.lost(worker, segment, &mut self.cluster.log),
             }
         }
     }
@@ -384,11 +402,14 @@ impl Leader {
     /// An arm that returns early sends its own reply, now or later.
     fn request(&mut self, ticket: Ticket, role: Role, request: Request) {
         let Leader { cluster, jobs, maintenance, keepers, submissions, polls, .. } = self;
+        let cluster = &mut cluster.director();
         if let Err(failure) = limits::check(&request) {
-            return cluster.reply(ticket, Err(failure.into()));
+            return cluster.log.reply(ticket, Err(failure.into()));
         }
+        let builds = &self.sessions.builds;
         let reply = match request {
             Request::Recover(step) => {
+                let cluster = &mut cluster.decider();
                 recovery::take_step(step, &mut self.sessions, maintenance, keepers, cluster)
             }
             _ if cluster.catalog().needs_recovery() => {
@@ -397,20 +418,22 @@ impl Leader {
                     .push(Action::Reply(ticket, Err(Refusal::CatalogLost).into()));
             }
             Request::Status => {
-                let status = Response::Status(status::status(jobs, maintenance, keepers, cluster));
-                return cluster.log.when_witnesses_agree(Action::Reply(ticket, Ok(status).into()));
+                let status = status::status(jobs, maintenance, keepers, builds, cluster.observer());
+                let reply = Ok(Response::Status(status));
+                return cluster.log.when_witnesses_agree(Action::Reply(ticket, reply.into()));
             }
             Request::Overview(name) => {
-                let overview = Reporter { jobs, cluster }.overview(name);
+                let overview =
+                    Reporter { jobs, builds, cluster: cluster.observer() }.overview(name);
                 let reply = overview.map(|it| Response::Overview(it.into()));
                 return cluster.reply_with_failures(ticket, reply.map_err(Refusal::from));
             }
             Request::Jobs(count) => {
-                let listed = Reporter { jobs, cluster }.list(count);
+                let listed = Reporter { jobs, builds, cluster: cluster.observer() }.list(count);
                 return cluster.reply_with_failures(ticket, Ok(Response::Jobs(listed)));
             }
             Request::Tables => {
-                let tables = status::table_statuses(maintenance, cluster);
+                let tables = status::table_statuses(maintenance, cluster.observer());
                 return cluster.reply_to_read(ticket, Ok(Response::Tables(tables)));
             }
             Request::Table(name) => {
@@ -418,69 +441,76 @@ impl Leader {
                     return cluster.reply_to_read(ticket, Err(Failure::NoSuchTable(name).into()));
                 };
                 let version = table.job;
-                self.authorization.allow_reads(version, cluster);
-                let reply = Ok(Response::Table(table, status::worker_statuses(cluster)));
+                self.authorization.allow_reads(version, &mut cluster.proposer());
+                let reply =
+                    Ok(Response::Table(table, status::worker_statuses(builds, cluster.observer())));
                 return cluster.when_version_readable(version, Action::Reply(ticket, reply.into()));
             }
             Request::Drop { table, version, token } => {
-                return dropping::answer(ticket, table, version, token, cluster);
+                return dropping::answer(ticket, table, version, token, &mut cluster.decider());
             }
             Request::Submit(job) => {
-                return submissions.submit(ticket, *job, Mode::Start, jobs, cluster);
+                return submissions.submit(ticket, *job, Mode::Start, jobs, &mut cluster.decider());
             }
             Request::SubmitForGood(job) => {
+                let cluster = &mut cluster.decider();
                 return submissions.submit(ticket, *job, Mode::StartOrFail, jobs, cluster);
             }
             Request::NextJobName(task) => {
                 Ok(Response::JobName(cluster.catalog().jobs().next_name_for(&task)))
             }
             Request::Forecast(job) => {
+                let cluster = &mut cluster.decider();
                 return submissions.submit(ticket, *job, Mode::Forecast, jobs, cluster);
             }
-            Request::Job { name, wait } => return polls.add(ticket, name, wait, jobs, cluster),
+            Request::Job { name, wait } => {
+                return polls.add(ticket, name, wait, jobs, &mut cluster.proposer());
+            }
             Request::Uploading { name, wait } => {
-                if let Some(load) = jobs.load_named(&name, cluster) {
-                    load.hear_uploader(role, cluster);
+                if let Some(load) = jobs.load_named(&name, cluster.catalog()) {
+                    load.hear_uploader(role, cluster.fleet.now());
                 }
-                return polls.add(ticket, name, wait, jobs, cluster);
+                return polls.add(ticket, name, wait, jobs, &mut cluster.proposer());
             }
             Request::Loaded { name, schema, files } => {
-                if let Some(load) = jobs.load_named(&name, cluster) {
+                if let Some(load) = jobs.load_named(&name, cluster.catalog()) {
                     load.uploaded(schema, files, cluster);
                 }
-                return polls.add(ticket, name, LOADED_WAIT, jobs, cluster);
+                return polls.add(ticket, name, LOADED_WAIT, jobs, &mut cluster.proposer());
             }
             Request::Listed { name, listed } => {
-                if let Some(listing) = jobs.listing_named(&name, cluster) {
-                    listing.hear_client(*listed, cluster);
+                if let Some(listing) = jobs.listing_named(&name, cluster.catalog()) {
+                    listing.hear_client(*listed, &mut cluster.decider());
                 }
-                return polls.add(ticket, name, LOADED_WAIT, jobs, cluster);
+                return polls.add(ticket, name, LOADED_WAIT, jobs, &mut cluster.proposer());
             }
             Request::Cancel(name) => {
                 if let Some((job, None)) = cluster.catalog().jobs().named(&name) {
-                    cluster.fail(job.id, Failure::Cancelled);
+                    cluster.log.fail(job.id, Failure::Cancelled);
                 }
-                return status::tell_of_job(ticket, &name, jobs, cluster);
+                return status::tell_of_job(ticket, &name, jobs, &mut cluster.proposer());
             }
             Request::Abandon(name) => {
                 if let Some(job) = cluster.catalog().jobs().named(&name).map(|(job, _)| job.id) {
-                    cluster
-                        .abandon(job, "it was cancelled by force while it was publishing".into());
-                    cluster.fail(job, Failure::Cancelled);
+                    let reason = "it was cancelled by force while it was publishing".into();
+                    cluster.log.abandon(job, reason);
+                    cluster.log.fail(job, Failure::Cancelled);
                 }
-                return status::tell_of_job(ticket, &name, jobs, cluster);
+                return status::tell_of_job(ticket, &name, jobs, &mut cluster.proposer());
             }
-            Request::Scrub => Ok(Response::Scrubbing(maintenance.scrub(cluster))),
+            Request::Scrub => Ok(Response::Scrubbing(maintenance.scrub(cluster.outbox))),
             Request::Retire(address, losses) => {
                 self.departures.set_retiring(&address, losses, jobs, cluster)
             }
-            Request::Retirement(address) => self.departures.retirement(&address, jobs, cluster),
-            Request::Keys(issued) => self.keys.list(&issued, cluster),
-            Request::RevokeKey(key) => self.keys.revoke(key, cluster),
+            Request::Retirement(address) => {
+                self.departures.retirement(&address, jobs, cluster.observer())
+            }
+            Request::Keys(issued) => self.keys.list(&issued, &mut cluster.proposer()),
+            Request::RevokeKey(key) => self.keys.revoke(key, &mut cluster.decider()),
             Request::Init | Request::ReplaceCoordinator { .. } => {
                 unreachable!("the coordinator takes these to the quorum")
             }
         };
-        cluster.reply(ticket, reply);
+        cluster.log.reply(ticket, reply);
     }
 }

@@ -14,7 +14,7 @@ use lazyjoin_model::{Cover, SegmentId, Span, SplitId, WorkerId};
 pub(crate) const ATTEMPTS_MAX: u64 = 4;
 
 #[derive(Default)]
-pub(super) struct Watermarks {
+pub(crate) struct Watermarks {
     /// Each holder of a split has its own watermark, since steps are comparable only on one worker.
     scans: BTreeMap<(SplitId, WorkerId), Watermark>,
     /// How often each split has been scanned to its end.
@@ -30,7 +30,7 @@ pub(super) struct Watermarks {
 type Attempts = BTreeMap<(SegmentId, WorkerId), (Cover, Watermark)>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     Fetch,
     Join,
     Copy,

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use lazyjoin_model::{Failure, JobId};
 
-use crate::Cluster;
+use crate::cluster::views::Proposer;
+use crate::progress::recent::RecentProgress;
 
 const PERIODS_PER_STALL_TIMEOUT: u32 = 5;
 const STALLING_AFTER: Duration = Duration::from_secs(5);
@@ -30,14 +31,14 @@ impl StallTimer {
     }
 
     /// Restarts the timer.
-    pub fn advance(&mut self, cluster: &Cluster) {
-        self.advanced_at = cluster.fleet.now();
+    pub fn advance(&mut self, now: Duration) {
+        self.advanced_at = now;
     }
 
     /// Restarts the timer, and those of the joins that wait for this job at some worker.
-    pub fn note_progress(&mut self, cluster: &mut Cluster) {
-        self.advance(cluster);
-        cluster.recent_progress.note(self.job, cluster.fleet.now());
+    pub fn note_progress(&mut self, progress: &mut RecentProgress, now: Duration) {
+        self.advance(now);
+        progress.note(self.job, now);
     }
 
     pub fn advance_to(&mut self, at: Duration) {
@@ -49,52 +50,52 @@ impl StallTimer {
         self.stall_timeout / PERIODS_PER_STALL_TIMEOUT
     }
 
-    pub fn has_expired(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > self.stall_timeout
+    pub fn has_expired(&self, now: Duration) -> bool {
+        now - self.advanced_at > self.stall_timeout
     }
 
-    pub fn is_half_spent(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > self.stall_timeout / 2
+    pub fn is_half_spent(&self, now: Duration) -> bool {
+        now - self.advanced_at > self.stall_timeout / 2
     }
 
     /// Whether a job that cannot fail has waited so long that it is to end with its outcome unknown.
-    pub fn is_hopeless(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > self.stall_timeout.max(TRYING_MAX)
+    pub fn is_hopeless(&self, now: Duration) -> bool {
+        now - self.advanced_at > self.stall_timeout.max(TRYING_MAX)
     }
 
     /// Whether the job has stood still long enough to try a remedy, while there is still time for
     /// that to work.
-    pub fn is_stalling(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > (self.stall_timeout / 3).min(STALLING_AFTER)
+    pub fn is_stalling(&self, now: Duration) -> bool {
+        now - self.advanced_at > (self.stall_timeout / 3).min(STALLING_AFTER)
     }
 
     /// Whether the job still stands still after it has had the time to try other workers.
-    pub fn is_stalled(&self, cluster: &Cluster) -> bool {
-        cluster.fleet.now() - self.advanced_at > (self.stall_timeout * 2 / 3).min(STALLING_AFTER)
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        now - self.advanced_at > (self.stall_timeout * 2 / 3).min(STALLING_AFTER)
     }
 
     /// How long to wait for a worker before another is tried. There is no limit until the job has
     /// stood still for a quarter of its stall timeout, with no work that has `risen_at` since.
-    pub fn wait_max(&self, risen_at: Option<Duration>, cluster: &Cluster) -> Duration {
+    pub fn wait_max(&self, risen_at: Option<Duration>, now: Duration) -> Duration {
         let (quarter, moved_at) = (self.stall_timeout / 4, risen_at.unwrap_or_default());
-        let stands_still = cluster.fleet.now() - self.advanced_at.max(moved_at) > quarter;
+        let stands_still = now - self.advanced_at.max(moved_at) > quarter;
         if stands_still { quarter } else { Duration::MAX }
     }
 
-    /// Whether a job that is ready to commit must wait, for [lack of workers](Cluster::lack_of_workers). It
+    /// Whether a job that is ready to commit must wait, for [lack of workers](Proposer::lack_of_workers). It
     /// then fails once its time is up, and so has an outcome that its client can be told.
-    pub fn awaits_witnesses(&self, cluster: &mut Cluster) -> bool {
+    pub fn awaits_witnesses(&self, cluster: &mut Proposer) -> bool {
         let is_waiting = cluster.lack_of_workers().is_some();
-        if is_waiting && self.has_expired(cluster) {
+        if is_waiting && self.has_expired(cluster.fleet.now()) {
             self.give_up(Vec::new(), cluster);
         }
         is_waiting
     }
 
     /// Fails the job. The `obstacles` tell the user what it was waiting for.
-    pub fn give_up(&self, mut obstacles: Vec<String>, cluster: &mut Cluster) {
-        obstacles.extend(cluster.log.absent_witnesses(&cluster.fleet));
+    pub fn give_up(&self, mut obstacles: Vec<String>, cluster: &mut Proposer) {
+        obstacles.extend(cluster.log.absent_witnesses(cluster.fleet));
         let stall_timeout_seconds = self.stall_timeout.as_secs();
-        cluster.fail(self.job, Failure::Stuck { stall_timeout_seconds, obstacles });
+        cluster.log.fail(self.job, Failure::Stuck { stall_timeout_seconds, obstacles });
     }
 }

@@ -1,0 +1,88 @@
+//! Writes a table's manifest, and chooses the workers that are to keep it.
+
+use std::collections::BTreeSet;
+
+use lazyjoin_catalog::{Catalog, Version};
+use lazyjoin_manifest::Manifest;
+use lazyjoin_model::{ClusterId, Direction, JobId, WorkerId};
+use lazyjoin_protocol::packed::PackedText;
+use lazyjoin_protocol::session::Question;
+use lazyjoin_scheduler::Fleet;
+
+use super::outbox::{Outbox, Topic};
+
+pub(crate) const KEEPERS: usize = 3;
+/// A worker receives a manifest in one compressed message. An attached table of more than about 150,000 files
+/// goes without one, since it can be attached again.
+const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
+
+/// Sends a version's manifest to enough workers besides the `keepers` that have it, and returns
+/// all, or `None` if it is to have no manifest. The version's commit must be in the quorum's log.
+pub(crate) fn ask_keepers(
+    job: JobId,
+    cluster: ClusterId,
+    mut keepers: Vec<WorkerId>,
+    failing: &BTreeSet<WorkerId>,
+    catalog: &Catalog,
+    fleet: &Fleet,
+    outbox: &mut Outbox,
+) -> Option<Vec<WorkerId>> {
+    let version = catalog.tables().version(job)?;
+    // A worker whose disk hangs would hold every one that it is sent in memory.
+    let is_asked = |&worker: &WorkerId| outbox.is_asking(worker, |it| *it == Topic::Keep(job));
+    let unasked = Vec::from_iter(fleet.live().filter(|worker| !is_asked(worker)));
+    if unasked.is_empty() {
+        return Some(keepers);
+    }
+    let manifest = manifest_of(version, cluster, catalog).encode();
+    if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
+        return None;
+    }
+    let (manifest, roster) = (PackedText::new(&manifest), catalog.roster());
+    let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
+    while keepers.len() < KEEPERS {
+        let penalty = |worker: &WorkerId| {
+            let site = &roster[*worker].site;
+            let sites = || keepers.iter().map(|&keeper| &roster[keeper].site);
+            (
+                fleet.is_disk_stalled(*worker)
+                    || failing.contains(worker)
+                    || !roster.stays(*worker),
+                // The commit waits for the keepers, and a manifest can be megabytes.
+                fleet.is_slow(*worker, Direction::Inbound),
+                sites().any(|other| other.machine == site.machine),
+                sites().any(|other| other.rack == site.rack),
+                !holders.contains(worker),
+                // Each table has other keepers, so that no three workers have all manifests.
+                (job.0 ^ u64::from(worker.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            )
+        };
+        let candidates = unasked.iter().copied().filter(|worker| !keepers.contains(worker));
+        let Some(keeper) = candidates.min_by_key(penalty) else { break };
+        let question = Question::StoreManifest { job, manifest: manifest.clone() };
+        outbox.ask(keeper, question, Topic::Keep(job));
+        keepers.push(keeper);
+    }
+    Some(keepers)
+}
+
+fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Manifest {
+    let job = version.table.job;
+    let made_by = catalog.jobs().ended(job).map(|ended| &ended.job);
+    let mut workers = Vec::new();
+    for (id, member) in catalog.roster().iter() {
+        workers.resize(id.0 as usize, None);
+        workers.push(Some((member.address.clone(), member.site.clone())));
+    }
+    Manifest {
+        // A version may have been replaced by a command that is not logged yet, and may never be.
+        name: Some(version.name.clone()),
+        cluster: Some(cluster),
+        order: version.order,
+        table: version.table.clone(),
+        workers,
+        redundancy: version.redundancy,
+        request: made_by.map(|job| (*job.request).clone()),
+        input_digests: made_by.and_then(|job| job.input_digests),
+    }
+}

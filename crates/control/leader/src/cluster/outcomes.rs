@@ -1,0 +1,60 @@
+//! Ends jobs and answers clients, each through the log.
+
+use lazyjoin_catalog::{Command, Denial, JobCommand, ObjectCommand};
+use lazyjoin_model::{Failure, JobId};
+use lazyjoin_protocol::client::{Refusal, Reply};
+
+use super::log::Log;
+use crate::interface::{Action, Ticket};
+use crate::limits::check_totals;
+
+impl Log {
+    /// Sends the reply once nothing can undo the catalog as it now is.
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.when_safe(reply_action(ticket, reply));
+    }
+
+    /// Fails the job, unless it has ended already or may have published in object storage.
+    pub fn fail(&mut self, job: JobId, failure: Failure) {
+        let failure = failure.abridged();
+        let jobs = self.catalog().jobs();
+        if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
+            tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
+            self.must_apply(JobCommand::Fail(job, failure));
+        }
+    }
+
+    /// Ends the job with its outcome unknown, if it may have published in object storage.
+    pub fn abandon(&mut self, job: JobId, mut reason: String) {
+        if self.catalog().jobs().is_irrevocable(job) {
+            lazyjoin_model::abridge(&mut reason);
+            tracing::warn!(%job, reason, "a job has ended with its outcome unknown");
+            self.must_apply(ObjectCommand::Abandon { job, reason });
+        }
+    }
+
+    /// Applies a command that commits the job or takes it a stage nearer to that. If the
+    /// command is denied because of the request, the job fails instead.
+    pub fn conclude(&mut self, job: JobId, command: impl Into<Command>) {
+        let command = command.into();
+        if let Command::Job(JobCommand::Publish { table, .. }) = &command
+            && let Err(failure) = check_totals(&table.files)
+        {
+            return self.fail(job, failure);
+        }
+        match self.apply(command) {
+            Ok(()) => {}
+            // Another job has made or replaced the table in the meantime, or the command is too large.
+            Err(Denial::Request(failure)) => self.fail(job, failure),
+            Err(denial) => unreachable!("job {job} was checked beforehand: {denial}"),
+        }
+    }
+}
+
+pub(super) fn reply_action(ticket: Ticket, reply: Reply) -> Action {
+    let reply = reply.map_err(|refusal| match refusal {
+        Refusal::Failed(failure) => failure.abridged().into(),
+        refusal => refusal,
+    });
+    Action::Reply(ticket, Box::new(reply))
+}
