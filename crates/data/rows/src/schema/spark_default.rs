@@ -42,6 +42,7 @@ fn literal(sql: &str, data_type: &DataType) -> Option<String> {
     let number = || sql.trim_end_matches(['Y', 'S', 'L', 'B', 'D']);
     let quoted = |prefix: &str| sql.strip_prefix(prefix)?.strip_prefix('\'')?.strip_suffix('\'');
     Some(match data_type {
+        DataType::Utf8 if sql.parse::<i64>().is_ok() => sql.to_owned(),
         DataType::Utf8 => {
             let (mut text, mut letters) = (String::new(), quoted("")?.chars());
             while let Some(letter) = letters.next() {
@@ -59,9 +60,32 @@ fn literal(sql: &str, data_type: &DataType) -> Option<String> {
         DataType::Float32 | DataType::Float64 => quoted("").unwrap_or_else(number).to_owned(),
         DataType::Int64 => number().to_owned(),
         &DataType::Decimal128(_, scale) => {
-            let places = number().split_once('.').map_or(0, |(_, places)| places.len());
-            (places <= scale as usize && !sql.contains('E')).then(number)?.to_owned()
+            // Java writes an exponent from seven places on, even for zero.
+            let (digits, shift) = number().split_once("E-").unwrap_or((number(), "0"));
+            let places = digits.split_once('.').map_or(0, |(_, places)| places.len());
+            let places = places + usize::from(shift.parse::<u8>().ok()?);
+            (places <= scale as usize && !digits.contains('E')).then(number)?.to_owned()
         }
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_taken_only_if_its_column_holds_it_as_it_is_written() {
+        use DataType::{Decimal128, Utf8};
+        for (sql, data_type, expected) in [
+            ("CAST(1E-10BD AS DECIMAL(20,10))", Decimal128(20, 10), Some("1E-10")),
+            ("0E-8BD", Decimal128(18, 8), Some("0E-8")),
+            ("CAST(1.25E-7BD AS DECIMAL(18,8))", Decimal128(18, 8), None),
+            ("CAST(1.255BD AS DECIMAL(9,2))", Decimal128(9, 2), None),
+            ("CAST(-5 AS STRING)", Utf8, Some("-5")),
+            ("CAST(1.0E10D AS STRING)", Utf8, None),
+        ] {
+            assert_eq!(literal(sql, &data_type).as_deref(), expected, "{sql}");
+        }
+    }
 }
