@@ -50,7 +50,7 @@ impl MarkedFolders {
         }
         let markers = &self.read[folder];
         markers
-            .check(self.marks)
+            .check(name, self.marks)
             .map_err(|mark| Failure::Marked { file: file.to_string(), mark })?;
         Ok(!markers.excludes(name))
     }

@@ -122,9 +122,15 @@ impl Markers {
         self.committed.insert(write);
     }
 
-    /// Fails if the folder's files may not be read as plain Parquet.
-    pub fn check(&self, marks: Marks) -> Result<(), String> {
-        let unfinished = self.started.iter().find(|it| !self.committed.contains(*it));
+    /// Fails if this file of the folder may not be read as plain Parquet.
+    pub fn check(&self, name: &str, marks: Marks) -> Result<(), String> {
+        // A vacuum deletes the files of a dead write, but leaves its marker to the next one.
+        let is_vacuumed = |write: &str| {
+            write_of(name) != Some(write)
+                && self.removed.contains(&xxh3_64(format!("{STARTED}{write}").as_bytes()))
+        };
+        let unfinished =
+            self.started.iter().find(|it| !self.committed.contains(*it) && !is_vacuumed(it));
         match (unfinished, &self.of_delta) {
             _ if marks == Marks::Ignored => Ok(()),
             (Some(write), _) => Err(format!(

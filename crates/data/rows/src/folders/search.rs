@@ -222,7 +222,7 @@ impl<'a> Search<'a> {
             };
             self.markers.insert(key, markers);
         }
-        self.markers[&key].check(self.marks).map_err(PathFault::Marked)?;
+        self.markers[&key].check(&name, self.marks).map_err(PathFault::Marked)?;
         Ok(!self.markers[&key].excludes(&name))
     }
 

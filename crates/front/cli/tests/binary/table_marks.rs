@@ -141,6 +141,22 @@ os.remove("in/sound/_started_4")
 }
 
 #[test]
+fn a_dead_write_of_databricks_counts_no_longer_once_a_vacuum_has_deleted_its_files() {
+    let (mut lake, _cluster) = prepare(
+        r#"
+for folder in ["vacuumed", "remains"]:
+    dead = task(folder, 111, 1)
+    commit(folder, 222, [task(folder, 222, 1)])
+    commit(folder, "vacuum333", [], ["_committed_vacuum333", "_started_111"])
+    if folder == "vacuumed":
+        os.remove(f"in/{folder}/{dead}")
+"#,
+    );
+    check(&mut lake, "vacuumed", None, 1);
+    check(&mut lake, "remains", Some("_started_111"), 2);
+}
+
+#[test]
 fn ordinary_files_with_field_ids_or_uuids_and_the_results_of_tables_need_no_flag() {
     let (mut lake, _cluster) = prepare(
         r#"
