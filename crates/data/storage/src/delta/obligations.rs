@@ -28,7 +28,11 @@ pub(super) fn check(table: &TableConfiguration) -> Result<()> {
 fn check_type_changes(json: &Value) -> Result<()> {
     for change in json["metadata"]["delta.typeChanges"].as_array().into_iter().flatten() {
         let [from, to] = [&change["fromType"], &change["toType"]];
-        let parsed = |it: &Value| serde_json::from_value(it.clone()).ok();
+        let parsed = |it: &Value| match it.as_str().and_then(|it| it.split_once('(')) {
+            // Some writers record a change of a string's length, which changes nothing in its files.
+            Some(("char" | "varchar", _)) => Some(DataType::STRING),
+            _ => serde_json::from_value(it.clone()).ok(),
+        };
         if !parsed(from).zip(parsed(to)).is_some_and(|(from, to)| is_widening(from, to)) {
             let name = json["name"].as_str().unwrap_or_default();
             return Err(unsupported(&format!(

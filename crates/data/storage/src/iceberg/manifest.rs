@@ -4,10 +4,10 @@
 //! reader holds every statistic of every entry at once, and finds partition values by name. That
 //! fails for a name that Avro had to escape, and for some types, whereas their order is always right.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::io::{self, BufRead, Cursor, Read};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use apache_avro::Reader;
 use apache_avro::types::Value;
@@ -20,6 +20,7 @@ use iceberg::spec::{
 use lazyjoin_protocol::Fault;
 use object_store::path::Path;
 use object_store::{Error, ObjectStoreExt};
+use regex::bytes::Regex;
 use tokio::runtime::Handle;
 
 use super::avro::{CheckedFile, Held, SYNC_MARKER_BYTES};
@@ -280,8 +281,24 @@ impl Source {
                 file[at + 1] = b'_';
             }
         }
+        rename_repeated_types(&mut file[..header_bytes]);
         self.fetched = Cursor::new(file);
         Ok(())
+    }
+}
+
+/// pyiceberg defines a type such as `decimal_5_2` again for each partition field that has it, which Java
+/// accepts and `apache_avro` does not. Each repeat gets a name of its own, and of the same length.
+fn rename_repeated_types(header: &mut [u8]) {
+    static FIXED: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?-u)\{"type": ?"fixed",[^{}]*"name": ?"(\w{7,})""#).expect("it is valid")
+    });
+    let names = Vec::from_iter(FIXED.captures_iter(header).flat_map(|it| Some(it.get(1)?.range())));
+    let mut seen = HashSet::new();
+    for (position, name) in (0..u16::MAX).zip(names) {
+        if !seen.insert(header[name.clone()].to_vec()) {
+            header[name][..6].copy_from_slice(format!("_{position:05}").as_bytes());
+        }
     }
 }
 

@@ -92,16 +92,34 @@ publish(table, "t")
 }
 
 #[test]
+fn a_manifest_may_define_one_decimal_type_for_each_of_its_partition_fields() {
+    let lake = Lake::alone();
+    let code = r#"
+from decimal import Decimal
+rates = {name: pa.array([Decimal(it)], pa.decimal128(5, 2)) for name, it in zip("abc", ["1.25", "-2", "0"])}
+rows = pa.table({"id": [1], **rates})
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("a").add_identity("b").add_identity("c").commit()
+table.append(rows)
+publish(table, "t")
+"#;
+    write_iceberg(&lake, &format!("{STATED_FILES}{code}"));
+    lake.shell.ok(&format!("{} --left-where b=-2", join("t.metadata.json")));
+    let rows = lake.shell.sql("SELECT a::TEXT, b::TEXT, c::TEXT FROM 'out/*.parquet'");
+    assert_eq!(rows, [["1.25", "-2.00", "0.00"]]);
+}
+
+#[test]
 fn a_delta_table_that_asks_more_of_its_readers_is_refused_by_name() {
     let lake = Lake::alone();
     let code = r#"
 def with_feature(actions, name, *writer_features):
     actions["protocol"] = {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": [name], "writerFeatures": [name, *writer_features]}
-def changed_from(kind):
+def changed_from(kind, to="long"):
     def change(actions):
         with_feature(actions, "typeWidening")
         schema = json.loads(actions["metaData"]["schemaString"])
-        schema["fields"][0]["metadata"]["delta.typeChanges"] = [{"fromType": kind, "toType": "long"}]
+        schema["fields"][0]["metadata"]["delta.typeChanges"] = [{"fromType": kind, "toType": to}]
         actions["metaData"]["schemaString"] = json.dumps(schema)
     return change
 def managed(actions):
@@ -110,17 +128,23 @@ def managed(actions):
     actions["commitInfo"]["inCommitTimestamp"] = 1
 delta("widened", changed_from("short"))
 delta("changed", changed_from("date"))
+delta("lengthened", changed_from("char(2)", "varchar(9)"))
+delta("unbounded", changed_from("varchar(9)", "string"))
+delta("parsed", changed_from("varchar(9)"))
 delta("orc", lambda it: it["metaData"]["format"].update(provider="orc"))
 delta("moved", lambda it: it["metaData"]["configuration"].update({"delta.redirectWriterOnly-preview": "{}"}))
 delta("unknown", lambda it: with_feature(it, "rowFilters"))
 delta("managed", managed)
 "#;
     write_iceberg(&lake, &format!("{EDITED_LOGS}{code}"));
-    assert_eq!(lake.shell.json(&join("widened"))["rows"], 2);
+    for table in ["widened", "lengthened", "unbounded"] {
+        assert_eq!(lake.shell.json(&join(table))["rows"], 2, "{table}");
+    }
     for (table, words) in [
         ("managed", "atalog"),
         ("unknown", "rowFilters"),
         ("changed", "delta.typeChanges"),
+        ("parsed", "delta.typeChanges"),
         ("orc", "the file format `orc`"),
         ("moved", "delta.redirectWriterOnly-preview"),
     ] {
