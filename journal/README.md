@@ -288,4 +288,5 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 
 - [What the correctness fixes cost a calm join](cost-of-the-fixes.md)
 - [A differential review of values](differential-review.md)
+- [An independent comparison with Spark and DuckDB](comparing-with-spark-and-duckdb.md)
 - [What stays of the work after 0.1](what-stays.md)
