@@ -29,6 +29,8 @@ VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
 POLICY = re.compile(r"/_delta_log/.{20}\.json$")
 ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")
+# A job's shards are listed right after its folder, so holding that listing is enough.
+SHARD = re.compile(r"%2F[0-9a-f]%2Flazyjoin-")
 # The clean-up of an earlier job writes these, which must not pass for the first upload of the next.
 FLAG = re.compile(r"/(flags/(claim|notice)-[0-9a-f]+|_committed)$")
 NOTICE = re.compile(r"/flags/notice-[0-9a-f]+")
@@ -241,7 +243,7 @@ def step_of(request):
         return "notice"
     if method in ("PUT", "POST") and SEGMENT.search(path) and not FLAG.search(path):
         return "upload"
-    if method == "GET" and "lazyjoin-" in request["QUERY_STRING"]:
+    if method == "GET" and "lazyjoin-" in request["QUERY_STRING"] and not SHARD.search(request["QUERY_STRING"]):
         return "inspection"
     return "read" if method == "GET" and path.endswith(".parquet") else None
 

@@ -1,10 +1,11 @@
 //! Keeps transfers moving when a store throttles or loses requests.
 //!
-//! The requests of uploads keep [one pace](Pace), and one that is throttled is sent again for minutes.
+//! The requests of uploads keep [one pace](Pace), and ranged reads another. One that is throttled is sent
+//! again for minutes.
 //! The library's own retries last seconds, know nothing of each other, and cannot complete an upload twice.
 //!
-//! A ranged read or an upload's request that has gone silent is hedged: it is sent a second time, and the
-//! first answer counts. No other request is, since a commit or a flag must not land twice.
+//! Those requests, and all other reads of objects, are hedged once they have gone silent: they are sent a
+//! second time, and the first answer counts. Commits and flags are not, since they must not land twice.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -43,12 +44,19 @@ pub fn uploading<F: Future>(work: F) -> impl Future<Output = F::Output> {
 #[derive(Debug)]
 pub(super) struct Persistent {
     client: HttpClient,
-    pace: Mutex<Pace>,
-    /// When the last request of an upload began. Its lock is the queue of the next ones.
-    began_at: tokio::sync::Mutex<Instant>,
-    /// Each request of an upload holds a clone while it is in flight.
-    flights: Arc<()>,
+    uploads: Queue,
+    reads: Queue,
     credits: AtomicU32,
+}
+
+/// The requests that count against one of the store's rates.
+#[derive(Debug)]
+struct Queue {
+    pace: Mutex<Pace>,
+    /// When the last request began. The next ones wait in line for its lock.
+    began_at: tokio::sync::Mutex<Instant>,
+    /// Each request holds a clone while it is in flight.
+    flights: Arc<()>,
 }
 
 type Outcome = Result<HttpResponse, HttpError>;
@@ -57,8 +65,10 @@ type Outcome = Result<HttpResponse, HttpError>;
 impl HttpService for Persistent {
     async fn call(&self, request: HttpRequest) -> Outcome {
         if UPLOADING.try_with(|()| ()).is_ok() {
-            self.upload(&request).await
+            self.persist(&self.uploads, &request).await
         } else if request.method() == Method::GET && request.headers().contains_key(header::RANGE) {
+            self.persist(&self.reads, &request).await
+        } else if request.method().is_safe() && request.uri().query().is_none() {
             self.hedged(&request, true).await
         } else {
             self.client.execute(request).await
@@ -68,25 +78,17 @@ impl HttpService for Persistent {
 
 impl Persistent {
     pub fn around(client: HttpClient) -> HttpClient {
-        HttpClient::new(Persistent {
-            client,
-            pace: Mutex::default(),
-            began_at: Instant::now().into(),
-            flights: Arc::default(),
-            credits: CREDITS_MAX.into(),
-        })
+        let (uploads, reads) = (Queue::new(Pace::UPLOADS), Queue::new(Pace::READS));
+        HttpClient::new(Persistent { client, uploads, reads, credits: CREDITS_MAX.into() })
     }
 
-    fn pace(&self) -> MutexGuard<'_, Pace> {
-        self.pace.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    async fn upload(&self, request: &HttpRequest) -> Outcome {
+    async fn persist(&self, queue: &Queue, request: &HttpRequest) -> Outcome {
         let (first_at, mut tries) = (Instant::now(), 0);
         loop {
-            let (gap, began_at) = self.take_turn().await;
-            let flight = self.flights.clone();
-            let others_before = Arc::strong_count(&flight) - 2;
+            let (gap, began_at) = queue.take_turn().await;
+            let flight = queue.flights.clone();
+            let in_flight = || Arc::strong_count(&flight) as u32 - 1;
+            let in_flight_before = in_flight();
             tries += 1;
             let response = match completes_an_upload(request) {
                 true => self.client.execute(request.clone()).await?,
@@ -94,27 +96,13 @@ impl Persistent {
             };
             let status = response.status();
             if status.is_success() {
-                self.pace().note_accepted();
+                queue.pace().note_accepted();
             }
             if !is_throttling(status) || first_at.elapsed() >= THROTTLED_MAX {
                 return Ok(response);
             }
-            let in_flight = 1 + others_before.max(Arc::strong_count(&flight) - 2);
-            self.pace().note_throttled(gap, began_at.elapsed() / in_flight as u32);
-            tracing::debug!(%status, tries, gap = ?self.pace().gap(), "the store throttles an upload");
-        }
-    }
-
-    /// Returns the gap that was kept, and the time.
-    async fn take_turn(&self) -> (Duration, Instant) {
-        let mut began_at = self.began_at.lock().await;
-        loop {
-            let (gap, now) = (self.pace().gap(), Instant::now());
-            if now >= *began_at + gap {
-                *began_at = now;
-                return (gap, now);
-            }
-            sleep_until(*began_at + gap).await;
+            queue.pace().note_throttled(gap, began_at.elapsed(), in_flight().max(in_flight_before));
+            tracing::debug!(%status, tries, gap = ?queue.pace().gap(), "the store throttles");
         }
     }
 
@@ -150,6 +138,29 @@ impl Persistent {
         let earn = |credits| (credits < CREDITS_MAX).then_some(credits + 1);
         response.status().is_success().then(|| self.credits.fetch_update(Relaxed, Relaxed, earn));
         Ok(response)
+    }
+}
+
+impl Queue {
+    fn new(pace: Pace) -> Queue {
+        Queue { pace: pace.into(), began_at: Instant::now().into(), flights: Arc::default() }
+    }
+
+    fn pace(&self) -> MutexGuard<'_, Pace> {
+        self.pace.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the gap that was kept, and the time.
+    async fn take_turn(&self) -> (Duration, Instant) {
+        let mut began_at = self.began_at.lock().await;
+        loop {
+            let (gap, now) = (self.pace().gap(), Instant::now());
+            if now >= *began_at + gap {
+                *began_at = now;
+                return (gap, now);
+            }
+            sleep_until(*began_at + gap).await;
+        }
     }
 }
 
@@ -205,10 +216,14 @@ mod tests {
         client.execute(request.body(Vec::new().into()).unwrap()).await.unwrap().status().as_u16()
     }
 
-    /// Six at a time. Returns the seconds on the simulated clock.
     async fn upload(client: &HttpClient, parts: usize) -> f64 {
+        upload_at_once(client, parts, 6).await
+    }
+
+    /// Returns the seconds on the simulated clock.
+    async fn upload_at_once(client: &HttpClient, parts: usize, at_once: usize) -> f64 {
         let (start, part) = (Instant::now(), |_| ask(client, http::Request::put("/part")));
-        let statuses = stream::iter(0..parts).map(part).buffer_unordered(6);
+        let statuses = stream::iter(0..parts).map(part).buffer_unordered(at_once);
         assert!(uploading(statuses.all(async |it| it == 200)).await);
         start.elapsed().as_secs_f64()
     }
@@ -227,20 +242,39 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn throttled_uploads_waste_under_a_tenth_and_use_most_of_the_rate() {
-        for rate in [0.6, 1.0, 2.5, 5.0, 8.75] {
+        let rates = [0.6, 1.0, 2.5, 5.0, 8.75].into_iter();
+        for (rate, at_once) in rates.flat_map(|rate| [(rate, 6), (rate, 24)]) {
             let (client, requests) = store(limit(move |_| rate));
-            let seconds = upload(&client, 500).await;
-            let (sent, used) = (requests.load(Relaxed), 500.0 / seconds / rate);
-            println!("at {rate} a second: {sent} requests, {used:.2} of the rate");
-            assert!(sent <= 550 && used >= 0.6);
+            let seconds = upload_at_once(&client, 1000, at_once).await;
+            let (sent, used) = (requests.load(Relaxed), 1000.0 / seconds / rate);
+            println!("{at_once} at once, {rate} a second: {sent} requests, {used:.2} of the rate");
+            assert!(sent <= 1100 && used >= 0.6);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_upload_outlasts_minutes_of_refusals_and_then_regains_its_speed() {
         let (client, _) = store(limit(|second| if second < 240.0 { 0.0 } else { 1e6 }));
-        upload(&client, 150).await;
+        upload(&client, 300).await;
         assert!(upload(&client, 120).await < 11.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttled_reads_all_get_through_and_do_not_slow_uploads() {
+        let is_over = Arc::new(AtomicU64::new(0));
+        let (mut limited, switch) = (limit(|_| 10.0), is_over.clone());
+        let (client, requests) = store(move |nth, at| match switch.load(Relaxed) {
+            0 => limited(nth, at),
+            _ => (0.5, 200),
+        });
+        let start = Instant::now();
+        let read = |_| ask(&client, http::Request::get("/o").header("range", "bytes=0-9"));
+        assert!(
+            stream::iter(0..1000).map(read).buffer_unordered(16).all(async |it| it == 200).await
+        );
+        assert!(requests.load(Relaxed) > 1000 && start.elapsed().as_secs() < 120);
+        is_over.store(1, Relaxed);
+        assert!(upload(&client, 6).await < 0.51);
     }
 
     #[tokio::test(start_paused = true)]
@@ -259,6 +293,7 @@ mod tests {
             (false, Request::get("/o").header("range", "bytes=0-9"), true),
             (true, Request::post("/o?uploadId=u"), false),
             (true, Request::put("/o?comp=blocklist"), false),
+            (false, Request::head("/index"), true),
             (false, Request::put("/commit"), false),
         ];
         for (is_upload, request, is_hedged) in cases {

@@ -36,7 +36,8 @@ s3.put_object(Bucket="lake", Key=log % 1, Body=json.dumps(action).encode())
     s3.set_gate(Some(Gate::Inspections)).unwrap();
     let mut join = shell.spawn(&format!("{replace} --job-id j"));
     join.until(|_| s3.counts().unwrap().is_holding);
-    assert!(prefixes(&lake).iter().any(|it| it.len() == "out/0/".len()));
+    // The first job's clean-up may be what is held.
+    join.until(|_| prefixes(&lake).iter().any(|it| it.len() == "out/0/".len()));
     shell.ok("cancel j");
     lake.release(ServerMode::Normal);
     join.wait();

@@ -45,17 +45,19 @@ fn join(mebibytes: i64, limits: StoreLimits, flags: &str) -> (u64, StoreCounts) 
 fn a_throttled_join_sends_little_more_than_its_result() {
     let limits = StoreLimits { writes_per_second: 3.0, ..StoreLimits::NONE };
     let limits = StoreLimits { latency_seconds: [0.2, 0.3], ..limits };
-    let (bytes, counts) = join(400, limits, "--memory 256MiB --threads 2");
+    // Merging would upload the result a second time.
+    let (bytes, counts) = join(400, limits, "--memory 256MiB --threads 2 --target-file-size 1MiB");
     assert!(counts.sum(&UPLOADS, |it| it.bytes_in) <= bytes + bytes / 10);
     assert_eq!(counts.sum(&[Kind::Begin], |it| it.requests - it.throttled), completed(&counts));
 }
 
 #[test]
 fn parts_grow_with_memory() {
-    let (bytes, counts) = join(160, StoreLimits::NONE, "--memory 8GiB --threads 1");
-    let objects = completed(&counts);
-    let parts = counts.sum(&[Kind::Part], |it| it.requests);
-    assert!(parts <= 2 * objects + bytes / (32 << 20) && objects <= bytes / (32 << 20));
+    let (bytes, counts) =
+        join(160, StoreLimits::NONE, "--memory 8GiB --threads 1 --target-file-size 1GiB");
+    let [parts, sent] = [|it: &Tally| it.requests, |it: &Tally| it.bytes_in]
+        .map(|figure| counts.sum(&[Kind::Part], figure));
+    assert!(sent >= bytes / 2 && parts <= 2 * completed(&counts) + sent / (32 << 20));
 }
 
 #[test]
