@@ -101,8 +101,8 @@ pub use scan::{
 };
 pub use schema::{
     DeclaredColumn, DeltaColumns, DeltaSchema, LayoutError, SchemaError, StoredAs, columns,
-    declare, evolved_column, merge_schema_into, plain_variant, scalar_text, self_describing_nodes,
-    unify,
+    declare, evolved_column, logical_type, merge_schema_into, plain_variant, scalar_text,
+    self_describing_nodes, unify,
 };
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 

@@ -56,6 +56,7 @@ pub use mapping::{DeclaredColumn, StoredAs, declare};
 pub(crate) use mapping::{LeafDefault, LeafMapping, ValueSource};
 use metadata::{Documents, Metadata};
 pub(crate) use metadata::{SPARK_VERSION_KEY, arrow_footer_entries, find_value};
+pub use node::logical_type;
 pub(crate) use node::with_raw_leaves;
 pub(crate) use operand::{Operand, Operands};
 pub use scalar::scalar_text;

@@ -39,6 +39,7 @@ mod hostile_files;
 mod hostile_requests;
 mod hostile_tables;
 mod iceberg_fields;
+mod iceberg_types;
 mod interruptions;
 mod job_ids;
 mod keys;

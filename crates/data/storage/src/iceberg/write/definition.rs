@@ -7,6 +7,7 @@ use iceberg::spec::{
     StructType, TableMetadata, Type, UnboundPartitionField,
 };
 use lazyjoin_model::{PartitionField, Transform};
+use lazyjoin_rows::logical_type;
 use parquet::basic::{LogicalType, TimeUnit, Type as Storage};
 use parquet::schema::types::{Type as Node, TypePtr};
 
@@ -130,7 +131,7 @@ fn type_of(node: &Node, last_id: &mut i32) -> Result<Type> {
     if node.is_primitive() {
         return primitive_type(node).map(Type::Primitive).ok_or_else(unfit);
     }
-    let Some(logical) = node.get_basic_info().logical_type_ref() else {
+    let Some(logical) = logical_type(node) else {
         return Ok(Type::Struct(StructType::new(members(node.get_fields(), last_id)?)));
     };
     let repeated = node.get_fields().first().filter(|it| it.is_group()).ok_or_else(unfit)?;
@@ -162,10 +163,10 @@ pub(super) fn plain_name(name: &str) -> String {
 }
 
 fn primitive_type(node: &Node) -> Option<PrimitiveType> {
-    let Node::PrimitiveType { basic_info, physical_type, type_length, .. } = node else {
+    let Node::PrimitiveType { physical_type, type_length, .. } = node else {
         return None;
     };
-    Some(match (basic_info.logical_type_ref(), physical_type) {
+    Some(match (logical_type(node), physical_type) {
         (None, Storage::BOOLEAN) => PrimitiveType::Boolean,
         (None, Storage::INT32) => PrimitiveType::Int,
         (None, Storage::INT64) => PrimitiveType::Long,
