@@ -273,6 +273,32 @@ impl Input {
         !matches!(column.map_to(&self.fields), Ok(None))
     }
 
+    /// Fails if the file gives a table's column a meaning that the table's schema has not kept.
+    pub fn check_meaning(&self, column: &Field) -> Result<()> {
+        match self.misread_by(column) {
+            Some(_) => Err(FileError::Unfit(format!(
+                "column `{}` has a CHAR, a collation or an interval of Spark's, which release 0.1 did \
+                 not record for its table; attach the table again, or export it and load that, or \
+                 leave the column out",
+                column.name()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives such columns the meanings that they have in this file.
+    pub fn restore_meanings(&self, columns: &mut [Field]) {
+        for column in columns {
+            if let Some(stored) = self.misread_by(column) {
+                *column = stored.with(column.name(), column.is_nullable());
+            }
+        }
+    }
+
+    fn misread_by(&self, column: &Field) -> Option<&Field> {
+        schema::find(&self.fields, column.name()).filter(|it| column.lacks_spark_type_of(it))
+    }
+
     /// Finds the leaves of a table's column in this file, and the conversion that each needs. There
     /// are none if the file lacks the column.
     fn plan(&self, column: &Shipped) -> Result<Vec<LeafPlan>> {

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use lazyjoin_model::{Encodings, FileStats, Part, PartitionValues, Schema, SplitId};
 
 use super::{BATCH_DIVISOR, PAGES_DIVISOR, Split, SplitReader};
-use crate::input::{FileError, Origin};
+use crate::input::{FileError, Input, Origin};
 use crate::output::{EncodingCache, FileFormat, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::resolved::Shipped;
@@ -30,6 +30,10 @@ pub fn rewrite_file(
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes);
     let mut fields = schema::decode(table).map_err(|it| JoinError::Unwritable(it.to_string()))?;
     fields.retain(|field| partition_values.get(field.name()).is_none());
+    let file = File::open(path).map_err(JoinError::Read)?;
+    Input::open(Origin::Disk { file: &file, sums })
+        .map_err(unreadable)?
+        .restore_meanings(&mut fields);
     let columns = Vec::from_iter(fields.iter().map(Shipped::whole));
     let fields = &Vec::from_iter(fields.into_iter().map(Field::rewritten));
     if let Some(field) = fields.iter().find(|field| field.has_unknown_order()) {

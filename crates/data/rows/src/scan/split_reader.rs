@@ -318,6 +318,7 @@ fn leaf_sources(
         let defaults = column.source.leaf_defaults().into_iter().skip(column.first_leaf);
         return defaults.zip(&column.leaves).map(constant).collect::<Option<_>>().ok_or_else(unfit);
     }
+    input.check_meaning(&column.source)?;
     let mut first = 0;
     let is_known = read.iter().any(|other| {
         let position = other.position_of(column);

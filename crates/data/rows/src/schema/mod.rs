@@ -224,6 +224,27 @@ impl Field {
         self.metadata.spark.is_some()
     }
 
+    /// Whether this column of a table would misread a file's column, which Spark's metadata makes a
+    /// `CHAR`, a collated string or an interval. Only the tables of release 0.1 have lost that metadata.
+    pub fn lacks_spark_type_of(&self, stored: &Field) -> bool {
+        let Metadata { spark: None, stored_as: None, evolution: Evolution::None, .. } =
+            self.metadata
+        else {
+            return false;
+        };
+        stored.is_compared_as_spark_declares()
+    }
+
+    fn is_compared_as_spark_declares(&self) -> bool {
+        self.metadata.spark.as_ref().is_some_and(|it| {
+            it.is_collated()
+                || it.has_collated_member()
+                || it.interval().is_some()
+                || self.leaves().iter().any(|leaf| leaf.char_length.is_some())
+                || self.struct_fields().iter().any(Field::is_compared_as_spark_declares)
+        })
+    }
+
     /// The field that the `parquet` crate's Arrow reader would give this column. It ignores a hint
     /// that does not fit the node.
     pub fn arrow_field(&self) -> Result<Hint, ParquetError> {

@@ -11,15 +11,17 @@ use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicro
 use arrow_schema::DataType::{self, *};
 use arrow_schema::TimeUnit::{self, *};
 use arrow_schema::{Field, Schema};
-use lazyjoin_model::JoinType;
+use lazyjoin_model::{JoinType, PartitionValues, Side};
+use lazyjoin_rows::rewrite_file;
 use parquet::arrow::add_encoded_arrow_schema_to_metadata;
 use parquet::column::writer::ColumnWriter;
 use parquet::data_type::{Int96, Int96Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use crate::pipeline::{Job, batch, lines, parquet, read};
+use crate::pipeline::{Job, batch, context, lines, parquet, parquet_with, read};
 
 const DAY_NANOS: i64 = 86_400_000_000_000;
 const ENUM: &str = "_PL_ENUM_VALUES2";
@@ -214,5 +216,43 @@ fn files_that_differ_only_in_a_unit_or_a_sign_are_one_table() {
     let largest = stored_as("int64 key (UINT_64)", -1, UInt64);
     for files in [[largest, ticks(-1, Int8)], [ticks(1, Duration(Second)), ticks(1, Int32)]] {
         assert!(join(&files, &files, JoinType::Inner).is_err());
+    }
+}
+
+/// Release 0.1 kept none of Spark's metadata in a table's schema.
+#[test]
+fn a_type_that_only_the_files_of_a_table_declare_is_not_joined_as_the_stored_one() {
+    let (text, number): (ArrayRef, ArrayRef) =
+        (Arc::new(StringArray::from(vec!["ab"])), Arc::new(Int64Array::from(vec![1])));
+    for (values, kind, metadata, is_refused) in [
+        (&text, "string", r#"{"__CHAR_VARCHAR_TYPE_STRING":"char(5)"}"#, true),
+        (&text, "string", r#"{"__COLLATIONS":{"key":"spark.UTF8_LCASE"}}"#, true),
+        (&number, "interval day", "{}", true),
+        (&text, "string", r#"{"__CHAR_VARCHAR_TYPE_STRING":"varchar(5)"}"#, false),
+    ] {
+        let rows = batch([("key", values.clone())]);
+        let json =
+            format!(r#"{{"fields":[{{"name":"key","type":"{kind}","metadata":{metadata}}}]}}"#);
+        let pair = KeyValue::new("org.apache.spark.sql.parquet.row.metadata".into(), json);
+        let properties = WriterProperties::builder().set_key_value_metadata(Some(vec![pair]));
+        let (marked, plain) = ([parquet_with(&rows, properties.build())], [parquet(&rows)]);
+
+        let mut old = Job::new(&plain, &plain, &["key"], JoinType::Left).unwrap();
+        old.replace_file(Side::Left, &marked[0]);
+        let refusal = old.segment().err().map(|it| it.to_string());
+        assert_eq!(refusal.is_some(), is_refused, "{kind} {metadata}");
+        assert!(refusal.iter().all(|it| it.contains("attach the table again")), "{refusal:?}");
+
+        // An export must hand the type on, so that its files can be loaded again.
+        let ((path, sums, _), mut exported) = (&old.splits.left[0], Vec::new());
+        let (schema, context) = (&old.schemas.left, context(old.memory_bytes));
+        rewrite_file(schema, PartitionValues::NONE, (path, sums), context, &mut exported).unwrap();
+        let schema_of = |file| {
+            Job::new(file, &plain, &["key"], JoinType::Left)
+                .map(|it| it.schemas.left)
+                .map_err(|it| it.to_string())
+        };
+        let exported = [exported];
+        assert_eq!(schema_of(&exported), schema_of(if is_refused { &marked } else { &plain }));
     }
 }

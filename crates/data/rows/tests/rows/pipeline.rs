@@ -116,6 +116,13 @@ impl Job {
         Ok(ResolvedJoin::new(&self.schemas, &spec)?)
     }
 
+    /// Puts other bytes in the place of a table's only split, and keeps the table's schema.
+    pub fn replace_file(&mut self, side: Side, bytes: &[u8]) {
+        let (path, sums, _) = &mut self.splits[side][0];
+        std::fs::write(&path, bytes).unwrap();
+        *sums = describe(path).unwrap().sums;
+    }
+
     pub fn extent(&self) -> Extent {
         let splits = self.splits.map(|splits| splits.len() as u32);
         Extent { partitions: self.partitioning.partitions, splits }
