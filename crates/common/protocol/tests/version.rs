@@ -17,7 +17,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 3044770837),
+        ("Order", digest::<Order>(), 1852404140),
         ("Event", digest::<Event>(), 1584845045),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 1916350515),

@@ -27,6 +27,8 @@ pub struct JobDescriptor {
     /// segment is there.
     pub output: Option<Arc<Output>>,
     pub racks: Racks,
+    /// The columns that the result will be published with, if another release may have planned them.
+    pub planned_result: Option<Schema>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ mod stall_detector;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Denial, JobCommand};
+use lazyjoin_catalog::{Denial, JobCommand, Past};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
@@ -84,6 +84,7 @@ impl Join {
             output: join.writing.as_ref().map(|writing| writing.output.clone()),
             big_side: join.plan.estimates.big_side(),
             racks: view.roster.racks(),
+            planned_result: (running.past != Past::Known).then(|| join.plan.result.clone()),
         });
         let segments = view.ledger.segments().len();
         let (local_hot, popular) =

@@ -64,6 +64,7 @@ impl Job {
             descriptor: Arc::new(JobDescriptor {
                 scans_min: 0,
                 output: None,
+                planned_result: None,
                 racks: Default::default(),
                 job: JOB,
                 spec,
