@@ -288,6 +288,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 ## Reviews and costs
 
 - [What the correctness fixes cost a calm join](cost-of-the-fixes.md)
+- [A review of the stored formats, upgrades and the control plane](review-of-formats-and-upgrades.md)
 - [A differential review of values](differential-review.md)
 - [An independent comparison with Spark and DuckDB](comparing-with-spark-and-duckdb.md)
 - [What stays of the work after 0.1](what-stays.md)
