@@ -67,7 +67,17 @@ pub(crate) fn parse(
 ) -> Result<ParquetMetaData> {
     let mut copier = Copier::new(input, memory_bytes_max);
     copier.keeps_statistics = !statistics_of.is_empty();
-    parse_with(&mut copier, statistics_of)
+    parse_with(&mut copier, ParquetStatisticsPolicy::skip_except(statistics_of))
+}
+
+/// As [`parse`], with all statistics and the places of page indexes and Bloom filters.
+pub(crate) fn parse_with_indexes(
+    input: impl BufRead,
+    memory_bytes_max: usize,
+) -> Result<ParquetMetaData> {
+    let mut copier = Copier::new(input, memory_bytes_max);
+    (copier.keeps_statistics, copier.keeps_indexes) = (true, true);
+    parse_with(&mut copier, ParquetStatisticsPolicy::KeepAll)
 }
 
 /// For a library that parses footers itself. Returns a copy of a Thrift `FileMetaData` that is safe to
@@ -75,7 +85,7 @@ pub(crate) fn parse(
 pub fn make_footer_safe(footer: &[u8]) -> Result<Vec<u8>> {
     let mut copier = Copier::new(footer, crate::metadata_bytes_max());
     copier.keeps_statistics = true;
-    parse_with(&mut copier, &[])?;
+    parse_with(&mut copier, ParquetStatisticsPolicy::SkipAll)?;
     if copier.copy.len() > footer.len() {
         return Err(corrupt("a bad footer"));
     }
@@ -88,7 +98,7 @@ pub(crate) fn parse_for_scan(input: impl BufRead) -> Result<(ParquetMetaData, Ve
     let mut copier = Copier::new(input, crate::indivisible_bytes_max());
     copier.taken_groups = Some(Vec::new());
     copier.columns_bytes_max = columns_bytes_max();
-    let footer = parse_with(&mut copier, &[])?;
+    let footer = parse_with(&mut copier, ParquetStatisticsPolicy::SkipAll)?;
     let groups = copier.taken_groups.take().unwrap_or_default();
     let page_bytes = |chunk: &Chunk| chunk.uncompressed_bytes.clamp(0, COLUMN_PAGE_BYTES) as usize;
     let page_bytes = groups.iter().map(|group| group.chunks.iter().map(page_bytes).sum()).max();
@@ -102,12 +112,11 @@ pub(crate) fn parse_for_scan(input: impl BufRead) -> Result<(ParquetMetaData, Ve
 
 fn parse_with(
     copier: &mut Copier<impl BufRead>,
-    statistics_of: &[usize],
+    statistics: ParquetStatisticsPolicy,
 ) -> Result<ParquetMetaData> {
     copier.copy_struct(FILE)?;
     let memory_bytes_max = copier.memory_bytes_max;
-    let options = ParquetMetaDataOptions::new()
-        .with_column_stats_policy(ParquetStatisticsPolicy::skip_except(statistics_of));
+    let options = ParquetMetaDataOptions::new().with_column_stats_policy(statistics);
     let parse =
         || ParquetMetaDataReader::decode_metadata_with_options(&copier.copy, Some(&options));
     let footer = crate::guarded(parse).ok_or_else(|| corrupt("a bad footer"))?.map_err(corrupt)?;
@@ -224,12 +233,15 @@ enum Kind {
     ConvertedType,
     /// A struct that is copied only if the caller wants statistics.
     Statistics,
+    /// The offset or length of a page index or a Bloom filter. It is copied only if the caller wants
+    /// those, since a library would parse what it points to without any bound.
+    Pointer,
 }
 
 /// The ids and types of the fields to copy from one struct.
 type Fields = &'static [(u64, Kind)];
 
-use Kind::{Binary, Bool, Byte, Integer, Integers, List, Struct, Union};
+use Kind::{Binary, Bool, Byte, Integer, Integers, List, Pointer, Struct, Union};
 
 /// `FileMetaData`: version, schema, num_rows, row_groups, key_value_metadata, created_by and
 /// column_orders.
@@ -289,10 +301,19 @@ const ROW_GROUP: Fields = &[
     (2, Integer),
     (3, Integer),
 ];
-/// `ColumnChunk`: file_path, file_offset and meta_data.
-const COLUMN_CHUNK: Fields = &[(1, Binary), (2, Integer), (3, Struct(COLUMN_METADATA))];
+/// `ColumnChunk`: file_path, file_offset, meta_data, and the offsets and lengths of its two indexes.
+const COLUMN_CHUNK: Fields = &[
+    (1, Binary),
+    (2, Integer),
+    (3, Struct(COLUMN_METADATA)),
+    (4, Pointer),
+    (5, Pointer),
+    (6, Pointer),
+    (7, Pointer),
+];
 /// `ColumnMetaData`: type, encodings, codec, num_values, total_uncompressed_size,
-/// total_compressed_size, data_page_offset, dictionary_page_offset and statistics.
+/// total_compressed_size, data_page_offset, dictionary_page_offset, statistics, bloom_filter_offset
+/// and bloom_filter_length.
 const COLUMN_METADATA: Fields = &[
     (1, Integer),
     (2, Integers),
@@ -303,6 +324,8 @@ const COLUMN_METADATA: Fields = &[
     (9, Integer),
     (11, Integer),
     (12, Kind::Statistics),
+    (14, Pointer),
+    (15, Pointer),
 ];
 /// `Statistics`: max, min, null_count, max_value, min_value, is_max_value_exact, is_min_value_exact
 /// and nan_count.
@@ -343,6 +366,7 @@ struct Copier<R> {
     columns_bytes: usize,
     columns_bytes_max: usize,
     keeps_statistics: bool,
+    keeps_indexes: bool,
     /// If this is present, the row groups go here, and the copy lists none.
     taken_groups: Option<Vec<RowGroup>>,
 }
@@ -363,6 +387,7 @@ impl<R: BufRead> Copier<R> {
             columns_bytes,
             columns_bytes_max,
             keeps_statistics,
+            keeps_indexes: false,
             taken_groups,
         }
     }
@@ -411,6 +436,7 @@ impl<R: BufRead> Copier<R> {
             Bool => matches!(found, wire::TRUE | wire::FALSE),
             Byte => found == wire::BYTE,
             Integer | Kind::ConvertedType => matches!(found, wire::I16..=wire::I64),
+            Pointer => self.keeps(Integer, found) && self.keeps_indexes,
             Binary => found == wire::BINARY,
             Struct(_) | Union(_) => found == wire::STRUCT,
             Kind::Statistics => found == wire::STRUCT && self.keeps_statistics,
@@ -426,7 +452,7 @@ impl<R: BufRead> Copier<R> {
                 let byte = self.read(thrift::byte)?;
                 self.copy.push(byte);
             }
-            Integer | Kind::ConvertedType => return self.copy_varint().map(unzigzag),
+            Integer | Pointer | Kind::ConvertedType => return self.copy_varint().map(unzigzag),
             Binary => return self.copy_binary(),
             Struct(fields) => drop(self.copy_struct(fields)?),
             Union(members) => drop(self.copy_fields(members, Some(Struct(&[])))?),

@@ -1,4 +1,4 @@
-//! Reads the elements of Thrift's compact protocol, in which Parquet's footers and page headers are
+//! Reads and writes the elements of Thrift's compact protocol, in which Parquet's footers and page headers are
 //! written.
 //!
 //! ```text
@@ -9,12 +9,12 @@
 //! binary       varint length, bytes
 //! ```
 //!
-//! Nothing here allocates, and every step consumes a byte, so a false length cannot cost more than
+//! Reading allocates nothing, and every step consumes a byte, so a false length cannot cost more than
 //! reading the bytes that follow it.
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
-use crate::bits::{read_varint, unzigzag};
+use crate::bits::{put_varint, read_varint, unzigzag, zigzag};
 
 /// Parquet's own structs nest about half as deep.
 const SKIP_DEPTH_MAX: usize = 16;
@@ -35,6 +35,56 @@ pub mod wire {
     pub const MAP: u8 = 11;
     pub const STRUCT: u8 = 12;
     pub const UUID: u8 = 13;
+}
+
+/// Writes the fields of a struct. Their ids must ascend, in steps of at most 15.
+pub struct Struct<'a> {
+    pub out: &'a mut Vec<u8>,
+    last_id: u8,
+}
+
+impl<'a> Struct<'a> {
+    pub fn new(out: &'a mut Vec<u8>) -> Struct<'a> {
+        Struct::after(0, out)
+    }
+
+    /// Continues a struct whose last field had this id.
+    pub fn after(last_id: u8, out: &'a mut Vec<u8>) -> Struct<'a> {
+        Struct { out, last_id }
+    }
+
+    pub fn field(&mut self, id: u8, kind: u8) {
+        self.out.push((id - std::mem::replace(&mut self.last_id, id)) << 4 | kind);
+    }
+
+    pub fn number(&mut self, id: u8, kind: u8, number: u64) {
+        self.field(id, kind);
+        put_varint(zigzag(number), self.out);
+    }
+
+    /// Begins a list, whose elements must follow.
+    pub fn list(&mut self, id: u8, kind: u8, len: usize) {
+        self.field(id, wire::LIST);
+        self.out.push((len.min(15) as u8) << 4 | kind);
+        if len >= 15 {
+            put_varint(len as u64, self.out);
+        }
+    }
+
+    pub fn numbers(&mut self, id: u8, kind: u8, numbers: impl ExactSizeIterator<Item = u64>) {
+        self.list(id, kind, numbers.len());
+        numbers.for_each(|number| put_varint(zigzag(number), self.out));
+    }
+
+    /// Writes the value of a field or of a list's element.
+    pub fn binary_element(&mut self, bytes: &[u8]) {
+        put_varint(bytes.len() as u64, self.out);
+        self.out.extend_from_slice(bytes);
+    }
+
+    pub fn end(self) {
+        self.out.push(wire::STOP);
+    }
 }
 
 #[inline]

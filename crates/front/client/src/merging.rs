@@ -205,7 +205,7 @@ fn write(
     cancelled: &AtomicBool,
 ) -> io::Result<Part> {
     let merge = |context: ExecContext<'_>, out: &mut dyn Write| {
-        Ok(merge_files(layout, sources, false, context, out, &scratch_in_memory)?.stats)
+        Ok(merge_files(layout, sources, context, out, &scratch_in_memory)?.stats)
     };
     write_synced(path, MERGE_MEMORY_BYTES, cancelled, merge).map_err(io_error)
 }

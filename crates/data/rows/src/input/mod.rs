@@ -226,16 +226,21 @@ impl Input {
         groups[cut(part.index)..cut(part.index + 1)].to_vec()
     }
 
-    /// The footer again, with the statistics of every leaf.
-    pub fn footer_with_statistics(&self) -> Result<ParquetMetaData> {
-        let leaves = Vec::from_iter(0..self.footer.file_metadata().schema_descr().num_columns());
-        self.footer_with_statistics_of(&leaves)
+    /// The footer again, with every leaf's statistics and the places of its page index and Bloom filter.
+    pub fn footer_with_indexes(&self) -> Result<ParquetMetaData> {
+        let (input, bytes_max) = self.footer_input();
+        crate::footer::parse_with_indexes(input, bytes_max)
     }
 
     fn footer_with_statistics_of(&self, leaves: &[usize]) -> Result<ParquetMetaData> {
-        let input = RangeReader::new(&self.file, self.footer_range.clone(), FOOTER_STEP_PIECES);
-        let bytes_max = crate::indivisible_bytes_max().saturating_sub(self.footer_bytes);
+        let (input, bytes_max) = self.footer_input();
         crate::footer::parse(input, leaves, bytes_max)
+    }
+
+    /// The footer's bytes, and the memory that another copy may take.
+    fn footer_input(&self) -> (impl io::BufRead, usize) {
+        let input = RangeReader::new(&self.file, self.footer_range.clone(), FOOTER_STEP_PIECES);
+        (input, crate::indivisible_bytes_max().saturating_sub(self.footer_bytes))
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {

@@ -148,7 +148,9 @@ pub fn join<H: BlockHandle>(
     if input.is_reproducible {
         format.encoding_cache = &own_cache;
     }
-    let writer = SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
+    let mut writer =
+        SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
+    writer.set_keys(resolved.result_keys());
     join_into(resolved, input, context, ResultWriter::Segment(writer.into()))
 }
 
@@ -163,8 +165,7 @@ pub fn join_in_layout<H: BlockHandle>(
 ) -> Result<Joined, JoinError> {
     let _oversized = open_scope(resolved, context);
     let writer_bytes = shares(context.memory_bytes).0;
-    let writer =
-        LayoutWriter::new(layout, resolved.result(), writer_bytes, context, out, new_scratch)?;
+    let writer = LayoutWriter::new(layout, resolved, writer_bytes, context, out, new_scratch)?;
     join_into(resolved, input, context, ResultWriter::Layout(writer.into()))
 }
 

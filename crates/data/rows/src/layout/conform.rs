@@ -69,6 +69,11 @@ impl Conformer {
         Ok(Conformer(targets.zip(map_result(table, result)?).map(plan).collect()))
     }
 
+    /// The leaf of the result whose values fill a leaf of the table.
+    pub fn source_of(&self, leaf: usize) -> Option<usize> {
+        self.0[leaf].source.as_ref().filter(|it| it.has_values).map(|it| it.index)
+    }
+
     /// `selections` has `rows` rows of each leaf of the result, or `None` if all of them are null.
     pub fn apply<'c>(
         &self,

@@ -16,7 +16,7 @@ use super::ResolvedLayout;
 use super::pieces::{LENGTH_BYTES, PieceFormat, damaged, decode_block};
 use crate::block::Decoder;
 use crate::input::{FileError, Input, Origin, Reader};
-use crate::output::{FileFormat, SegmentWriter};
+use crate::output::SegmentWriter;
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, input_row_bytes_max};
 use crate::resolved::Shipped;
 use crate::{ChunkSums, ExecContext, JoinError, NewScratch, page_spiller_in_memory, schema};
@@ -40,6 +40,7 @@ pub struct MergeSource<'a> {
 
 pub struct Merged {
     pub stats: lazyjoin_model::FileStats,
+    /// Empty if a source had no statistics.
     pub columns: Vec<ColumnStats>,
 }
 
@@ -61,17 +62,15 @@ pub fn encodings_of(path: &Path) -> Encodings {
 }
 
 /// Writes the rows of all `sources`, which must have been written in `layout`, as one Parquet file.
-/// With `has_statistics`, the sources must have them too.
 pub fn merge_files(
     layout: &ResolvedLayout,
     sources: &[MergeSource<'_>],
-    has_statistics: bool,
     context: ExecContext<'_>,
     out: &mut dyn Write,
     new_scratch: NewScratch<'_>,
 ) -> Result<Merged, JoinError> {
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes).reading_result();
-    let format = FileFormat { has_statistics, ..layout.file_format() };
+    let format = layout.file_format();
     let writer_bytes = (context.memory_bytes / 2).min(WRITER_BYTES_MAX);
     let (mut writer, mut decoder) =
         (SegmentWriter::new(format, writer_bytes, out, new_scratch)?, Decoder::default());
@@ -94,7 +93,13 @@ fn append_file(
     writer: &mut SegmentWriter<'_>,
 ) -> Result<(), JoinError> {
     let input = Input::open(Origin::Within { path, start, sums }).map_err(unreadable)?;
-    let footer = input.footer_with_statistics().map_err(unreadable)?;
+    let footer = input.footer_with_indexes().map_err(unreadable)?;
+    // Only its Bloom filters show which leaves of a result are keys.
+    let is_key = |&leaf: &usize| {
+        footer.row_groups().iter().any(|it| it.column(leaf).bloom_filter_offset().is_some())
+    };
+    let leaves = footer.file_metadata().schema_descr().num_columns().min(layout.0.kinds.len());
+    writer.set_keys(&Vec::from_iter((0..leaves).filter(is_key)));
     let bytes_min = COPIED_BYTES_MIN.max(COPIED_LEAF_BYTES_MIN * layout.0.kinds.len() as u64);
     // A row of a result can be twice as long as any that may be read, however well it compresses.
     let is_large = |group: &parquet::file::metadata::RowGroupMetaData| {
@@ -104,7 +109,7 @@ fn append_file(
     let (large, small): (Vec<_>, Vec<_>) = (input.groups(Part { index: 0, count: 1 }).into_iter())
         .partition(|&group| is_large(footer.row_group(group)));
     for group in large {
-        writer.copy_group(footer.row_group(group), |range| match context.is_cancelled() {
+        writer.copy_group(footer.row_group(group), &|range| match context.is_cancelled() {
             true => Err(JoinError::Cancelled),
             false => input.read(range).map_err(unreadable),
         })?;

@@ -1,5 +1,5 @@
 //! Writes a result in the [`Layout`] of the table that it goes to: with that table's columns and
-//! types, divided by partition value, and with statistics.
+//! types, and divided by partition value.
 //!
 //! ```text
 //! result rows --Conformer--> the table's leaves --Partitioner--> LayoutWriter --> pieces
@@ -197,6 +197,6 @@ impl ResolvedLayout {
 
     fn file_format(&self) -> FileFormat<'_> {
         let Parts { stored, encodings, encoding_cache, .. } = &*self.0;
-        FileFormat { fields: stored, encodings: *encodings, encoding_cache, has_statistics: true }
+        FileFormat { fields: stored, encodings: *encodings, encoding_cache }
     }
 }

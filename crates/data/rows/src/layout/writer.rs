@@ -26,8 +26,7 @@ use super::{ResolvedLayout, long_rows};
 use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
 use crate::column::{Batch, Kind, reserve};
 use crate::output::{SegmentWriter, Selection};
-use crate::schema::Field;
-use crate::{Checksummer, ExecContext, JoinError, NewScratch};
+use crate::{Checksummer, ExecContext, JoinError, NewScratch, ResolvedJoin};
 
 const LINK_BYTES: usize = 16;
 /// A row that is longer than this, and than the buffer, is spilled by itself.
@@ -40,6 +39,8 @@ pub(crate) struct LayoutWriter<'a> {
     partitioner: Partitioner<'a>,
     /// Writes partition number zero.
     first: SegmentWriter<'a>,
+    /// The stored leaves that hold a key of the join.
+    keys: Vec<usize>,
     writer_bytes: usize,
     new_scratch: NewScratch<'a>,
     others: Buffer<'a>,
@@ -71,23 +72,31 @@ struct Buffered {
 impl<'a> LayoutWriter<'a> {
     pub fn new(
         layout: &'a ResolvedLayout,
-        result: &[Field],
+        join: &ResolvedJoin,
         memory_bytes: usize,
         context: ExecContext<'a>,
         out: &'a mut dyn Write,
         new_scratch: NewScratch<'a>,
     ) -> Result<LayoutWriter<'a>, JoinError> {
-        let conformer = Conformer::new(&layout.0.columns, result);
+        let conformer = Conformer::new(&layout.0.columns, join.result());
+        let conformer = conformer.map_err(|error| JoinError::Unfit(error.to_string()))?;
+        let sources = layout.0.stored_leaves.iter().map(|&leaf| conformer.source_of(leaf));
+        let is_key =
+            |source: Option<usize>| source.is_some_and(|it| join.result_keys().contains(&it));
+        let keys = Vec::from_iter(sources.enumerate().filter(|it| is_key(it.1)).map(|it| it.0));
         let (kinds, partitions) = (&layout.0.kinds, &layout.0.partitions);
         let others_bytes = if partitions.is_empty() { 0 } else { memory_bytes / 2 };
         let writer_bytes = memory_bytes - others_bytes;
         let block_bytes = Encoder::MEMORY_BYTES + 2 * BLOCK_BYTES_MAX;
+        let mut first = SegmentWriter::new(layout.file_format(), writer_bytes, out, new_scratch)?;
+        first.set_keys(&keys);
         Ok(LayoutWriter {
             layout,
             context,
-            conformer: conformer.map_err(|error| JoinError::Unfit(error.to_string()))?,
+            conformer,
             partitioner: Partitioner::new(partitions),
-            first: SegmentWriter::new(layout.file_format(), writer_bytes, out, new_scratch)?,
+            first,
+            keys,
             writer_bytes,
             new_scratch,
             others: Buffer {
@@ -149,6 +158,7 @@ impl<'a> LayoutWriter<'a> {
             } else if may_stand_alone(rows, spilled_bytes) || !long_rows.is_empty() {
                 let mut writer =
                     SegmentWriter::new(layout.file_format(), writer_bytes, out, new_scratch)?;
+                writer.set_keys(&self.keys);
                 others
                     .read(number, &in_memory, context, |it, rows| writer.append_rows(it, rows))?;
                 for range in long_rows {

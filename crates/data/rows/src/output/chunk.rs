@@ -22,9 +22,11 @@ use parquet::basic::Encoding;
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescPtr;
 
+use super::bloom::BloomFilter;
 use super::choice::{self, IndexLayout};
 use super::encoding_cache::{CacheKey, CachedEncoding, EncodingCache};
 use super::footer::Chunk;
+use super::page_index::{PageIndex, PageSummary};
 use super::pages::{Compressor, PageBody, Pages};
 use super::staged::Staged;
 use super::{Selection, Sink, encode, statistics, unwritable};
@@ -63,8 +65,11 @@ pub struct ChunkWriter<'a> {
     pages: Pages,
     /// About how much memory the values of all its pages so far would take once decoded.
     pub decoded_bytes: u64,
-    /// Those of `pages`, if the file has statistics.
-    statistics: Option<ColumnStats>,
+    scalar_type: Option<ScalarType>,
+    /// The memory for the Bloom filter of each later chunk, if the leaf is a key.
+    bloom_bytes: Option<usize>,
+    /// It has every value of `pages`, or is absent.
+    bloom_filter: Option<BloomFilter>,
     cache: &'a EncodingCache,
     /// The leaf's index in the result.
     position: usize,
@@ -104,6 +109,7 @@ impl<'a> ChunkWriter<'a> {
     ) -> ChunkWriter<'a> {
         let leaf = &staged.leaf;
         ChunkWriter {
+            scalar_type: ScalarType::of(column.self_type()),
             column,
             candidates,
             categories: categories.filter(|_| leaf.physical == Physical::Bytes),
@@ -112,7 +118,8 @@ impl<'a> ChunkWriter<'a> {
             long_page_bytes,
             pages: Pages::default(),
             decoded_bytes: 0,
-            statistics: None,
+            bloom_bytes: None,
+            bloom_filter: None,
             staged,
             cache,
             position,
@@ -120,8 +127,18 @@ impl<'a> ChunkWriter<'a> {
         }
     }
 
-    pub fn with_statistics(self) -> ChunkWriter<'a> {
-        ChunkWriter { statistics: Some(ColumnStats::default()), ..self }
+    /// Gives a Bloom filter of at most `bloom_bytes` to each chunk that has no page yet, if its type allows.
+    pub fn set_key(&mut self, bloom_bytes: usize) {
+        self.bloom_bytes = Some(bloom_bytes);
+    }
+
+    pub fn is_key(&self) -> bool {
+        self.bloom_bytes.is_some()
+    }
+
+    /// The filter of the chunk that was written last.
+    pub fn take_bloom_filter(&mut self) -> Option<BloomFilter> {
+        self.bloom_filter.take()
     }
 
     pub fn staged(&self) -> &Staged {
@@ -131,6 +148,8 @@ impl<'a> ChunkWriter<'a> {
     /// The memory that the chunk holds, and that it needs to write its dictionary page.
     pub fn group_bytes(&self) -> usize {
         self.pages.compressed_bytes
+            + self.pages.summary_bytes
+            + self.bloom_filter.as_ref().map_or(0, BloomFilter::bytes)
             + self.long_page.bytes()
             + match &self.mode {
                 Mode::Dictionary { distinct, .. } => {
@@ -223,13 +242,11 @@ impl<'a> ChunkWriter<'a> {
         };
         let mut body = PageBody::default();
         encode::levels(&[1], leaf.definition_max(), &mut body);
-        if let Some(total) = &mut self.statistics {
-            let scalar_type = ScalarType::of(self.column.self_type());
-            statistics::add(total, statistics::of_words(scalar_type, values, &[word], 1));
-        }
+        let statistics = statistics::of_page(self.scalar_type, values, &[word], 1, 0);
+        let summary = PageSummary { statistics, rows: Some(1) };
         self.decoded_bytes += length_of(word) as u64;
         self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 };
-        self.pages.push_long_string(body, values.bytes(word), zstd).map_err(unwritable)
+        self.pages.push_long_string(body, values.bytes(word), summary, zstd).map_err(unwritable)
     }
 
     fn unsuited(&self) -> JoinError {
@@ -267,42 +284,70 @@ impl<'a> ChunkWriter<'a> {
         }
         self.decoded_bytes += self.staged.plain_bytes() as u64;
         if self.pages.data.is_empty() && self.long_page.entries() == 0 {
+            let is_suited = self.scalar_type.is_some_and(BloomFilter::suits);
+            self.bloom_filter = self.bloom_bytes.filter(|_| is_suited).map(BloomFilter::new);
             self.begin_chunk(is_last, keep_bytes);
         }
         let mut body = PageBody::default();
         self.staged.write_levels(&mut body);
-        let is_indexed = self.write_indexes(&mut body, zstd, is_last)?;
+        let indexes = self.write_indexes(&mut body, zstd, is_last)?;
         let encoding =
-            if is_indexed { Encoding::RLE_DICTIONARY } else { self.direct_encoding(zstd) };
+            if indexes.is_some() { Encoding::RLE_DICTIONARY } else { self.direct_encoding(zstd) };
         let is_long = (encoding, self.staged.leaf.physical) == (Encoding::PLAIN, Physical::Double);
         let joined_bytes = self.long_page.plain_bytes() + self.staged.plain_bytes();
         if !is_long || joined_bytes > self.long_page_bytes {
             self.write_long_page(zstd)?;
         }
-        let is_collected = is_long && self.staged.plain_bytes() <= self.long_page_bytes;
-        if is_collected {
+        if is_long && self.staged.plain_bytes() <= self.long_page_bytes {
             self.long_page.extend(&self.staged);
-        } else if !is_indexed {
+            self.staged.clear(keep_bytes);
+            return Ok(());
+        }
+        if indexes.is_none() {
             self.staged.write_values(encoding, &mut body);
         }
-        let entries = self.staged.entries();
-        if let Some(total) = &mut self.statistics {
-            let scalar_type = ScalarType::of(self.column.self_type());
-            statistics::add(total, statistics::of_page(scalar_type, &self.staged.values, entries));
+        let distinct = indexes.and_then(|indexes| self.distinct_strings(&indexes));
+        let Staged { values, leaf, .. } = &self.staged;
+        let words = distinct.as_ref().unwrap_or(&values.words);
+        if let Some(filter) = &mut self.bloom_filter {
+            filter.insert(leaf.physical, values, words);
         }
+        let summary = self.summary(&self.staged, words);
         self.staged.clear(keep_bytes);
-        if is_collected { Ok(()) } else { self.pages.push(body, entries, encoding, zstd) }
+        self.pages.push(body, summary, encoding, zstd)
+    }
+
+    /// Each of the staged strings once, if their `indexes` in the dictionary show that cheaply.
+    fn distinct_strings(&self, indexes: &[u32]) -> Option<Vec<u64>> {
+        /// All ones is never a valid place.
+        const ABSENT: u64 = u64::MAX;
+        let Mode::Dictionary { distinct, .. } = &self.mode else { return None };
+        (distinct.values.kind == Kind::Bytes && distinct.len() <= indexes.len()).then_some(())?;
+        let mut words = vec![ABSENT; distinct.len()];
+        for (&index, &word) in indexes.iter().zip(&self.staged.values.words) {
+            words[index as usize] = word;
+        }
+        words.retain(|&word| word != ABSENT);
+        Some(words)
+    }
+
+    /// `words` are the page's values. Of strings, each distinct one is enough.
+    fn summary(&self, page: &Staged, words: &[u64]) -> PageSummary {
+        let (entries, nulls) = (page.entries(), page.entries() - page.values.len());
+        let statistics = statistics::of_page(self.scalar_type, &page.values, words, entries, nulls);
+        PageSummary { statistics, rows: page.rows() }
     }
 
     fn write_long_page(&mut self, zstd: &mut Compressor) -> Result<()> {
-        let (mut body, entries) = (PageBody::default(), self.long_page.entries());
-        if entries == 0 {
+        if self.long_page.entries() == 0 {
             return Ok(());
         }
+        let mut body = PageBody::default();
         self.long_page.write_levels(&mut body);
         self.long_page.write_values(Encoding::PLAIN, &mut body);
+        let summary = self.summary(&self.long_page, &self.long_page.values.words);
         self.long_page = self.staged.empty_copy();
-        self.pages.push(body, entries, Encoding::PLAIN, zstd)
+        self.pages.push(body, summary, Encoding::PLAIN, zstd)
     }
 
     /// Prepares the dictionary of a new chunk, or skips it if the cache says that it will not pay.
@@ -332,16 +377,16 @@ impl<'a> ChunkWriter<'a> {
         }
     }
 
-    /// Writes the staged values as dictionary indexes and returns true, or returns false if the
+    /// Writes the staged values as dictionary indexes and returns those, or returns `None` if the
     /// page needs a direct encoding. This is where a chunk falls back.
     fn write_indexes(
         &mut self,
         body: &mut PageBody,
         zstd: &mut Compressor,
         is_last: bool,
-    ) -> Result<bool> {
+    ) -> Result<Option<Vec<u32>>> {
         let Mode::Dictionary { distinct, layout, len_when_chosen } = &mut self.mode else {
-            return Ok(false);
+            return Ok(None);
         };
         let (staged, physical, known) =
             (&self.staged.values, self.staged.leaf.physical, distinct.len());
@@ -355,13 +400,13 @@ impl<'a> ChunkWriter<'a> {
                 *layout = choice::best_layout(&indexes, known, zstd).0;
             }
             layout.write(&indexes, known, body);
-            return Ok(true);
+            return Ok(Some(indexes));
         }
         let (head, rest) = staged.words.split_at(staged.len().min(UNIQUE_TRIAL));
         let mut indexes = distinct.number_all(staged, head);
         if self.pages.data.is_empty() && distinct.len() > UNIQUE_TRIAL - UNIQUE_TRIAL / 256 {
             self.end_dictionary(Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 }, zstd)?;
-            return Ok(false);
+            return Ok(None);
         }
         indexes.extend(distinct.number_all(staged, rest));
         if distinct.len() > 2 * *len_when_chosen {
@@ -379,13 +424,13 @@ impl<'a> ChunkWriter<'a> {
                     distinct.values.words.truncate(known);
                     let direct = Mode::Direct { encoding, pages_left: PAGES_PER_CHOICE };
                     self.end_dictionary(direct, zstd)?;
-                    return Ok(false);
+                    return Ok(None);
                 }
             }
             (*layout, *len_when_chosen) = (best_layout, distinct.len());
         }
         layout.write(&indexes, distinct.len(), body);
-        Ok(true)
+        Ok(Some(indexes))
     }
 
     /// The encoding for the staged values, in a chunk that has given up its dictionary.
@@ -445,7 +490,9 @@ impl<'a> ChunkWriter<'a> {
         pages.dictionary.iter().try_for_each(|page| sink.write(page))?;
         let data_start = sink.position();
         pages.data.iter().try_for_each(|page| sink.write(page))?;
-        let Pages { encodings, entries, uncompressed_bytes, .. } = pages;
+        let Pages { encodings, entries, uncompressed_bytes, summaries, .. } = pages;
+        let mut total = ColumnStats::default();
+        summaries.iter().for_each(|(_, page)| statistics::add(&mut total, &page.statistics));
         Ok(Chunk {
             encodings,
             entries,
@@ -453,7 +500,9 @@ impl<'a> ChunkWriter<'a> {
             start,
             data_start,
             end: sink.position(),
-            statistics: self.statistics.as_mut().map(take).unwrap_or_default(),
+            statistics: Some(total),
+            index: PageIndex::of(&summaries, data_start, self.scalar_type),
+            bloom_filter: None,
         })
     }
 }

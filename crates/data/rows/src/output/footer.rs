@@ -1,15 +1,18 @@
-//! Builds the footer of a segment.
+//! Builds the end of a segment: the page indexes of all its row groups, and then the footer.
 //!
 //! Wide rows in little memory make thousands of row groups, and the `parquet` crate would hold
 //! about a KB for each of their column chunks. So row groups are encoded here as soon as they end,
-//! in Thrift's compact protocol. At the end the crate writes the footer of an empty file with the
-//! same schema, and they are spliced into that. Until then all but the latest are kept compressed in a
-//! temporary file.
+//! in Thrift's compact protocol, and wait in a [`Spool`]. At the end the crate writes the footer of an
+//! empty file with the same schema, and they are spliced into that.
 //!
 //! ```text
 //! FileMetaData:   version, schema | num_rows, row_groups | key-value metadata, created_by, ...
 //! written by:     the crate       | this module          | the crate
 //! ```
+//!
+//! Where a chunk's indexes will lie is known only at the end, so the spool has a record for each
+//! chunk, of three parts with their lengths in front. The first is the footer's bytes from the record
+//! before up to the fields that point to the indexes, and the others are the indexes.
 
 use std::fs::File;
 use std::io;
@@ -24,20 +27,18 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, KeyValue, ParquetMetaData, ParquetMetaDataWriter,
     RowGroupMetaData,
 };
-use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor};
-use xxhash_rust::xxh3::xxh3_64;
+use parquet::schema::types::{ColumnDescriptor, SchemaDescPtr, SchemaDescriptor};
 
-use super::statistics;
-use crate::bits::{put_varint, zigzag};
-use crate::column::reserve;
+use super::page_index::PageIndex;
+use super::spool::Spool;
+use super::{Sink, statistics, unwritable};
 use crate::schema::{self, Field, ScalarType};
-use crate::thrift::wire::{BINARY, FALSE, I32, I64, LIST, STOP, STRUCT, TRUE};
+use crate::thrift::Struct;
+use crate::thrift::wire::{BINARY, FALSE, I32, I64, LIST, STRUCT, TRUE};
 use crate::{JoinError, Scratch};
 
 /// parquet-java parses this string to work around bugs of old writers, so it must have this form.
 const CREATED_BY: &str = concat!("lazyjoin version ", env!("CARGO_PKG_VERSION"), " (build 0)");
-/// It is enough for a few row groups of the widest table, which repeat each other's column names.
-const PACK_BYTES: usize = 512 << 10;
 
 pub struct Footer {
     pub descriptor: SchemaDescPtr,
@@ -45,20 +46,11 @@ pub struct Footer {
     hints: Option<Vec<KeyValue>>,
     pub groups: usize,
     pub rows: u64,
-    /// The earlier row groups, which are in `scratch`, and the latest ones. Parquet allows a footer of
-    /// 4 GiB, which is 8,192 packs.
-    packs: Vec<Pack>,
-    scratch: Box<dyn Scratch>,
-    encoded_groups: Vec<u8>,
-    /// The statistics of each leaf over all row groups, if the file has any.
+    records: Spool,
+    /// The footer's bytes that follow the last record's chunk.
+    unrecorded: Vec<u8>,
+    /// The statistics of each leaf over all row groups, unless one was copied that had none.
     pub totals: Option<Vec<ColumnStats>>,
-}
-
-/// Some encoded row groups, compressed.
-struct Pack {
-    range: Range<u64>,
-    checksum: u64,
-    unpacked_bytes: usize,
 }
 
 /// A column chunk that has been written.
@@ -72,113 +64,99 @@ pub struct Chunk {
     pub start: u64,
     pub data_start: u64,
     pub end: u64,
-    pub statistics: ColumnStats,
-}
-
-impl Chunk {
-    /// A chunk of another file, as it is once it has been copied to `start`.
-    pub fn moved(stated: &ColumnChunkMetaData, start: u64) -> Chunk {
-        let (old_start, length) = stated.byte_range();
-        let scalar_type = ScalarType::of(stated.column_descr().self_type());
-        let found = stated.statistics();
-        let bound = |plain: Option<&[u8]>| scalar_type?.decode(plain?);
-        Chunk {
-            encodings: stated.encodings().collect(),
-            entries: stated.num_values() as usize,
-            uncompressed_bytes: stated.uncompressed_size() as usize,
-            start,
-            data_start: start + (stated.data_page_offset() as u64 - old_start),
-            end: start + length,
-            statistics: ColumnStats {
-                values: stated.num_values() as u64,
-                nulls: found.and_then(|it| it.null_count_opt()).unwrap_or(0),
-                nans: found.and_then(|it| it.nan_count_opt()).unwrap_or(0),
-                bounds: found
-                    .and_then(|it| bound(it.min_bytes_opt()).zip(bound(it.max_bytes_opt()))),
-                ..ColumnStats::default()
-            },
-        }
-    }
+    pub statistics: Option<ColumnStats>,
+    pub index: Option<PageIndex>,
+    pub bloom_filter: Option<Range<u64>>,
 }
 
 impl Footer {
-    pub fn new(
-        fields: &[Field],
-        has_statistics: bool,
-        scratch: Box<dyn Scratch>,
-    ) -> Result<Footer> {
+    pub fn new(fields: &[Field], scratch: Box<dyn Scratch>) -> Result<Footer> {
         let (root, hints) = schema::footer_parts(fields)?;
         let descriptor = Arc::new(SchemaDescriptor::new(root));
-        let totals = has_statistics.then(|| vec![ColumnStats::default(); descriptor.num_columns()]);
-        let (packs, encoded_groups) = Default::default();
-        Ok(Footer { descriptor, hints, groups: 0, rows: 0, packs, scratch, encoded_groups, totals })
+        let totals = Some(vec![ColumnStats::default(); descriptor.num_columns()]);
+        let (records, unrecorded) = (Spool::new(scratch), Vec::new());
+        Ok(Footer { descriptor, hints, groups: 0, rows: 0, records, unrecorded, totals })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.encoded_groups.capacity() + self.packs.capacity() * size_of::<Pack>()
+        self.records.memory_bytes()
     }
 
-    /// Records a row group. The field ids are those of `RowGroup`, `ColumnChunk` and
-    /// `ColumnMetaData` in `parquet.thrift`.
-    pub fn push_group(&mut self, rows: usize, chunks: &[Chunk]) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        let mut group = Struct { out: &mut bytes, last_id: 0 };
-        group.list(1, STRUCT, chunks.len());
-        for (chunk, column) in chunks.iter().zip(self.descriptor.columns()) {
-            let mut outer = Struct { out: group.out, last_id: 0 };
-            outer.number(2, I64, 0);
-            outer.field(3, STRUCT);
-            let mut inner = Struct { out: outer.out, last_id: 0 };
-            inner.number(1, I32, column.physical_type() as u64);
-            inner.list(2, I32, chunk.encodings.len());
-            chunk.encodings.iter().for_each(|&it| put_varint(zigzag(it as u64), inner.out));
-            inner.list(3, BINARY, column.path().parts().len());
-            for name in column.path().parts() {
-                put_varint(name.len() as u64, inner.out);
-                inner.out.extend(name.bytes());
-            }
-            inner.number(4, I32, CompressionCodec::ZSTD as u64);
-            inner.number(5, I64, chunk.entries as u64);
-            inner.number(6, I64, chunk.uncompressed_bytes as u64);
-            inner.number(7, I64, chunk.end - chunk.start);
-            inner.number(9, I64, chunk.data_start);
-            if chunk.start < chunk.data_start {
-                inner.number(11, I64, chunk.start);
-            }
-            if self.totals.is_some() {
-                inner.field(12, STRUCT);
-                write_statistics(&chunk.statistics, ScalarType::of(column.self_type()), inner.out);
-            }
-            group.out.extend([STOP, STOP]);
-        }
-        for (total, chunk) in self.totals.iter_mut().flatten().zip(chunks) {
-            let bytes = chunk.end - chunk.start;
-            statistics::add(total, ColumnStats { bytes, ..chunk.statistics.clone() });
-        }
-        group.number(2, I64, chunks.iter().map(|chunk| chunk.uncompressed_bytes as u64).sum());
-        group.number(3, I64, rows as u64);
-        bytes.push(STOP);
+    /// Records a row group. The field ids are those of `RowGroup` and `ColumnChunk` in
+    /// `parquet.thrift`.
+    pub fn push_group(&mut self, rows: usize, chunks: Vec<Chunk>) -> io::Result<()> {
+        // A reader that skips pages must be able to skip the same rows in every column.
+        let is_indexed = chunks.iter().all(|chunk| chunk.index.is_some());
+        let uncompressed_bytes = chunks.iter().map(|chunk| chunk.uncompressed_bytes as u64).sum();
+        let bytes = &mut self.unrecorded;
+        Struct::new(bytes).list(1, STRUCT, chunks.len());
+        for (at, (chunk, column)) in chunks.into_iter().zip(self.descriptor.columns()).enumerate() {
+            let mut fields = Struct::new(bytes);
+            fields.number(2, I64, 0);
+            fields.field(3, STRUCT);
+            write_metadata(&chunk, column, bytes);
 
-        reserve(&mut self.encoded_groups, bytes.len());
-        self.encoded_groups.extend(bytes);
-        if self.encoded_groups.len() >= PACK_BYTES {
-            let pack = zstd::bulk::compress(&self.encoded_groups, 1).expect("any bytes compress");
-            self.scratch.write_all(&pack).and_then(|()| self.scratch.flush())?;
-            let start = self.packs.last().map_or(0, |it| it.range.end);
-            self.packs.push(Pack {
-                range: start..start + pack.len() as u64,
-                checksum: xxh3_64(&pack),
-                unpacked_bytes: self.encoded_groups.len(),
-            });
-            self.encoded_groups.clear();
+            let index = chunk.index.filter(|_| is_indexed).unwrap_or_default();
+            let parts = [&bytes[..], &index.column_index, &index.offset_index];
+            let lengths = parts.map(|part| (part.len() as u32).to_le_bytes());
+            self.records.push(&[lengths.as_flattened(), parts[0], parts[1], parts[2]])?;
+            bytes.clear();
+            match (&mut self.totals, chunk.statistics) {
+                (Some(totals), Some(more)) => {
+                    let bytes = chunk.end - chunk.start;
+                    statistics::add(&mut totals[at], &ColumnStats { bytes, ..more })
+                }
+                _ => self.totals = None,
+            }
         }
+        let mut group = Struct::after(1, bytes);
+        group.number(2, I64, uncompressed_bytes);
+        group.number(3, I64, rows as u64);
+        group.end();
         self.groups += 1;
         self.rows += rows as u64;
         Ok(())
     }
 
-    /// Returns the rest of the file in pieces, so that the row groups are never whole in memory.
-    pub fn finish(self) -> Result<impl Iterator<Item = Result<Vec<u8>, JoinError>>> {
+    /// Writes the rest of the file.
+    pub(super) fn finish(self, sink: &mut Sink) -> Result<(), JoinError> {
+        let mut index_start = sink.position();
+        self.records.read(|records| {
+            split(records).try_for_each(|[_, indexes @ ..]| {
+                indexes.into_iter().try_for_each(|index| sink.write(index))
+            })
+        })?;
+
+        let (footer_start, (head, tail)) = (sink.position(), self.ends().map_err(unwritable)?);
+        sink.write(&head)?;
+        let mut bytes = Vec::new();
+        self.records.read(|records| {
+            split(records).try_for_each(|[start, column_index, offset_index]| {
+                let offset_index_start = index_start + column_index.len() as u64;
+                start.clone_into(&mut bytes);
+                let mut chunk = Struct::after(3, &mut bytes);
+                for (id, start, index) in
+                    [(4, offset_index_start, offset_index), (6, index_start, column_index)]
+                {
+                    if !index.is_empty() {
+                        chunk.number(id, I64, start);
+                        chunk.number(id + 1, I32, index.len() as u64);
+                    }
+                }
+                chunk.end();
+                index_start = offset_index_start + offset_index.len() as u64;
+                sink.write(&bytes)
+            })
+        })?;
+        sink.write(&self.unrecorded)?;
+        sink.write(&tail)?;
+        let length = u32::try_from(sink.position() - footer_start);
+        sink.write(&length.map_err(|error| unwritable(error.into()))?.to_le_bytes())?;
+        sink.write(b"PAR1")
+    }
+
+    /// The footer's bytes before its first row group, and those after its last.
+    fn ends(&self) -> Result<(Vec<u8>, Vec<u8>)> {
         let empty = |groups| -> Result<Vec<u8>> {
             let (hints, descriptor) = (self.hints.clone(), self.descriptor.clone());
             let file =
@@ -202,47 +180,70 @@ impl Footer {
         let count_at =
             head.iter().zip(other).take_while(|(ours, theirs)| **ours == *theirs).count();
         assert_eq!(head[count_at - 1..][..3], [1 << 4 | I64, 0, 1 << 4 | LIST]);
-        let mut tail = head[count_at + 3..head.len() - 8].to_vec();
+        let tail = head[count_at + 3..head.len() - 8].to_vec();
         head.truncate(count_at - 1);
 
-        let mut file = Struct { out: &mut head, last_id: 2 };
+        let mut file = Struct::after(2, &mut head);
         file.number(3, I64, self.rows);
         file.list(4, STRUCT, self.groups);
-        let groups_bytes = self.packs.iter().map(|it| it.unpacked_bytes).sum::<usize>()
-            + self.encoded_groups.len();
-        tail.extend(u32::try_from(head.len() + groups_bytes + tail.len())?.to_le_bytes());
-        tail.extend(b"PAR1");
-        let unpacked = self.packs.into_iter().map(move |pack| {
-            let bytes = self.scratch.read_range(pack.range).map_err(JoinError::Read)?;
-            if xxh3_64(&bytes) != pack.checksum {
-                return Err(JoinError::Read(io::Error::other("a footer was damaged on the disk")));
-            }
-            Ok(zstd::bulk::decompress(&bytes, pack.unpacked_bytes).expect("it was compressed here"))
-        });
-        Ok([Ok(head)].into_iter().chain(unpacked).chain([self.encoded_groups, tail].map(Ok)))
+        Ok((head, tail))
     }
 }
 
-/// Writes a `Statistics` struct. A chunk with a NaN gets no bounds, because readers that do not know
-/// of `nan_count` would skip it when they look for one.
+/// The three parts of each record.
+fn split(mut records: &[u8]) -> impl Iterator<Item = [&[u8]; 3]> {
+    std::iter::from_fn(move || {
+        let (lengths, _) = records.split_off(..12)?.as_chunks();
+        Some(std::array::from_fn(|at| {
+            let length = u32::from_le_bytes(lengths[at]) as usize;
+            records.split_off(..length).expect("a record is whole")
+        }))
+    })
+}
+
+/// Writes a `ColumnMetaData` struct.
+fn write_metadata(chunk: &Chunk, column: &ColumnDescriptor, out: &mut Vec<u8>) {
+    let mut fields = Struct::new(out);
+    fields.number(1, I32, column.physical_type() as u64);
+    fields.numbers(2, I32, chunk.encodings.iter().map(|&it| it as u64));
+    fields.list(3, BINARY, column.path().parts().len());
+    column.path().parts().iter().for_each(|name| fields.binary_element(name.as_bytes()));
+    fields.number(4, I32, CompressionCodec::ZSTD as u64);
+    fields.number(5, I64, chunk.entries as u64);
+    fields.number(6, I64, chunk.uncompressed_bytes as u64);
+    fields.number(7, I64, chunk.end - chunk.start);
+    fields.number(9, I64, chunk.data_start);
+    if chunk.start < chunk.data_start {
+        fields.number(11, I64, chunk.start);
+    }
+    if let Some(statistics) = &chunk.statistics {
+        fields.field(12, STRUCT);
+        write_statistics(statistics, ScalarType::of(column.self_type()), fields.out);
+    }
+    if let Some(filter) = &chunk.bloom_filter {
+        fields.number(14, I64, filter.start);
+        fields.number(15, I32, filter.end - filter.start);
+    }
+    fields.end();
+}
+
+/// Writes a `Statistics` struct.
 fn write_statistics(stats: &ColumnStats, scalar_type: Option<ScalarType>, out: &mut Vec<u8>) {
     use crate::schema::ScalarClass::{Binary, Double, Float, Text};
-    let (mut fields, class) = (Struct { out, last_id: 0 }, scalar_type.map(|it| it.class));
+    let mut fields = Struct::new(out);
     fields.number(3, I64, stats.nulls);
-    if let (Some((min, max)), Some(scalar_type), 0) = (&stats.bounds, scalar_type, stats.nans) {
+    if let Some(((min, max), scalar_type)) = statistics::stated_bounds(stats).zip(scalar_type) {
         for (id, bound) in [(5, max), (6, min)] {
-            let plain = scalar_type.encode(bound);
             fields.field(id, BINARY);
-            put_varint(plain.len() as u64, fields.out);
-            fields.out.extend(plain);
+            fields.binary_element(&scalar_type.encode(bound));
         }
-        let is_exact = !matches!(class, Some(Text | Binary | Float | Double));
+        let is_exact = !matches!(scalar_type.class, Text | Binary | Float | Double);
         [7, 8].into_iter().for_each(|id| fields.field(id, if is_exact { TRUE } else { FALSE }));
     }
-    if matches!(class, Some(Float | Double)) {
+    if scalar_type.is_some_and(|it| it.is_float()) {
         fields.number(9, I64, stats.nans);
     }
-    out.push(STOP);
+    fields.end();
 }
 
 /// Whether the file's footer shows that some release of lazyjoin wrote it.
@@ -257,37 +258,13 @@ pub fn footer_of_result(path: &Path) -> Option<ParquetMetaData> {
     })
 }
 
-/// Writes the fields of a Thrift struct. Their ids must ascend, in steps of at most 15.
-struct Struct<'a> {
-    out: &'a mut Vec<u8>,
-    last_id: u8,
-}
-
-impl Struct<'_> {
-    fn field(&mut self, id: u8, kind: u8) {
-        self.out.push((id - std::mem::replace(&mut self.last_id, id)) << 4 | kind);
-    }
-
-    fn number(&mut self, id: u8, kind: u8, number: u64) {
-        self.field(id, kind);
-        put_varint(zigzag(number), self.out);
-    }
-
-    fn list(&mut self, id: u8, kind: u8, len: usize) {
-        self.field(id, LIST);
-        self.out.push((len.min(15) as u8) << 4 | kind);
-        if len >= 15 {
-            put_varint(len as u64, self.out);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use arrow_schema::{DataType, Field as Hint};
     use parquet::arrow::ArrowWriter;
 
     use super::*;
+    use crate::output::spool::PACK_BYTES;
 
     const COLUMNS: usize = 600;
     const GROUPS: usize = 300;
@@ -298,17 +275,24 @@ mod tests {
         let hints = Arc::new(arrow_schema::Schema::new(Vec::from_iter(hints)));
         let empty = ArrowWriter::try_new(Vec::new(), hints, None).unwrap().finish().unwrap();
         let fields = schema::fields_of(empty.file_metadata()).unwrap();
-        let (mut footer, mut end) =
-            (Footer::new(&fields, false, crate::scratch_in_memory()).unwrap(), 4);
+        let (mut footer, mut end) = (Footer::new(&fields, crate::scratch_in_memory()).unwrap(), 4);
         for _ in 0..groups {
             let chunk = |_| {
                 let start = end;
                 end += 400 + start % 97;
-                let (encodings, statistics) = (vec![Encoding::PLAIN], ColumnStats::default());
-                let (entries, uncompressed_bytes, data_start) = (60, 500, start);
-                Chunk { encodings, entries, uncompressed_bytes, start, data_start, end, statistics }
+                Chunk {
+                    encodings: vec![Encoding::PLAIN],
+                    entries: 60,
+                    uncompressed_bytes: 500,
+                    start,
+                    data_start: start,
+                    end,
+                    statistics: None,
+                    index: None,
+                    bloom_filter: None,
+                }
             };
-            footer.push_group(60, &Vec::from_iter((0..COLUMNS).map(chunk))).unwrap();
+            footer.push_group(60, Vec::from_iter((0..COLUMNS).map(chunk))).unwrap();
         }
         (footer, end)
     }
@@ -320,22 +304,13 @@ mod tests {
     }
 
     #[test]
-    fn a_footer_that_is_damaged_on_the_disk_is_not_written() {
-        let (mut footer, _) = wide_footer(GROUPS);
-        let end = footer.packs.last().unwrap().range.end;
-        let mut stored = footer.scratch.read_range(0..end).unwrap();
-        stored[end as usize / 2] ^= 1;
-        footer.scratch = Box::new(stored);
-        assert!(footer.finish().unwrap().any(|it| matches!(it, Err(JoinError::Read(_)))));
-    }
-
-    #[test]
     fn the_row_groups_of_a_wide_file_take_little_memory_and_are_all_written() {
         let (footer, end) = wide_footer(GROUPS);
         assert!(footer.memory_bytes() < 16 * COLUMNS * GROUPS, "{}", footer.memory_bytes());
 
-        let bytes = bytes::Bytes::from_iter(footer.finish().unwrap().flat_map(Result::unwrap));
-        let parsed = crate::parse_footer(&bytes).unwrap();
+        let mut bytes = Vec::new();
+        footer.finish(&mut Sink::new(&mut bytes)).unwrap();
+        let parsed = crate::parse_footer(&bytes::Bytes::from(bytes)).unwrap();
         let chunks = parsed.row_groups().iter().flat_map(|group| group.columns());
         let follow = |end, (start, length)| (start == end).then_some(start + length);
         assert_eq!(chunks.map(|it| it.byte_range()).try_fold(4, follow), Some(end));

@@ -5,8 +5,9 @@
 //!            the next page          the compressed pages
 //!            of each leaf           of the open row group
 //!
-//! "PAR1"  row group  row group  ...  footer  footer length  "PAR1"
-//!         `- a column chunk for each leaf: [dictionary page]  data page  data page  ...
+//! file        "PAR1"  row group ...  page indexes  footer  footer length  "PAR1"
+//! row group   a column chunk for each leaf, and then the Bloom filters of the keys
+//! chunk       [dictionary page]  data page  data page  ...
 //! ```
 //!
 //! Pages are encoded here rather than by the `parquet` crate's column writer. The result is half
@@ -14,25 +15,27 @@
 //! same trials is nearly as compact, but it is much slower and exceeds a small memory budget.
 //! journal/parquet-writer.md has the measurements.
 
+mod bloom;
 mod choice;
 mod chunk;
+mod copy;
 mod encode;
 mod encoding_cache;
 mod footer;
+mod page_index;
 mod pages;
+mod spool;
 mod staged;
 mod statistics;
 
 use std::io::Write;
-use std::ops::Range;
 
 use lazyjoin_model::{ColumnStats, Encodings, FileStats};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::RowGroupMetaData;
 
 use crate::column::{Batch, Column, SLOT_BYTES};
 use crate::schema::{Field, Physical};
-use crate::{CHUNK_BYTES, Checksummer, ChunkSums, JoinError, NewScratch};
+use crate::{Checksummer, ChunkSums, JoinError, NewScratch};
 use chunk::ChunkWriter;
 pub(crate) use encoding_cache::EncodingCache;
 pub(crate) use footer::footer_of_result;
@@ -41,8 +44,13 @@ use footer::{Chunk, Footer};
 use pages::{Compressor, LONG_PAGE_BYTES_MAX};
 use staged::Staged;
 
+/// Shorter pages let a reader skip more, but make the file larger: see journal/result-indexes.md.
 const PAGE_ROWS_MAX: usize = 32 << 10;
 const GROUP_ROWS_MAX: usize = 1 << 20;
+/// A row group's Bloom filters take at most its size over this, and so do its column indexes.
+const INDEX_BYTES_DIVISOR: usize = 32;
+/// What a row group's column indexes may take however small it is.
+const COLUMN_INDEX_BYTES_MIN: usize = 16 << 10;
 /// Staging more than this would only make pages larger.
 const STAGED_BYTES_MAX: usize = 16 << 20;
 
@@ -66,15 +74,13 @@ pub(crate) struct FileFormat<'a> {
     pub fields: &'a [Field],
     pub encodings: Encodings,
     pub encoding_cache: &'a EncodingCache,
-    /// Statistics cost time, and the cluster's own tables are read without them.
-    pub has_statistics: bool,
 }
 
 #[derive(Clone)]
 pub(crate) struct WrittenFile {
     pub stats: FileStats,
     pub sums: ChunkSums,
-    /// Empty unless the file has statistics.
+    /// Empty if a row group was copied that had no statistics.
     pub columns: Vec<ColumnStats>,
 }
 
@@ -93,7 +99,11 @@ struct Sink<'a> {
     checksummer: Checksummer,
 }
 
-impl Sink<'_> {
+impl<'a> Sink<'a> {
+    fn new(out: &'a mut dyn Write) -> Sink<'a> {
+        Sink { out, checksummer: Checksummer::new() }
+    }
+
     fn write(&mut self, bytes: &[u8]) -> Result<(), JoinError> {
         self.checksummer.update(bytes);
         self.out.write_all(bytes).map_err(JoinError::Write)
@@ -117,8 +127,8 @@ impl<'a> SegmentWriter<'a> {
         out: &'a mut dyn Write,
         new_scratch: NewScratch<'_>,
     ) -> Result<SegmentWriter<'a>, JoinError> {
-        let FileFormat { fields, encodings, encoding_cache, has_statistics } = format;
-        let footer = Footer::new(fields, has_statistics, new_scratch()).map_err(unwritable)?;
+        let FileFormat { fields, encodings, encoding_cache } = format;
+        let footer = Footer::new(fields, new_scratch()).map_err(unwritable)?;
         // Long pages wait uncompressed, so together they may take only half of the row group's memory.
         let leaves = fields.iter().flat_map(|field| field.leaves());
         let doubles = leaves.filter(|leaf| leaf.physical == Physical::Double).count();
@@ -130,7 +140,7 @@ impl<'a> SegmentWriter<'a> {
                     choice::candidates(leaf.physical, field.hints_dictionary(), encodings);
                 let (position, categories) = (chunks.len(), field.categories(at));
                 let (staged, column) = (Staged::new(leaf), footer.descriptor.column(position));
-                let chunk = ChunkWriter::new(
+                chunks.push(ChunkWriter::new(
                     staged,
                     column,
                     candidates,
@@ -138,11 +148,10 @@ impl<'a> SegmentWriter<'a> {
                     encoding_cache,
                     position,
                     long_page_bytes,
-                );
-                chunks.push(if has_statistics { chunk.with_statistics() } else { chunk });
+                ));
             }
         }
-        let mut sink = Sink { out, checksummer: Checksummer::new() };
+        let mut sink = Sink::new(out);
         sink.write(b"PAR1")?;
         Ok(SegmentWriter {
             sink,
@@ -154,6 +163,12 @@ impl<'a> SegmentWriter<'a> {
             staged_rows: 0,
             group_rows: 0,
         })
+    }
+
+    /// Names the leaves by which readers look rows up. A chunk that already has a page gets no Bloom filter.
+    pub fn set_keys(&mut self, leaves: &[usize]) {
+        let bytes = self.group_bytes_max / INDEX_BYTES_DIVISOR / leaves.len().max(1);
+        leaves.iter().for_each(|&leaf| self.chunks[leaf].set_key(bytes));
     }
 
     /// How many rows of up to `row_bytes` each may be passed to one call of
@@ -212,24 +227,6 @@ impl<'a> SegmentWriter<'a> {
         Ok(())
     }
 
-    /// Copies a row group of another file of the same format, whose bytes `read` gives. The open row
-    /// group is all in memory, so it can stay open.
-    pub fn copy_group(
-        &mut self,
-        group: &RowGroupMetaData,
-        mut read: impl FnMut(Range<u64>) -> Result<Vec<u8>, JoinError>,
-    ) -> Result<(), JoinError> {
-        let mut chunks = Vec::new();
-        for stated in group.columns() {
-            let (start, length) = stated.byte_range();
-            chunks.push(Chunk::moved(stated, self.sink.position()));
-            for from in (start..start + length).step_by(CHUNK_BYTES as usize) {
-                self.sink.write(&read(from..(from + CHUNK_BYTES).min(start + length))?)?;
-            }
-        }
-        self.footer.push_group(group.num_rows() as usize, &chunks).map_err(JoinError::Write)
-    }
-
     /// Whether a single row of `row_bytes` exceeds the memory for a row group.
     pub fn overflows(&self, row_bytes: usize) -> bool {
         row_bytes > self.group_bytes_max
@@ -247,7 +244,7 @@ impl<'a> SegmentWriter<'a> {
             chunk.write_only_row(selection, self.staged_bytes_max, &mut self.compressor)?;
             written.push(chunk.write_chunk(&mut self.compressor, &mut self.sink)?);
         }
-        self.footer.push_group(1, &written).map_err(JoinError::Write)
+        self.close_group(1, written)
     }
 
     fn end_group(&mut self) -> Result<(), JoinError> {
@@ -262,9 +259,7 @@ impl<'a> SegmentWriter<'a> {
         self.end_group()?;
         let (rows, parts_max) = (self.footer.rows, self.footer.groups.max(1) as u32);
         let columns = self.footer.totals.take().unwrap_or_default();
-        for piece in self.footer.finish().map_err(unwritable)? {
-            self.sink.write(&piece?)?;
-        }
+        self.footer.finish(&mut self.sink)?;
         self.sink.out.flush().map_err(JoinError::Write)?;
 
         let sums = self.sink.checksummer.finish();
@@ -316,8 +311,29 @@ impl<'a> SegmentWriter<'a> {
             .iter_mut()
             .map(|chunk| chunk.write_chunk(&mut self.compressor, &mut self.sink));
         let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
-        self.footer
-            .push_group(std::mem::take(&mut self.group_rows), &chunks)
-            .map_err(JoinError::Write)
+        let rows = std::mem::take(&mut self.group_rows);
+        self.close_group(rows, chunks)
+    }
+
+    /// Writes the Bloom filters of the chunks that have just been written, and records the row group.
+    fn close_group(&mut self, rows: usize, mut chunks: Vec<Chunk>) -> Result<(), JoinError> {
+        let group_bytes: u64 = chunks.iter().map(|chunk| chunk.end - chunk.start).sum();
+        let mut spare_bytes = group_bytes as usize / INDEX_BYTES_DIVISOR;
+        // Wide rows in little memory make pages that are too short to pay for their bounds.
+        let indexes = chunks.iter().filter_map(|chunk| chunk.index.as_ref());
+        let index_bytes: usize = indexes.map(|index| index.column_index.len()).sum();
+        let indexes_all = index_bytes <= spare_bytes.max(COLUMN_INDEX_BYTES_MIN);
+        for (writer, chunk) in self.chunks.iter_mut().zip(&mut chunks) {
+            if let Some(index) = chunk.index.as_mut().filter(|_| !indexes_all && !writer.is_key()) {
+                index.column_index.clear();
+            }
+            if let Some(filter) = writer.take_bloom_filter().and_then(|it| it.finish(spare_bytes)) {
+                let start = self.sink.position();
+                self.sink.write(&filter)?;
+                chunk.bloom_filter = Some(start..self.sink.position());
+                spare_bytes = spare_bytes.saturating_sub(filter.len());
+            }
+        }
+        self.footer.push_group(rows, chunks).map_err(JoinError::Write)
     }
 }

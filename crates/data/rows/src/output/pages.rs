@@ -11,6 +11,9 @@ use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective;
 use zstd::zstd_safe::{CCtx, CParameter, InBuffer, OutBuffer, compress_bound};
 
+use super::page_index::PageSummary;
+use crate::column::reserve;
+
 const ZSTD_LEVEL: i32 = 1;
 
 /// A window of 256 KiB, which bounds the memory of the zstd context.
@@ -128,6 +131,9 @@ impl std::io::Write for Head {
 pub struct Pages {
     pub dictionary: Option<Vec<u8>>,
     pub data: Vec<Vec<u8>>,
+    /// The size of each data page, and what else the index needs.
+    pub summaries: Vec<(usize, PageSummary)>,
+    pub summary_bytes: usize,
     pub encodings: Vec<Encoding>,
     pub entries: usize,
     pub uncompressed_bytes: usize,
@@ -151,21 +157,21 @@ impl Pages {
     pub fn push(
         &mut self,
         body: PageBody,
-        entries: usize,
+        summary: PageSummary,
         encoding: Encoding,
         zstd: &mut Compressor,
     ) -> Result<()> {
         let page = Page::DataPage {
             buf: zstd.compress(&body).into(),
-            num_values: entries as u32,
+            num_values: summary.statistics.values as u32,
             encoding,
             def_level_encoding: Encoding::RLE,
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
         let framed = self.frame(page, body)?;
+        self.record(framed.len(), summary);
         self.data.push(framed);
-        self.entries += entries;
         Ok(())
     }
 
@@ -175,6 +181,7 @@ impl Pages {
         &mut self,
         mut body: PageBody,
         string: &[u8],
+        summary: PageSummary,
         zstd: &mut Compressor,
     ) -> Result<()> {
         body.bytes.extend((string.len() as u32).to_le_bytes());
@@ -196,8 +203,15 @@ impl Pages {
         self.compressed_bytes += written.compressed_size;
         self.encodings.push(Encoding::PLAIN);
         self.data.extend([header, buf.into()]);
-        self.entries += 1;
+        self.record(written.compressed_size, summary);
         Ok(())
+    }
+
+    fn record(&mut self, bytes: usize, summary: PageSummary) {
+        self.entries += summary.statistics.values as usize;
+        self.summary_bytes += summary.memory_bytes();
+        reserve(&mut self.summaries, 1);
+        self.summaries.push((bytes, summary));
     }
 
     /// Returns the page with its header in front, and adds it to the totals.

@@ -34,6 +34,13 @@ impl Staged {
         self.definitions.len()
     }
 
+    /// How many rows begin among the entries, or `None` if the first continues an earlier row.
+    pub fn rows(&self) -> Option<usize> {
+        let continuations = self.repetitions.iter().filter(|&&level| level > 0).count();
+        let begins_row = self.repetitions.first().is_none_or(|&level| level == 0);
+        begins_row.then(|| self.entries() - continuations)
+    }
+
     /// The memory that the staged entries take.
     pub fn bytes(&self) -> usize {
         (SLOT_BYTES + 1) * self.entries() + self.values.data.len()

@@ -1,4 +1,4 @@
-//! Collects the counts and bounds by which readers skip row groups and files.
+//! Collects the counts and bounds by which readers skip pages, row groups and files.
 //!
 //! A reader trusts them, so a wrong bound loses rows without any error. Wherever a safe bound
 //! cannot be given, there is none.
@@ -7,56 +7,65 @@ use std::cmp::Ordering;
 
 use lazyjoin_model::{ColumnStats, Scalar};
 
-use crate::column::Values;
-use crate::schema::{Physical, ScalarClass, ScalarType};
+use crate::bits::load;
+use crate::column::{Values, length_of, start_of};
+use crate::schema::{Number, Physical, ScalarClass, ScalarType};
 
 /// Longer strings are shortened, since every file's bounds are repeated in its table's metadata.
 const BOUND_BYTES_MAX: usize = 64;
 
-/// The statistics of one page, which has `entries` values of which `values` are not null.
-pub fn of_page(scalar_type: Option<ScalarType>, values: &Values, entries: usize) -> ColumnStats {
-    of_words(scalar_type, values, &values.words, entries)
-}
-
-/// As [`of_page`], for a page that has only `words` of `values`.
-pub fn of_words(
+/// The statistics of a page that has `entries` values, of which `nulls` are null. `words` are the
+/// others, in `values`. Of strings, each distinct one is enough.
+pub fn of_page(
     scalar_type: Option<ScalarType>,
     values: &Values,
     words: &[u64],
     entries: usize,
+    nulls: usize,
 ) -> ColumnStats {
-    let mut stats = ColumnStats {
-        values: entries as u64,
-        nulls: (entries - words.len()) as u64,
-        ..ColumnStats::default()
-    };
-    let Some(scalar_type) = scalar_type else { return stats };
-    let words = words.iter().copied();
-    stats.bounds = match scalar_type.class {
-        ScalarClass::Float | ScalarClass::Double => {
-            let is_double = scalar_type.class == ScalarClass::Double;
-            let floats = words.map(|word| match is_double {
-                true => f64::from_bits(word),
-                false => f32::from_bits(word as u32).into(),
-            });
-            stats.nans = floats.clone().filter(|it| it.is_nan()).count() as u64;
-            float_bounds(floats, is_double)
+    let mut stats =
+        ColumnStats { values: entries as u64, nulls: nulls as u64, ..ColumnStats::default() };
+    let Some(scalar_type) = scalar_type.filter(|_| !words.is_empty()) else { return stats };
+    let scalars =
+        |[min, max]: [u64; 2]| scalar_type.scalar(values, min).zip(scalar_type.scalar(values, max));
+    stats.bounds = match (scalar_type.class, scalar_type.number) {
+        (ScalarClass::Double, _) => {
+            let (bounds, nans) = float_extremes(words, f64::from_bits);
+            stats.nans = nans;
+            bounds.map(|bounds| bounds.map(|it| Scalar::Double(it.to_bits())).into())
         }
-        ScalarClass::Text | ScalarClass::Binary => extremes(words, |word| values.bytes(word))
-            .and_then(|words| string_bounds(scalar_type, words.map(|word| values.bytes(word)))),
-        _ => extremes(words, |word| scalar_type.number(values, word)).and_then(|[min, max]| {
-            scalar_type.scalar(values, min).zip(scalar_type.scalar(values, max))
-        }),
+        (ScalarClass::Float, _) => {
+            let (bounds, nans) = float_extremes(words, |word| f32::from_bits(word as u32).into());
+            stats.nans = nans;
+            bounds.map(|bounds| bounds.map(|it| Scalar::Float((it as f32).to_bits())).into())
+        }
+        (ScalarClass::Text | ScalarClass::Binary, _) => {
+            string_bounds(scalar_type, string_extremes(values, words).map(|it| values.bytes(it)))
+        }
+        (_, Some(Number::BigEndian(_))) => {
+            scalars(extremes(words, |word| scalar_type.number(values, word)))
+        }
+        (_, Some(Number::Unsigned32)) => {
+            scalars(integer_extremes(words, |word| word as u32).map(u64::from))
+        }
+        (_, Some(Number::Unsigned64)) => scalars(integer_extremes(words, |word| word)),
+        _ => scalars(integer_extremes(words, |word| word as i64).map(|it| it as u64)),
     };
     stats
 }
 
+/// The bounds that a file may state. Values among which is a NaN get none, because readers that do
+/// not know of `nan_count` would skip them when they look for one.
+pub fn stated_bounds(stats: &ColumnStats) -> Option<&(Scalar, Scalar)> {
+    stats.bounds.as_ref().filter(|_| stats.nans == 0)
+}
+
 /// Adds the statistics of more values of the same leaf.
-pub fn add(total: &mut ColumnStats, more: ColumnStats) {
+pub fn add(total: &mut ColumnStats, more: &ColumnStats) {
     let is_boundless = |it: &ColumnStats| it.values == it.nulls + it.nans;
     total.bounds = match (total.bounds.take(), more.bounds.clone()) {
         (None, bounds) if is_boundless(total) => bounds,
-        (bounds, None) if is_boundless(&more) => bounds,
+        (bounds, None) if is_boundless(more) => bounds,
         (Some(ours), Some(theirs)) => Some((
             std::cmp::min_by(ours.0, theirs.0, compare),
             std::cmp::max_by(ours.1, theirs.1, compare),
@@ -69,7 +78,7 @@ pub fn add(total: &mut ColumnStats, more: ColumnStats) {
     total.nans += more.nans;
 }
 
-fn compare(one: &Scalar, other: &Scalar) -> Ordering {
+pub fn compare(one: &Scalar, other: &Scalar) -> Ordering {
     match (one, other) {
         (&Scalar::Float(a), &Scalar::Float(b)) => f32::from_bits(a).total_cmp(&f32::from_bits(b)),
         (&Scalar::Double(a), &Scalar::Double(b)) => f64::from_bits(a).total_cmp(&f64::from_bits(b)),
@@ -77,15 +86,12 @@ fn compare(one: &Scalar, other: &Scalar) -> Ordering {
     }
 }
 
-/// The words with the least and the greatest key.
+/// The words with the least and the greatest key. As below, there must be some.
 #[inline]
-fn extremes<Key: Ord + Copy>(
-    mut words: impl Iterator<Item = u64>,
-    key: impl Fn(u64) -> Key,
-) -> Option<[u64; 2]> {
-    let mut previous = words.next()?;
+fn extremes<Key: Ord + Copy>(words: &[u64], key: impl Fn(u64) -> Key) -> [u64; 2] {
+    let mut previous = words[0];
     let (mut least, mut greatest) = ((key(previous), previous), (key(previous), previous));
-    for word in words.filter(|&word| std::mem::replace(&mut previous, word) != word) {
+    for &word in words.iter().filter(|&&word| std::mem::replace(&mut previous, word) != word) {
         let found = key(word);
         if found < least.0 {
             least = (found, word);
@@ -93,17 +99,45 @@ fn extremes<Key: Ord + Copy>(
             greatest = (found, word);
         }
     }
-    Some([least.1, greatest.1])
+    [least.1, greatest.1]
 }
 
-/// Readers disagree on whether the two zeros are equal, so a bound of zero includes both.
-fn float_bounds(floats: impl Iterator<Item = f64>, is_double: bool) -> Option<(Scalar, Scalar)> {
-    let (min, max) = floats.fold((f64::NAN, f64::NAN), |(min, max), it| (min.min(it), max.max(it)));
-    let scalar = |bound: f64, zero: f64| match if bound == 0.0 { zero } else { bound } {
-        bound if is_double => Scalar::Double(bound.to_bits()),
-        bound => Scalar::Float((bound as f32).to_bits()),
+/// Strings are ranked by their first eight bytes, so that few comparisons need the rest.
+fn string_extremes(values: &Values, words: &[u64]) -> [u64; 2] {
+    extremes(words, |word| {
+        let unused_bits = 8 * 8usize.saturating_sub(length_of(word)) as u32;
+        let mask = u64::MAX.checked_shl(unused_bits).unwrap_or(0);
+        (load(&values.data, start_of(word)).swap_bytes() & mask, values.bytes(word))
+    })
+}
+
+#[inline]
+fn integer_extremes<T: Ord + Copy>(words: &[u64], number: impl Fn(u64) -> T) -> [T; 2] {
+    let numbers = words.iter().map(|&word| number(word));
+    numbers.fold([number(words[0]); 2], |[min, max], it| [min.min(it), max.max(it)])
+}
+
+/// The bounds of the floats that are not NaN, and the count of those that are. Readers disagree on
+/// whether the two zeros are equal, so a bound of zero includes both.
+#[inline]
+fn float_extremes(words: &[u64], float: impl Fn(u64) -> f64) -> (Option<[f64; 2]>, u64) {
+    // Independent lanes, and comparisons that a NaN fails, let the compiler vectorise the loop.
+    const LANES: usize = 4;
+    let (mut mins, mut maxes, mut nans) =
+        ([f64::INFINITY; LANES], [f64::NEG_INFINITY; LANES], [0; LANES]);
+    let mut add = |lane: usize, word: u64| {
+        let it = float(word);
+        mins[lane] = if it < mins[lane] { it } else { mins[lane] };
+        maxes[lane] = if it > maxes[lane] { it } else { maxes[lane] };
+        nans[lane] += u64::from(it.is_nan());
     };
-    (!min.is_nan()).then(|| (scalar(min, -0.0), scalar(max, 0.0)))
+    let (rows, rest) = words.as_chunks::<LANES>();
+    rows.iter().for_each(|row| (0..LANES).for_each(|lane| add(lane, row[lane])));
+    rest.iter().for_each(|&word| add(0, word));
+    let min = mins.into_iter().fold(f64::INFINITY, f64::min);
+    let max = maxes.into_iter().fold(f64::NEG_INFINITY, f64::max);
+    let bounds = [(min, -0.0), (max, 0.0)].map(|(it, zero)| if it == 0.0 { zero } else { it });
+    ((min <= max).then_some(bounds), nans.iter().sum())
 }
 
 /// A long minimum is cut short. A long maximum is cut short and then has its last character raised.
@@ -149,7 +183,7 @@ mod tests {
     fn of_texts(texts: &[String]) -> ColumnStats {
         let mut values = Values::new(Kind::Bytes);
         texts.iter().for_each(|text| values.push_bytes(text.as_bytes()));
-        of_page(scalar_type("binary c (STRING)"), &values, texts.len())
+        of_page(scalar_type("binary c (STRING)"), &values, &values.words, texts.len(), 0)
     }
 
     proptest! {
@@ -159,7 +193,7 @@ mod tests {
                 prop::collection::vec("[a\u{7f}é\u{d7ff}\u{10ffff}]{0,70}", 0..4), 1..4),
         ) {
             let mut total = ColumnStats::default();
-            pages.iter().for_each(|page| add(&mut total, of_texts(page)));
+            pages.iter().for_each(|page| add(&mut total, &of_texts(page)));
             for text in pages.concat() {
                 let (Some((min, max)), text) = (&total.bounds, Scalar::Text(text)) else { break };
                 prop_assert!(*min <= text && text <= *max);
@@ -170,10 +204,10 @@ mod tests {
     #[test]
     fn a_page_without_safe_bounds_leaves_its_file_without_any() {
         let mut total = of_texts(&["a".into()]);
-        add(&mut total, of_texts(&[]));
+        add(&mut total, &of_texts(&[]));
         assert!(total.bounds.is_some());
-        add(&mut total, of_texts(&["\u{10ffff}".repeat(20)]));
-        add(&mut total, of_texts(&["b".into()]));
+        add(&mut total, &of_texts(&["\u{10ffff}".repeat(20)]));
+        add(&mut total, &of_texts(&["b".into()]));
         assert_eq!(total.bounds, None);
     }
 
@@ -181,7 +215,7 @@ mod tests {
     fn nans_are_counted_and_are_no_bound() {
         let mut values = Values::new(Kind::Double);
         values.words.extend([f64::NAN, -2.0, -0.0, -7.0].map(f64::to_bits));
-        let stats = of_page(scalar_type("double c"), &values, 6);
+        let stats = of_page(scalar_type("double c"), &values, &values.words, 6, 2);
         let bounds = (Scalar::Double((-7f64).to_bits()), Scalar::Double(0));
         assert_eq!((stats.nulls, stats.nans, stats.bounds), (2, 1, Some(bounds)));
     }

@@ -58,6 +58,7 @@ struct Parts {
     /// The result's columns, and where each of their leaves comes from.
     result: Vec<Field>,
     result_leaves: Vec<ResultLeaf>,
+    result_keys: Vec<usize>,
     result_schema: Schema,
     /// What this process has learnt about the data so far. These two caches affect only sizes and
     /// speed, never results.
@@ -182,7 +183,7 @@ impl ResolvedJoin {
         let mut shipped =
             Sides::from_fn(|side| Vec::from_iter(keys.iter().map(|key| key.shipped[side].clone())));
 
-        let (mut result, mut result_leaves) = (Vec::new(), Vec::new());
+        let (mut result, mut result_leaves, mut result_keys) = (Vec::new(), Vec::new(), Vec::new());
         let mut leaf_counts = Sides::from_fn(|_| spec.on.len());
         let outputs = layout::outputs(&tables, &keys, spec)?;
         let mut ship = |side: Side, field: &Field| {
@@ -196,6 +197,7 @@ impl ResolvedJoin {
                 Role::Key(at, field) => {
                     let kept = field.with(&output.name, field.is_nullable());
                     result.push(kept.with_renamed_references(|_| None));
+                    result_keys.push(result_leaves.len());
                     let columns = keys[at].columns.as_ref().filter(|_| keys[at].is_computed());
                     result_leaves.push(match (columns, schema::key_source(how)) {
                         (None, _) => ResultLeaf::Key(at),
@@ -237,6 +239,7 @@ impl ResolvedJoin {
             conditions,
             result,
             result_leaves,
+            result_keys,
             result_schema,
             encoding_cache: EncodingCache::default(),
             dictionaries: LatestDictionaries::default(),
@@ -323,7 +326,12 @@ impl ResolvedJoin {
     /// The format of a segment of one of the cluster's own tables.
     pub(crate) fn file_format(&self) -> FileFormat<'_> {
         let Parts { result, encodings, encoding_cache, .. } = &*self.0;
-        FileFormat { fields: result, encodings: *encodings, encoding_cache, has_statistics: false }
+        FileFormat { fields: result, encodings: *encodings, encoding_cache }
+    }
+
+    /// The leaves of the result that hold a key.
+    pub(crate) fn result_keys(&self) -> &[usize] {
+        &self.0.result_keys
     }
 
     /// Where each leaf of the result comes from.

@@ -44,7 +44,7 @@ pub fn rewrite_file(
     let ExecContext { memory_bytes, cancelled, .. } = context;
     let mut reader = open((path, sums), &columns, memory_bytes, cancelled).map_err(unreadable)?;
     let (encodings, encoding_cache) = (Encodings::default(), &EncodingCache::default());
-    let format = FileFormat { fields, encodings, encoding_cache, has_statistics: true };
+    let format = FileFormat { fields, encodings, encoding_cache };
     let mut writer = SegmentWriter::new(format, memory_bytes / 2, out, &scratch_in_memory)?;
     while let Some((batch, rows)) = reader.next().map_err(unreadable)? {
         if context.is_cancelled() {

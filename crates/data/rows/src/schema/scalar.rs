@@ -7,7 +7,6 @@ use parquet::basic::{LogicalType, TimeUnit};
 use parquet::schema::types::Type;
 
 use super::{Leaf, Number, Physical, node};
-use crate::bits::load;
 use crate::column::Values;
 use crate::input::read_number;
 
@@ -16,7 +15,7 @@ use crate::input::read_number;
 pub struct ScalarType {
     pub class: ScalarClass,
     pub physical: Physical,
-    number: Option<Number>,
+    pub number: Option<Number>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,6 +66,10 @@ impl ScalarType {
         Some(ScalarType { class, physical, number })
     }
 
+    pub fn is_float(&self) -> bool {
+        matches!(self.class, ScalarClass::Float | ScalarClass::Double)
+    }
+
     /// The value as a number (for a decimal, the unscaled one), unless it is a float or a string.
     #[inline]
     pub fn number(&self, values: &Values, word: u64) -> Option<i128> {
@@ -108,18 +111,17 @@ impl ScalarType {
         match self.physical {
             Physical::Int32 | Physical::Float => number.to_le_bytes()[..4].to_vec(),
             Physical::Int64 | Physical::Double => number.to_le_bytes()[..8].to_vec(),
+            Physical::Fixed(length) => {
+                let byte = |at: usize| (number >> (8 * at).min(127)) as u8;
+                (0..length).rev().map(byte).collect()
+            }
             _ => number.to_be_bytes().to_vec(),
         }
     }
 
     /// The inverse of [`ScalarType::encode`].
     pub fn decode(&self, plain: &[u8]) -> Option<Scalar> {
-        let (mut values, word) = (Values::new(self.physical.kind()), load(plain, 0));
-        match self.physical {
-            Physical::Bytes | Physical::Fixed(_) => values.push_bytes(plain),
-            Physical::Int32 | Physical::Float => values.words.push(word as i32 as u64),
-            Physical::Boolean | Physical::Int64 | Physical::Double => values.words.push(word),
-        }
+        let values = self.physical.value(plain);
         self.scalar(&values, values.words[0])
     }
 }

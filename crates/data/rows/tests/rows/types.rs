@@ -20,7 +20,7 @@ use rand::prelude::*;
 
 use crate::pipeline::{Job, batch, lines, parquet, parquet_with, read};
 
-fn every_type() -> Vec<DataType> {
+pub fn every_type() -> Vec<DataType> {
     use DataType::*;
     let field = |name, data_type, nullable| Arc::new(Field::new(name, data_type, nullable));
     let record = Struct(Fields::from([field("a", Int32, false), field("b", Utf8, true)]));
@@ -126,7 +126,7 @@ fn random(data_type: &DataType, rows: usize, nullable: bool, rng: &mut StdRng) -
 }
 
 /// A key that counts the rows, and a column of each type.
-fn table(types: &[DataType], rows: usize) -> RecordBatch {
+pub fn table(types: &[DataType], rows: usize) -> RecordBatch {
     let mut rng = StdRng::seed_from_u64(rows as u64);
     let mut fields = vec![Field::new("key", DataType::Int64, false)];
     let mut columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_iter_values(0..rows as i64))];

@@ -252,7 +252,7 @@ impl Downloaded {
         let context = ExecContext { memory_bytes, cancelled, steps };
         let (sources, scratch) = (Vec::from_iter(sources), &|| new_scratch(node));
         let merged =
-            merge_files(layout, &sources, true, context, &mut out, scratch).map_err(join_fault)?;
+            merge_files(layout, &sources, context, &mut out, scratch).map_err(join_fault)?;
         Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?, merged))
     }
 }

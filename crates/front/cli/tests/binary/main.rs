@@ -64,6 +64,7 @@ mod records_of_drops;
 mod recovering;
 mod replacing;
 mod restoring;
+mod result_indexes;
 mod retiring;
 mod returning;
 mod rivals;
