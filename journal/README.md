@@ -13,6 +13,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)
 - [Our Parquet column writer against the library's](parquet-writer.md)
+- [Finding one key in a result](result-indexes.md)
 - [Making a result read back as its input did](reading-back.md)
 - [CPU for each row](cpu.md)
 - [Leaving popular rows where they are](homes.md)
@@ -97,6 +98,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A month of changing tables](the-month.md)
 - [Refresh, a design: the algebra, and what a night costs](refresh.md)
 - [Refresh, a design: state, safety and the order of work](refresh-plan.md)
+- [The layout of a result, a design](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)
 - [400 machines against 20](four-hundred-machines.md)

@@ -64,4 +64,4 @@ Indexes at a width of whole bytes, or each as a run, are larger before zstd and 
 One key with 24 rows of 1 MiB on each side gives 11.4, where DuckDB gives 0.95. Its dictionary holds all 48
 values, and ours cannot in 11 MiB. The result is right, and memory stays bounded.
 
-Segments carry no minimum and maximum statistics. A hash partition spans the whole range of most columns.
+Segments had no statistics then. [Finding one key in a result](result-indexes.md) added them.
