@@ -43,7 +43,7 @@ Two first guesses were wrong:
 - Reads first narrowed as slowly as uploads. One burst then slowed a merge from about 13 s to 36 or 42 s. A refused read wastes no bytes, so they narrow 50 times as fast.
 
 Finding the pace costs several parts whatever the result's size, so a small result can pass 1.1. The join below, at Google's 2.5 writes a second
-and with 1% of the requests hung, sent 1.12 times its bytes. So can a limit below one request in 2 s
+and with 1% of the requests hung, sent 1.12, 1.12, 1.11 times its bytes. The second run, with six hung requests, was still committing when it was ended after 200 s. So can a limit below one request in 2 s
 for a worker, where the gap stops growing.
 
 ## Figures
