@@ -47,6 +47,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Breaking the leader into parts](leader-in-parts.md)
 - [The quorum](quorum.md)
 - [Stored formats that can grow](stored-formats.md)
+- [The leader's layers, and what each part may touch](leader-layers.md)
 - [Coordinators that return](returning-coordinators.md)
 - [Recovering the catalog](recovering-the-catalog.md)
 - [Witnesses that fail](witnesses-that-fail.md)
