@@ -3,10 +3,6 @@
 use lazyjoin_model::{Failure, TableFormat};
 use serde::{Deserialize, Serialize};
 
-/// The reason in a [`Fault::StorageUnavailable`] for a request that the worker itself has dropped.
-pub const NO_ROOM: &str =
-    "the worker has no room for its metadata beside that of another table, and will try again";
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Fault {
     /// The file, or the runs that were asked for, are not on this worker.
@@ -64,6 +60,12 @@ pub enum Fault {
     /// Every worker would find the same, so the job fails with this.
     #[error("{0}")]
     FailsJob(Box<Failure>),
+    /// The worker itself has dropped a request to object storage, so that another can go on.
+    #[error(
+        "the store is not answering: the worker has no room for its metadata beside that of \
+         another table, and will try again"
+    )]
+    NoRoom,
 }
 
 /// Whether this is the text of an error at the limit on open files of the process or of the machine.

@@ -18,9 +18,9 @@ fn messages_change_only_with_the_protocol_version() {
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
         ("Order", digest::<Order>(), 1852404140),
-        ("Event", digest::<Event>(), 1584845045),
+        ("Event", digest::<Event>(), 2249211728),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
-        ("Piece", digest::<Piece>(), 1916350515),
+        ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
         ("Batch", digest::<lazyjoin_catalog::Batch>(), 133704604),
         ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 869963956),

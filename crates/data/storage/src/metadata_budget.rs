@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use lazyjoin_model::Url;
-use lazyjoin_protocol::{Fault, NO_ROOM};
+use lazyjoin_protocol::Fault;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
@@ -92,7 +92,7 @@ impl MetadataBudget {
         }
         // The outcome of work that was refused room does not count, whatever it has made of that.
         let outcome = steps.unless_abandoned(work).await;
-        let outcome = outcome.ok_or_else(|| Fault::StorageUnavailable(NO_ROOM.into()))?;
+        let outcome = outcome.ok_or(Fault::NoRoom)?;
         let Requests { all, gave_way, .. } = &mut *self.requests();
         all.iter_mut().filter(|it| it.number == entered.1).for_each(|it| _ = it.take_silence());
         gave_way.retain(|(it, _)| it != table);

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use lazyjoin_protocol::NO_ROOM;
 use object_store::Result;
 use tokio_util::sync::CancellationToken;
 
@@ -86,7 +85,7 @@ impl StepCounter {
     pub fn hold(&self, bytes: usize) -> Result<(), &'static str> {
         let Some(claim) = &self.claim else { return Ok(()) };
         claim.grow(bytes);
-        if self.is_abandoned() { Err(NO_ROOM) } else { Ok(()) }
+        if self.is_abandoned() { Err("the request has given way") } else { Ok(()) }
     }
 
     /// The same, before so many bytes are fetched or inflated.

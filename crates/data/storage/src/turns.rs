@@ -222,7 +222,7 @@ mod tests {
             loop {
                 match counting_steps(steps, self.turns.run(&table(name), attempt())).await {
                     Ok(times) => return times,
-                    Err(fault) => assert!(matches!(fault, Fault::StorageUnavailable(_)), "{fault}"),
+                    Err(fault) => assert_eq!(fault, Fault::NoRoom),
                 }
                 sleep(Duration::from_millis(500)).await;
             }

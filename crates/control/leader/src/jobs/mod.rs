@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Catalog, Job, Past};
 use lazyjoin_model::{JobId, SegmentId, Url, Work, WorkerId};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
-use lazyjoin_protocol::{Fault, NO_ROOM};
 use lazyjoin_scheduler::Fleet;
 
 use self::answering::Answering;
@@ -187,8 +187,7 @@ impl Jobs {
         cluster: &mut Director,
     ) {
         let Some(runner) = self.runners.get_mut(&job) else { return };
-        if matches!(&answer, Answer::Failed { fault: Fault::StorageUnavailable(why), .. } if why == NO_ROOM)
-        {
+        if matches!(answer, Answer::Failed { fault: Fault::NoRoom, .. }) {
             self.answering.excuse(job, subject, cluster.fleet.live().count());
         }
         runner.answer(worker, subject, answer, &mut self.contention, cluster);

@@ -6,11 +6,11 @@ use lazyjoin_catalog::{Command, JobCommand, ObjectCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::*;
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{JobState, Refusal, Request, Response};
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_protocol::session::*;
-use lazyjoin_protocol::{Fault, NO_ROOM};
 
 use crate::script::{Script, ask, request, schema, submit};
 
@@ -252,7 +252,7 @@ fn a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it() {
 /// Each attempt takes ten steps, and is dropped after a minute.
 #[test]
 fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever() {
-    let minutes_until_failure = |reason: &str| {
+    let minutes_until_failure = |fault: Fault| {
         let (mut script, _) = Script::inspecting(None);
         let has_failed_after = |_: &u32| {
             for beat in 0..120 {
@@ -266,13 +266,13 @@ fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever(
                 script.feed([Input::Tick]);
                 script.witness_and_confirm();
             }
-            let fault = Fault::StorageUnavailable(reason.into());
-            script.answer_all(inspects, Answer::Failed { file: None, fault });
+            script.answer_all(inspects, Answer::Failed { file: None, fault: fault.clone() });
             script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
         };
         (1..30).find(has_failed_after).expect("it never fails")
     };
-    let (down, dropped) = (minutes_until_failure("down"), minutes_until_failure(NO_ROOM));
+    let down = minutes_until_failure(Fault::StorageUnavailable("down".into()));
+    let dropped = minutes_until_failure(Fault::NoRoom);
     assert!(dropped >= down + 6, "{down} {dropped}");
     let check = || assert!(dropped <= down, "it fails late, after {dropped} and not {down}");
     lazyjoin_testbed::known_issue("A7", "it fails late", check);
