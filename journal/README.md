@@ -16,6 +16,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Finding one key in a result](result-indexes.md)
 - [Making a result read back as its input did](reading-back.md)
 - [CPU for each row](cpu.md)
+- [The columnar data path, a design](columnar-path.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)
 - [Whole partitions, or a streamed big side](streaming-the-big-side.md)
