@@ -51,7 +51,10 @@ CPU seconds for joining 2 GB of Zipf and then 1 GB of TPC-H in one process, with
 
 | Rows in a page | Runs | Before: median, range | After: median, range |
 |---|--:|--:|--:|
+| **32,768** | 3 | 196.2, 196.0 to 202.7 | 197.6, 194.2 to 205.8 |
 | 8,192 | 4 | 209.9, 195.7 to 212.4 | 210.5, 178.6 to 219.0 |
+
+So the cost is 0.7%, which is within the noise. The results were 1.004 and 1.018 times as large.
 
 To keep bounds cheap, numbers are compared without branches and strings by their first eight bytes, and a dictionary page looks only at its distinct strings. Those were not timed apart.
 

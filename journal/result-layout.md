@@ -84,6 +84,7 @@ enum Items<'a> {
 
 - **Codes.** The chunk keeps a table from each source dictionary's codes to its own, filled on first use. So a string is hashed once for each dictionary, and unused entries reach neither the file nor its bounds.
   The chunk numbers its entries by first appearance, so that twins write the same bytes whatever dictionaries they were sent.
+  [The columnar path](columnar-path.md) keeps its codes inside `Values`, with literal strings among them, and codes no numbers. There `Coded` is just `Plain` with a dictionary, and a literal is hashed as today.
 - **Runs** become RLE runs of indexes. Only the direct encodings expand them.
 - **Statistics and filters** need each distinct value of a page once. `statistics::of_page` and `BloomFilter::insert` already take such a list, though floats must count NaNs by row.
 - **Pages** end at rows, and need not end together in different columns.
