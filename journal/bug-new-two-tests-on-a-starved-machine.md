@@ -37,4 +37,10 @@ The test is now a program of its own, `cli/tests/stand_ins.rs`, and is otherwise
 **The demo ran out of time.** Its test gave the 180 s of one command to the whole demo, which generates data and then starts three clusters, joins on each and checks each result.
 On a ninth of one core, which is what a load of 300 leaves a thread on 32 cores, the demo was right and took 181 s. No step took over 60 s. The test now waits for each join in turn, and checks the same output.
 
-**Three processes died that day, and we still do not know why.** Their names, exit statuses and logs were not kept, so there is nothing to work from.
+Forks cost the rest of the suite too. Its process had 1.4 GB after five minutes, and then spent three quarters of a core in the kernel, copying page tables and taking the faults that follow.
+Calling `malloc_trim` at the start of each test left 1.1 GB and about the same time in the kernel, so it was taken out again. A process for each test would end this, and has not been tried.
+
+**Three processes died that day, and their names, exit statuses and logs were not kept.** So their cause cannot be shown, but we have since seen one way in which it happens.
+A worker of a Rust test exited with "Address already in use" at `127.235.176.1:7400`, while `testing/cases` ran beside it. The testbed reserves a block of loopback addresses by listening on its first one.
+The cases drew theirs from the same range, with the same port, and knew nothing of that reservation.
+The two now have separate ranges, and the cases reserve theirs against each other. A failed test also prints the exit status and the log of any node that has ended by itself.

@@ -13,6 +13,8 @@ use crate::network::{Host, Links, Network};
 /// Below the ephemeral range, so that no outgoing connection takes it while its node is down.
 const PORT: u16 = 7400;
 const LOOPBACK_BLOCK_ADDRESSES: u32 = 1 << 11;
+/// `testing/cases` has the addresses from `127.100.0.0` on, and reserves them in another way.
+const LOOPBACK_ADDRESSES: u32 = 100 << 16;
 
 pub enum Hosts {
     Shaped(Network),
@@ -31,7 +33,7 @@ impl Hosts {
         }
         assert!(hosts < LOOPBACK_BLOCK_ADDRESSES as usize - 1, "too many hosts for loopback");
         let reserve_block = |_| {
-            let block = rand::random_range(1..(1 << 24) / LOOPBACK_BLOCK_ADDRESSES);
+            let block = rand::random_range(1..LOOPBACK_ADDRESSES / LOOPBACK_BLOCK_ADDRESSES);
             let first = Ipv4Addr::from_bits((127 << 24) + block * LOOPBACK_BLOCK_ADDRESSES);
             Some(Self::Loopback { first, _reservation: TcpListener::bind((first, PORT)).ok()? })
         };

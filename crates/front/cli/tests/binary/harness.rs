@@ -28,10 +28,6 @@ pub struct Shell {
 
 impl Shell {
     pub fn empty() -> Shell {
-        // Every node starts by a fork, which stalls all tests while it copies this process's page
-        // tables. So the memory that earlier tests have freed goes back to the kernel.
-        // SAFETY: it takes a plain integer, and only releases free memory.
-        unsafe { libc::malloc_trim(0) };
         Shell { env: Vec::new(), folder: tempfile::tempdir().unwrap() }
     }
 
