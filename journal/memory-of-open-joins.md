@@ -58,10 +58,25 @@ The tests run each refused join again with the advised memory. The advice is far
 - **Iceberg.** `--replace-partitions` first reads the manifests in parts, to find those with a file to remove. It reads those again, and writes each as several. One pass would have had to rewrite long manifests that lose nothing.
 - **A table's manifest.** `recover` now fetches it in pieces of 1 MiB. Refusing a long one would have cost the recovery a table.
 
-## What is still open
+## Storing a manifest
 
-A worker still receives a manifest in one compressed message, and holds it twice while that is decoded. An imitation of a result's manifest compressed to 31 bytes a file, so the most files that a load may have come to 62 MiB.
-That was not run. The fix is to send it in acknowledged pieces, for which the leader needs a state for each keeper.
+A worker received a manifest in one compressed message, and held it twice while that was decoded. An imitation of a result's manifest compressed to 31 bytes a file, so by arithmetic 700,000 files broke the bound.
+
+The leader now sends 2 MiB of the text at a time, and the next piece only once the worker has appended the last to a draft. Pieces sent all at once would pile up in front of a slow disk, and the price is a round trip for each.
+The turns are kept in the leader's outbox, so the code that chooses keepers still sees one question with one answer. Only the last piece is answered with `Synced`. A draft ends with its session, so pieces from two leaders never mix.
+The other option was to choose only keepers with enough memory. That would have left a table with fewer than three, or refused a join after all its work.
+
+Random names of 10 kB stood in for many files. These are the peaks of one keeper that did nothing else:
+
+| Compressed manifest | Whole | In pieces |
+|---|--:|--:|
+| 22 MB | 48 | 28 to 32 |
+| 67 MB, with the limit for attached tables lifted | not run | 28 |
+
+The guess was a peak below 24, and 30 looked like a leak of every piece. But it did not grow with the manifest, and pieces of 1 MiB and 512 KiB levelled off at the same 28.
+That is how much the allocator may keep in freed pages at 16MiB. A table with 700,000 real files was not run.
+
+## What is still open
 
 The older refusals, of a row, a footer or a table's metadata, still name no amount, because they stop before they know the whole size.
 

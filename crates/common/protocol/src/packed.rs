@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct PackedText(Bytes);
 
 impl PackedText {
-    pub fn new(text: &str) -> PackedText {
-        let packed = zstd::bulk::compress(text.as_bytes(), 1).expect("any bytes can be compressed");
+    /// A piece of a longer text may begin or end within a character.
+    pub fn new(text: impl AsRef<[u8]>) -> PackedText {
+        let packed = zstd::bulk::compress(text.as_ref(), 1).expect("any bytes can be compressed");
         PackedText(Bytes::copy_from_slice(&packed))
     }
 

@@ -17,8 +17,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 1852404140),
-        ("Event", digest::<Event>(), 2249211728),
+        ("Order", digest::<Order>(), 4240068288),
+        ("Event", digest::<Event>(), 3188405172),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.

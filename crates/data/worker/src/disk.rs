@@ -179,10 +179,18 @@ impl Disk {
 
     /// Puts a small file in place whole, and syncs it.
     pub fn replace(&self, path: &Path, mut contents: impl io::Read) -> io::Result<()> {
-        let folder = path.parent().expect("the path is inside the data folder");
         let (mut file, draft) = self.create("draft")?;
+        if let Err(error) = self.watch(|| io::copy(&mut contents, &mut file)) {
+            self.discard(file, draft);
+            return Err(error);
+        }
+        self.put_in_place(file, draft, path)
+    }
+
+    /// Syncs a draft, and gives it its name. It is discarded if that fails.
+    pub fn put_in_place(&self, file: File, draft: PathBuf, path: &Path) -> io::Result<()> {
+        let folder = path.parent().expect("the path is inside the data folder");
         let placed = self.watch(|| {
-            io::copy(&mut contents, &mut file)?;
             file.sync_all()?;
             fs::create_dir_all(folder)?;
             fs::rename(&draft, path)

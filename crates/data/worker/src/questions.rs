@@ -1,4 +1,4 @@
-//! Answers each [`Question`] from the leader. Questions run concurrently, and share no state.
+//! Answers each [`Question`] from the leader. Questions run concurrently, and share no state but the drafts of manifests.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
 use crate::pool::Lane;
 use crate::reader::{CheckedReader, cancellation};
-use crate::store::Draft;
+use crate::store::{Draft, ManifestDrafts};
 use crate::waits::InputWatch;
 use crate::{objects, store};
 
@@ -36,9 +36,9 @@ pub async fn answer(
     is_suspect: bool,
     watch: InputWatch,
     mut parts: Parts,
+    drafts: ManifestDrafts,
 ) -> Answer {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
-    let synced = |()| Answer::Synced;
     let answer = match question {
         Question::Describe { folder, marks } => {
             match describe(&node, folder, marks, is_suspect, &watch, &mut parts).await {
@@ -77,7 +77,7 @@ pub async fn answer(
                 shared.mount.restore_history(&shared.disk);
                 recorded
             };
-            file_ops.run(witness).await.map(synced)
+            file_ops.run(witness).await.map(|()| Answer::Synced)
         }
         Question::Manifests => {
             let manifests = file_ops.run(move || shared.store.manifests.list_checked()).await;
@@ -90,8 +90,8 @@ pub async fn answer(
                 objects::run_storage_request(&node, request, is_suspect, &watch, &mut parts);
             lazyjoin_storage::counting_steps(watch.steps(), response).await
         }
-        Question::StoreManifest { job, manifest } => {
-            file_ops.run(move || shared.store.store_manifest(job, &manifest)).await.map(synced)
+        Question::StoreManifest { job, piece } => {
+            file_ops.run(move || drafts.append(&shared.store, job, piece)).await
         }
     };
     let answer = async { parts.finish(answer?).await }.await;

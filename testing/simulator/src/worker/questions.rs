@@ -76,6 +76,9 @@ pub fn answer(
             .try_read(env)
             .and_then(|()| crate::table::answer(request, env))
             .map(Answer::Storage),
+        Question::StoreManifest { piece, .. } if !piece.is_last => {
+            hardware.try_write(env).map(|()| Answer::Appended)
+        }
         Question::StoreManifest { job, .. } => hardware.try_write(env).map(|()| {
             hardware.disk.manifests.insert(job);
             Answer::Synced

@@ -134,6 +134,11 @@ impl Cluster {
             .and(node_process.earlier_usage)
     }
 
+    /// The same for the node's present process alone.
+    pub fn usage_since_start(&self, node: Node) -> Usage {
+        self.node_process(node).process.as_mut().map(Process::usage).unwrap_or_default()
+    }
+
     /// All that the node has printed, over all of its restarts.
     pub fn log(&self, node: Node) -> String {
         String::from_utf8_lossy(&fs::read(self.log_path(node)).unwrap_or_default()).into_owned()

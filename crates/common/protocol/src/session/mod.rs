@@ -30,7 +30,7 @@ pub use hello::{Capacity, Hello, HelloReply};
 pub use inputs::{Described, DescribedFile};
 pub use jobs::{JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork};
 pub use orders::Order;
-pub use questions::{Answer, Question};
+pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
 pub use scans::{Sample, Scan, Scanned};
 pub use stored::{ALLOWED_FILES_MAX, Access, StoredCopy};

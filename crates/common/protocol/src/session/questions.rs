@@ -49,14 +49,24 @@ pub enum Question {
     // Witnesses and manifests
     /// Syncs a record of these facts, and then this log position, unless the worker has a newer one.
     Witness(WitnessedPosition, Vec<Fact>),
-    /// Syncs a committed job's manifest, as JSON, beside its segments.
-    StoreManifest { job: JobId, manifest: PackedText },
+    /// Takes a piece of a committed job's manifest, and with the last one syncs the whole beside the
+    /// job's segments. Each other piece gets [`Answer::Appended`], which the next one waits for.
+    StoreManifest { job: JobId, piece: ManifestPiece },
     /// Reads the manifests that are kept here, and lists their jobs.
     Manifests,
 
     // Object storage
     /// Something to do in object storage.
     StorageRequest(StorageRequest),
+}
+
+/// Some of a manifest's JSON. All its pieces are sent in one session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ManifestPiece {
+    /// Counts from 0.
+    pub index: usize,
+    pub is_last: bool,
+    pub text: PackedText,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +98,8 @@ pub enum Answer {
 
     // Witnesses and manifests
     Synced,
+    /// The worker is ready for the next piece of a manifest, and keeps nothing yet.
+    Appended,
     /// The jobs whose manifests are intact, and those whose manifests are damaged or cannot be read.
     Manifests(Vec<JobId>, Vec<JobId>),
 

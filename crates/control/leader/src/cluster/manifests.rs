@@ -6,14 +6,15 @@ use lazyjoin_catalog::{Catalog, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{ClusterId, Direction, JobId, WorkerId};
 use lazyjoin_protocol::packed::PackedText;
-use lazyjoin_protocol::session::Question;
+use lazyjoin_protocol::session::{ManifestPiece, Question};
 use lazyjoin_scheduler::Fleet;
 
 use super::outbox::{Outbox, Topic};
 
 pub(crate) const KEEPERS: usize = 3;
-/// A worker receives a manifest in one compressed message. An attached table of more than about 150,000 files
-/// goes without one, since it can be attached again.
+/// A worker holds one piece of a manifest at a time, so its memory does not depend on the table's files.
+const PIECE_BYTES: usize = 2 << 20;
+/// An attached table of more than about 150,000 files goes without a manifest, since it can be attached again.
 const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
 
 /// Sends a version's manifest to enough workers besides the `keepers` that have it, and returns
@@ -38,7 +39,7 @@ pub(crate) fn ask_keepers(
     if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
         return None;
     }
-    let (manifest, roster) = (PackedText::new(&manifest), catalog.roster());
+    let (pieces, roster) = (pieces_of(&manifest), catalog.roster());
     let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
     while keepers.len() < KEEPERS {
         let penalty = |worker: &WorkerId| {
@@ -59,11 +60,18 @@ pub(crate) fn ask_keepers(
         };
         let candidates = unasked.iter().copied().filter(|worker| !keepers.contains(worker));
         let Some(keeper) = candidates.min_by_key(penalty) else { break };
-        let question = Question::StoreManifest { job, manifest: manifest.clone() };
-        outbox.ask(keeper, question, Topic::Keep(job));
+        let questions = pieces.iter().cloned().map(|piece| Question::StoreManifest { job, piece });
+        outbox.ask_in_turn(keeper, questions.collect(), Topic::Keep(job));
         keepers.push(keeper);
     }
     Some(keepers)
+}
+
+fn pieces_of(manifest: &str) -> Vec<ManifestPiece> {
+    let texts = manifest.as_bytes().chunks(PIECE_BYTES).map(PackedText::new);
+    let count = texts.len();
+    let piece = |(index, text)| ManifestPiece { index, is_last: index + 1 == count, text };
+    texts.enumerate().map(piece).collect()
 }
 
 fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Manifest {

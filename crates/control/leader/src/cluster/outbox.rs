@@ -3,7 +3,7 @@
 //! Nothing is sent to a worker that has no session. Questions end with their session, so an answer
 //! always comes from the process that was asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use lazyjoin_ledger::Revision;
 use lazyjoin_model::{Incarnation, JobId, SegmentId, Side, WorkerId};
@@ -19,6 +19,8 @@ pub(crate) struct Outbox {
     sessions: BTreeMap<WorkerId, BTreeMap<u64, Topic>>,
     /// What has come of the answers to open questions. A worker sends no more than one message may hold.
     parts: BTreeMap<(WorkerId, u64), AnswerPart>,
+    /// The questions that wait for their turns behind an open one.
+    sequels: BTreeMap<(WorkerId, u64), VecDeque<Question>>,
     questions_asked: u64,
 }
 
@@ -126,6 +128,20 @@ impl Outbox {
         }
     }
 
+    /// Asks each question once the one before it has got [`Answer::Appended`]. Any other answer is that of them all.
+    pub fn ask_in_turn(
+        &mut self,
+        worker: WorkerId,
+        mut questions: VecDeque<Question>,
+        topic: Topic,
+    ) {
+        let Some(first) = questions.pop_front() else { return };
+        self.ask(worker, first, topic);
+        if self.is_in_session(worker) && !questions.is_empty() {
+            self.sequels.insert((worker, self.questions_asked), questions);
+        }
+    }
+
     /// Has the workers stop work on these open questions. A late answer is ignored.
     pub fn cancel_questions(&mut self, is_about: impl Fn(&Topic) -> bool) {
         for (&worker, open) in &mut self.sessions {
@@ -133,7 +149,7 @@ impl Outbox {
             self.actions
                 .extend(cancelled.map(|(it, _)| Action::Order(worker, Order::CancelQuestion(it))));
         }
-        self.drop_unwanted_parts();
+        self.forget_closed_questions();
     }
 
     pub fn add_part(&mut self, worker: WorkerId, number: u64, part: AnswerPart) {
@@ -142,14 +158,16 @@ impl Outbox {
         }
     }
 
-    fn drop_unwanted_parts(&mut self) {
-        let Outbox { sessions, parts, .. } = self;
-        parts.retain(|(worker, number), _| {
+    fn forget_closed_questions(&mut self) {
+        let Outbox { sessions, parts, sequels, .. } = self;
+        let is_open = |(worker, number): &(WorkerId, u64)| {
             sessions.get(worker).is_some_and(|it| it.contains_key(number))
-        });
+        };
+        parts.retain(|question, _| is_open(question));
+        sequels.retain(|question, _| is_open(question));
     }
 
-    /// Closes a question, and returns its topic and its whole answer unless it was cancelled.
+    /// Closes a question, and returns its topic and its whole answer unless it was cancelled or another takes its turn.
     pub fn answered(
         &mut self,
         worker: WorkerId,
@@ -157,6 +175,10 @@ impl Outbox {
         answer: Answer,
     ) -> Option<(Topic, Answer)> {
         let topic = self.sessions.get_mut(&worker)?.remove(&number)?;
+        if let (Some(rest), Answer::Appended) = (self.sequels.remove(&(worker, number)), &answer) {
+            self.ask_in_turn(worker, rest, topic);
+            return None;
+        }
         Some(match self.parts.remove(&(worker, number)) {
             Some(parts) => (topic, parts.complete(answer)),
             None => (topic, answer),
@@ -188,12 +210,12 @@ impl Outbox {
 
     pub fn begin_session(&mut self, worker: WorkerId) {
         self.sessions.insert(worker, BTreeMap::new());
-        self.drop_unwanted_parts();
+        self.forget_closed_questions();
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.sessions.remove(&worker);
-        self.drop_unwanted_parts();
+        self.forget_closed_questions();
         self.actions.retain(|action| !matches!(action, Action::Order(to, _) if *to == worker));
     }
 
@@ -203,5 +225,50 @@ impl Outbox {
 
     pub fn sessions(&self) -> Vec<WorkerId> {
         self.sessions.keys().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORKER: WorkerId = WorkerId(0);
+    const TOPIC: Topic = Topic::Keep(JobId(1));
+
+    fn asking_three() -> Outbox {
+        let mut outbox = Outbox::default();
+        outbox.begin_session(WORKER);
+        let questions = [1, 2, 3].map(|job| Question::Inventory(Some(JobId(job))));
+        outbox.ask_in_turn(WORKER, questions.into(), TOPIC);
+        outbox
+    }
+
+    #[test]
+    fn questions_in_turn_are_sent_one_at_a_time_and_have_one_answer() {
+        let mut outbox = asking_three();
+        for (turn, answer) in [(1, Answer::Appended), (2, Answer::Appended), (3, Answer::Synced)] {
+            let [Action::Order(WORKER, Order::Ask(number, question))] = &outbox.take_actions()[..]
+            else {
+                panic!("turn {turn} is not one question");
+            };
+            assert_eq!(*question, Question::Inventory(Some(JobId(turn))));
+            assert!(outbox.is_asking(WORKER, |it| *it == TOPIC));
+            let whole = (turn == 3).then_some((TOPIC, Answer::Synced));
+            assert_eq!(outbox.answered(WORKER, *number, answer), whole);
+        }
+        assert!(!outbox.is_asking(WORKER, |_| true) && outbox.sequels.is_empty());
+    }
+
+    #[test]
+    fn a_failure_or_a_new_session_ends_the_turns() {
+        let mut outbox = asking_three();
+        let failed = Answer::Failed { file: None, fault: lazyjoin_protocol::Fault::DiskFull };
+        assert_eq!(outbox.answered(WORKER, 1, failed.clone()), Some((TOPIC, failed)));
+        assert!(outbox.take_actions().len() == 1 && outbox.sequels.is_empty());
+
+        let mut outbox = asking_three();
+        outbox.begin_session(WORKER);
+        assert_eq!(outbox.answered(WORKER, 1, Answer::Appended), None);
+        assert!(outbox.take_actions().len() == 1 && outbox.sequels.is_empty());
     }
 }

@@ -43,6 +43,7 @@ use crate::pool::Pool;
 use crate::pulling::Action;
 use crate::questions;
 use crate::session::Signal;
+use crate::store::ManifestDrafts;
 use crate::turns::{queued, queued_for_threads};
 use crate::waits::InputWatch;
 use context::Context;
@@ -66,6 +67,7 @@ pub struct Dispatcher {
     copies: Copies,
     /// The leader's questions that are being answered, by their numbers.
     questions: HashMap<u64, (Spawned, InputWatch)>,
+    manifest_drafts: ManifestDrafts,
     /// The steps of all open scans and joins, as of the last heartbeat.
     steps_computed: u64,
     /// Writes of the list of coordinators to the data folder.
@@ -98,6 +100,7 @@ impl Dispatcher {
             orders: VecDeque::new(),
             copies: Copies::default(),
             questions: HashMap::new(),
+            manifest_drafts: ManifestDrafts::default(),
             steps_computed: 0,
             coordinator_writes: Vec::new(),
             clock: HeartbeatClock {
@@ -180,6 +183,7 @@ impl Dispatcher {
                 self.context.node.authorizer.end_session();
                 self.context.outbox.disconnect();
                 self.questions.clear();
+                self.manifest_drafts = ManifestDrafts::default();
                 self.jobs.values_mut().for_each(|job| job.scans.cancel_running());
             }
         }
@@ -279,7 +283,9 @@ impl Dispatcher {
                 }
                 let watch = InputWatch::default();
                 let parts = Parts::new(self.context.outbox.session(), number, watch.clone());
-                let answer = questions::answer(node, question, is_suspect, watch.clone(), parts);
+                let drafts = self.manifest_drafts.clone();
+                let answer =
+                    questions::answer(node, question, is_suspect, watch.clone(), parts, drafts);
                 let label = move |answer| Done::Answer(number, answer);
                 self.questions.insert(number, (self.context.spawner.spawn(answer, label), watch));
             }

@@ -42,7 +42,6 @@ const PAUSE_BETWEEN_SESSIONS: Duration = Duration::from_millis(10);
 /// The session ends if the leader falls this far behind in reading events.
 const EVENTS_QUEUED_MAX: usize = 1 << 16;
 const EVENTS_BATCHED_MAX: usize = 256;
-/// The largest order is the manifest of the largest job.
 const ORDERS_BYTES_MAX: usize = 256 << 20;
 
 /// What the dispatcher is told about sessions, in order.

@@ -1,4 +1,4 @@
-//! A segment that is being written.
+//! A segment or a manifest that is being written.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -65,6 +65,12 @@ impl Draft {
         self.store.install(path, segment, stats)?;
         self.open = None;
         Ok(())
+    }
+
+    /// The same for a file that is not a segment.
+    pub(super) fn commit_as(mut self, path: &Path) -> io::Result<()> {
+        let (file, draft) = self.open.take().expect("a draft is open until it is committed");
+        self.store.disk.put_in_place(file, draft, path)
     }
 }
 

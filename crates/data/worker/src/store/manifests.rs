@@ -9,11 +9,10 @@ use std::{fs, io};
 
 use lazyjoin_manifest::ManifestCheck;
 use lazyjoin_model::{JobId, MIB, Timestamp};
-use lazyjoin_protocol::packed::PackedText;
 use tokio::sync::mpsc;
 
 use super::direct::DirectReader;
-use super::{DeletedJobs, names};
+use super::{DeletedJobs, Draft, names};
 use crate::disk::{Disk, is_transient_process_error, unless_absent};
 use crate::node::Notice;
 use crate::pool::lock;
@@ -37,8 +36,8 @@ impl Manifests {
         Manifests { disk, notices, deleted_jobs, watched: Mutex::default() }
     }
 
-    pub(super) fn write(&self, job: JobId, manifest: &PackedText) -> io::Result<()> {
-        self.disk.replace(&self.path(job), manifest.reader()?)?;
+    pub(super) fn write(&self, job: JobId, manifest: Draft) -> io::Result<()> {
+        manifest.commit_as(&self.path(job))?;
         lock(&self.watched).insert(job, true);
         Ok(())
     }

@@ -18,6 +18,7 @@ mod direct;
 mod draft;
 mod earlier_records;
 mod inventory;
+mod manifest_drafts;
 mod manifests;
 mod names;
 mod records;
@@ -31,13 +32,13 @@ use std::{fs, io};
 
 use lazyjoin_model::{FileStats, JobId, SegmentId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::packed::PackedText;
 use tokio::sync::{Notify, mpsc};
 
 pub use confirmation::{confirm, has, verify};
 pub use draft::Draft;
 pub use earlier_records::follow_earlier_records;
 pub use lazyjoin_protocol::session::StoredCopy;
+pub use manifest_drafts::ManifestDrafts;
 pub use names::{make_private, segment_path};
 pub use scrub::{ScrubConfig, scrub};
 
@@ -159,7 +160,7 @@ impl Store {
         jobs
     }
 
-    pub fn store_manifest(&self, job: JobId, manifest: &PackedText) -> Result<(), Fault> {
+    fn store_manifest(&self, job: JobId, manifest: Draft) -> Result<(), Fault> {
         let written = self.manifests.write(job, manifest);
         self.sweep_if_deleted(job)?;
         written.map_err(write_fault)

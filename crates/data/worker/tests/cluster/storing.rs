@@ -5,6 +5,7 @@ use std::fs;
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX, Piece, Pull};
+use lazyjoin_protocol::packed::PackedText;
 use lazyjoin_protocol::session::*;
 use lazyjoin_rows::Checksummer;
 use lazyjoin_wire::{Connection, Role, Security};
@@ -254,4 +255,26 @@ async fn the_data_port_refuses_bad_bytes_bad_paths_and_lesser_roles() {
     let mut node = dial(&harness.security, &worker).await;
     assert!(matches!(sample.write(&mut node).await, Err(Fault::Transfer(_))));
     assert!(serials(&mut session).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_manifest_is_replaced_only_by_all_the_pieces_of_another() {
+    let mut harness = Harness::new().await;
+    let ([worker], [mut session]) = harness.workers().await;
+    let mut send = async |index, is_last, text: &str| {
+        let piece = ManifestPiece { index, is_last, text: PackedText::new(text) };
+        session.ask(Question::StoreManifest { job: JOB, piece }).await
+    };
+    let path = worker.data.join(format!("store/{JOB}/manifest.json"));
+    let stored = || fs::read_to_string(&path).ok();
+    assert_eq!((send(0, false, "a").await, stored()), (Answer::Appended, None));
+    assert_eq!((send(1, true, "b").await, stored()), (Answer::Synced, Some("ab".into())));
+
+    let missing = Answer::Failed { file: None, fault: Fault::Missing };
+    assert_eq!(send(0, false, "c").await, Answer::Appended);
+    assert_eq!(send(2, true, "e").await, missing);
+    assert_eq!((send(1, true, "d").await, stored()), (missing, Some("ab".into())));
+
+    assert_eq!(send(0, false, "f").await, Answer::Appended);
+    assert_eq!((send(0, true, "g").await, stored()), (Answer::Synced, Some("g".into())));
 }

@@ -9,7 +9,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Shell, assert_within_memory, cluster_from, spec};
+use crate::harness::{Shell, assert_within_memory, cluster_from, spec, wait_until};
 use crate::recovering::lose_coordinators;
 use crate::samples::{self, numbers};
 use crate::table_formats::ICEBERG_TABLES;
@@ -89,6 +89,35 @@ fn attach_delta(files: Vec<(String, String)>, is_removed: bool) -> (Value, Clust
     s3.put(&shell.path("t"), "t").unwrap();
     let cluster = Cluster::start(ClusterSpec { env: s3.env(), ..small_workers() }).unwrap();
     (shell.on(&cluster).json("attach t s3://lake/t")["files"].clone(), cluster)
+}
+
+/// Random names hardly compress, so this manifest takes 22 MB on the wire, like one of 700,000 files.
+#[test]
+fn a_keeper_never_holds_a_whole_manifest() {
+    let mut random = StdRng::seed_from_u64(1);
+    let file = |_| (Alphanumeric.sample_string(&mut random, 10_000) + ".parquet", String::new());
+    let (files, cluster) = attach_delta((1..3000).map(file).collect(), false);
+    assert_eq!(files, 3000);
+    // A worker that comes back empty is sent the manifest, and has done nothing else.
+    let keeper = cluster.workers().next().unwrap();
+    cluster.kill(keeper);
+    cluster.wipe(keeper).unwrap();
+    cluster.start_node(keeper).unwrap();
+    wait_until(|| {
+        let mut jobs = fs::read_dir(cluster.data_dir(keeper).join("store")).into_iter().flatten();
+        jobs.any(|job| job.unwrap().path().join("manifest.json").exists())
+    });
+    let peak = cluster.usage_since_start(keeper).peak_memory_bytes;
+    // The allocator may keep 28 MiB of freed pages.
+    assert!(peak < 40 << 20, "the keeper took {peak} bytes");
+    // The recovery has only this keeper's manifest.
+    let other = cluster.workers().last().unwrap();
+    cluster.kill(other);
+    cluster.wipe(other).unwrap();
+    lose_coordinators(&cluster);
+    cluster.start_node(other).unwrap();
+    assert_eq!(Shell::empty().on(&cluster).json("recover")["tables"][0]["state"], "recovered");
+    assert_within_memory(&cluster);
 }
 
 #[test]
