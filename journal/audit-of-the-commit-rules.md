@@ -13,7 +13,7 @@ All were `--small`, with fresh seeds. Together they had 137 minutes, 199 rounds 
 | | 8102 | recoveries, full and swapped disks | 2,700 | none |
 | | 8104 | attaches, errands, full disks | 8,984 | 45, the reviewer's own |
 | | 8105 | commits in S3 under its faults, recoveries | 5,047 | none |
-| 60f86a8 and the fixes below | 8107 | errands in S3 | 1,620 | none |
+| 7053480 and a draft of the fixes below | 8107 | errands in S3 | 1,620 | none |
 | f42d52b | 8108 | the same, with a new errand for P163 to P165 | 2,267 | none |
 | | 8110 | errands | 3,530 | none |
 | 2cd8fa1 | 8201 | as 8101, and no witnesses | 4,841 | 1, of P36 |
