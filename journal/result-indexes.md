@@ -73,7 +73,7 @@ keeping only the keys' column indexes where all would be over a 32nd of the row 
 | INT96, intervals, half floats, JSON, geometry, decimals of over 38 digits | counts and an offset index | They have no order, or no `Scalar`. |
 | A list too long for one page | no page index in its row group | With an index, pages must begin at rows, and such a page would break the bound on memory. |
 | A copied row group | whatever it had, with new offsets | Stored tables of earlier releases have no statistics. A missing count of nulls must not become zero. |
-| A key that is not an integer, a string or binary | no filter | Equal floats differ in their bytes. For the other types it is only caution about readers. |
+| A key that is not an integer or a string | no filter | Equal floats differ in their bytes, and [DuckDB 1.5 misreads](result-indexes-review.md) filters of binary. For the other types it is only caution about readers. |
 | A filter of over a 32nd of its row group | one with 10% false positives in place of 1%, or none | For unique keys in narrow rows it could be larger than the data. |
 
 Filters follow their row group, and page indexes come just before the footer, where readers fetch them in one range. Until then they wait in the footer's temporary file, so memory does not grow with the file.

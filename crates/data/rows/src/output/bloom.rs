@@ -21,12 +21,12 @@ pub struct BloomFilter(Sbbf);
 
 impl BloomFilter {
     /// Whether equal values of this type have equal bytes, and readers agree on which those are.
+    /// They do not for binary values: DuckDB 1.5 hashes their escaped text, and so finds no rows.
     pub fn suits(ScalarType { class, physical, .. }: ScalarType) -> bool {
-        use ScalarClass::{Binary, Decimal, Integer, Text};
+        use ScalarClass::{Decimal, Integer, Text};
         matches!(
             (class, physical),
-            (Integer | Text | Binary, _)
-                | (Decimal { scale: 0 }, Physical::Int32 | Physical::Int64)
+            (Integer | Text, _) | (Decimal { scale: 0 }, Physical::Int32 | Physical::Int64)
         )
     }
 

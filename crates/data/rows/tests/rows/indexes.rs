@@ -271,15 +271,10 @@ fn pages_of_only_nulls_zeros_or_long_strings_are_indexed_rightly() {
 #[test]
 fn a_keys_filter_rules_out_other_keys_and_survives_merging() {
     use DataType::*;
-    for key_type in [Int16, Int32, Int64, UInt32, UInt64, Utf8, Binary] {
+    for key_type in [Int16, Int32, Int64, UInt32, UInt64, Utf8] {
         let [small, large] = [1000, 30_000].map(|rows| {
             let mut rows = table(&[Int64, Int64, Int64, Int64], rows).columns().to_vec();
-            let keys = if key_type == Binary {
-                &arrow_cast::cast(&rows[0], &Utf8).unwrap()
-            } else {
-                &rows[0]
-            };
-            rows[0] = arrow_cast::cast(keys, &key_type).unwrap();
+            rows[0] = arrow_cast::cast(&rows[0], &key_type).unwrap();
             let names = ["key", "a", "b", "c", "d", "e", "f", "g", "h"];
             let rows = RecordBatch::try_from_iter(names.into_iter().zip(rows)).unwrap();
             segment(&rows, rows.num_rows(), 16 << 20)
@@ -294,6 +289,18 @@ fn a_keys_filter_rules_out_other_keys_and_survives_merging() {
                 assert!(group.columns()[1..].iter().all(|it| it.bloom_filter_offset().is_none()));
             }
         }
+    }
+}
+
+/// DuckDB 1.5 looks up a blob's escaped text in a filter, and so would find none of these rows.
+#[test]
+fn a_binary_key_gets_no_filter() {
+    let keys = || (0..1000).map(|row| [0xff, row as u8 % 10]);
+    let fixed = FixedSizeBinaryArray::try_from_iter(keys()).unwrap();
+    for keys in [Arc::new(BinaryArray::from_iter_values(keys())) as ArrayRef, Arc::new(fixed)] {
+        let file = segment(&batch([("key", keys)]), 1000, 16 << 20);
+        let key = footer(&file).row_group(0).column(0).clone();
+        assert!(key.bloom_filter_offset().is_none() && key.column_index_range().is_some());
     }
 }
 

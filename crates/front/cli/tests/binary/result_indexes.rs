@@ -47,7 +47,7 @@ for key in KEYS:
     chunks = [it.row_group(g).column(0) for it in map(pq.read_metadata, files) for g in range(it.num_row_groups)]
     assert all(it.is_stats_set and it.has_column_index and it.has_offset_index for it in chunks), key
     filters = duckdb.execute("SELECT count(bloom_filter_offset) FROM parquet_metadata(?)", [files]).fetchone()[0]
-    assert filters > 0, key
+    assert (filters > 0) == (key != "bytes"), key
     whole = pq.read_table(files, partitioning=None)
     duckdb.execute("CREATE OR REPLACE TABLE whole AS FROM read_parquet(?)", [files])
     frame = pl.read_parquet(files)
