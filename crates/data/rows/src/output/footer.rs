@@ -34,7 +34,7 @@ use super::spool::Spool;
 use super::{Sink, statistics, unwritable};
 use crate::schema::{self, Field, ScalarType};
 use crate::thrift::Struct;
-use crate::thrift::wire::{BINARY, FALSE, I32, I64, LIST, STRUCT, TRUE};
+use crate::thrift::wire::{BINARY, FALSE, I32, I64, LIST, STOP, STRUCT, TRUE};
 use crate::{JoinError, Scratch};
 
 /// parquet-java parses this string to work around bugs of old writers, so it must have this form.
@@ -180,13 +180,24 @@ impl Footer {
         let count_at =
             head.iter().zip(other).take_while(|(ours, theirs)| **ours == *theirs).count();
         assert_eq!(head[count_at - 1..][..3], [1 << 4 | I64, 0, 1 << 4 | LIST]);
-        let tail = head[count_at + 3..head.len() - 8].to_vec();
+        let mut tail = head[count_at + 3..head.len() - 8].to_vec();
+        state_type_orders(&mut tail, self.descriptor.num_columns());
         head.truncate(count_at - 1);
 
         let mut file = Struct::after(2, &mut head);
         file.number(3, I64, self.rows);
         file.list(4, STRUCT, self.groups);
         Ok((head, tail))
+    }
+}
+
+/// Makes each of the `column_orders`, with which a footer ends, a `TYPE_ORDER`. The crate gives floats
+/// and INT96 newer orders, whose bounds many readers ignore, and for which Polars 1.38 refuses the file.
+fn state_type_orders(footer: &mut [u8], columns: usize) {
+    let end = footer.len() - 1;
+    for order in footer[end - 3 * columns..end].as_chunks_mut().0 {
+        assert!(matches!(*order, [member, STOP, STOP] if member & 0xf == STRUCT));
+        order[0] = 1 << 4 | STRUCT;
     }
 }
 

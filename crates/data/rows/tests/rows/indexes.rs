@@ -10,7 +10,7 @@ use arrow_schema::DataType;
 use bytes::Bytes;
 use lazyjoin_model::JoinType;
 use lazyjoin_rows::*;
-use parquet::basic::{BoundaryOrder, ConvertedType, LogicalType, SortOrder, Type};
+use parquet::basic::{BoundaryOrder, ColumnOrder, ConvertedType, LogicalType, SortOrder, Type};
 use parquet::bloom_filter::Sbbf;
 use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::data_type::AsBytes;
@@ -124,6 +124,10 @@ fn check_bounds(column: &ColumnDescriptor, [min, max]: [&[u8]; 2], values: &[Vec
 /// Checks every chunk of a file whose row groups all have a page index, and returns how many pages
 /// the longest chunk has.
 fn check(file: &Bytes) -> usize {
+    // Polars 1.38 cannot parse a footer that has any other order.
+    for order in footer(file).file_metadata().column_orders().unwrap() {
+        assert!(matches!(order, ColumnOrder::TYPE_DEFINED_ORDER(_)), "{order:?}");
+    }
     let mut pages_max = 0;
     for group in footer(file).row_groups() {
         for chunk in group.columns() {
