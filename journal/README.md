@@ -14,6 +14,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Result encoding](result-encoding.md)
 - [Our Parquet column writer against the library's](parquet-writer.md)
 - [Finding one key in a result](result-indexes.md)
+- [A review of a result's indexes](result-indexes-review.md)
 - [Making a result read back as its input did](reading-back.md)
 - [CPU for each row](cpu.md)
 - [The columnar data path, a design](columnar-path.md)
