@@ -31,6 +31,10 @@ impl Pace {
         self.gap
     }
 
+    pub fn forget(&mut self) {
+        (self.gap, self.streak) = (Duration::ZERO, 0);
+    }
+
     pub fn note_accepted(&mut self) {
         self.streak = self.streak.saturating_add(1);
         self.gap = self.gap.div_f64(1.0 + self.narrowing * f64::from(self.streak));

@@ -16,14 +16,19 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::Fuse;
 use http::{Method, StatusCode, header};
-use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{
+    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::pace::Pace;
 use crate::steps::{counting_steps, step};
 
 /// A signature is good for 15 minutes.
 const THROTTLED_MAX: Duration = Duration::from_secs(300);
+/// A pace narrows only as requests are accepted, so one that has not been kept for so long is forgotten.
+const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Bytes that leave again and again only to be refused are no progress, and must not hold off the stall timeout.
 const TRIES_WITH_STEPS: u32 = 3;
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -44,8 +49,8 @@ pub fn uploading<F: Future>(work: F) -> impl Future<Output = F::Output> {
 #[derive(Debug)]
 pub(super) struct Persistent {
     client: HttpClient,
-    uploads: Queue,
-    reads: Queue,
+    uploads: Arc<Queue>,
+    reads: Arc<Queue>,
     credits: AtomicU32,
 }
 
@@ -82,10 +87,13 @@ impl Persistent {
         HttpClient::new(Persistent { client, uploads, reads, credits: CREDITS_MAX.into() })
     }
 
-    async fn persist(&self, queue: &Queue, request: &HttpRequest) -> Outcome {
+    async fn persist(&self, queue: &Arc<Queue>, request: &HttpRequest) -> Outcome {
         let (first_at, mut tries) = (Instant::now(), 0);
         loop {
-            let (gap, began_at) = queue.take_turn().await;
+            // A caller may stop polling one request while it awaits another. The line must move on meanwhile.
+            let turn = AbortOnDropHandle::new(tokio::spawn(queue.clone().take_turn())).await;
+            let (gap, began_at) =
+                turn.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))?;
             let flight = queue.flights.clone();
             let in_flight = || Arc::strong_count(&flight) as u32 - 1;
             let in_flight_before = in_flight();
@@ -142,8 +150,8 @@ impl Persistent {
 }
 
 impl Queue {
-    fn new(pace: Pace) -> Queue {
-        Queue { pace: pace.into(), began_at: Instant::now().into(), flights: Arc::default() }
+    fn new(pace: Pace) -> Arc<Queue> {
+        Queue { pace: pace.into(), began_at: Instant::now().into(), flights: Arc::default() }.into()
     }
 
     fn pace(&self) -> MutexGuard<'_, Pace> {
@@ -151,8 +159,11 @@ impl Queue {
     }
 
     /// Returns the gap that was kept, and the time.
-    async fn take_turn(&self) -> (Duration, Instant) {
+    async fn take_turn(self: Arc<Self>) -> (Duration, Instant) {
         let mut began_at = self.began_at.lock().await;
+        if began_at.elapsed() >= IDLE_MAX {
+            self.pace().forget();
+        }
         loop {
             let (gap, now) = (self.pace().gap(), Instant::now());
             if now >= *began_at + gap {
@@ -275,6 +286,27 @@ mod tests {
         assert!(requests.load(Relaxed) > 1000 && start.elapsed().as_secs() < 120);
         is_over.store(1, Relaxed);
         assert!(upload(&client, 6).await < 0.51);
+    }
+
+    /// As when a stream of reads is not polled until its last item has been dealt with.
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_is_not_polled_holds_up_no_other() {
+        let (client, _) = store(|nth, _| (0.1, if nth == 0 { 503 } else { 200 }));
+        let read = || ask(&client, http::Request::get("/o").header("range", "bytes=0-9"));
+        read().await;
+        let mut suspended = pin!(read());
+        assert!(futures::poll!(&mut suspended).is_pending());
+        assert_eq!(tokio::time::timeout(THROTTLED_MAX, read()).await, Ok(200));
+        assert_eq!(suspended.await, 200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_do_not_slow_a_job_that_comes_long_after() {
+        let (client, _) = store(|_, second| (0.5, if second < 20.0 { 503 } else { 200 }));
+        upload(&client, 6).await;
+        sleep(Duration::from_secs(120)).await;
+        let seconds = upload(&client, 60).await;
+        assert!(seconds < 5.1, "{seconds} s");
     }
 
     #[tokio::test(start_paused = true)]
