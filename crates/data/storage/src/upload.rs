@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lazyjoin_model::{StoreKind, Url, is_job_folder};
 use object_store::retry::{RetryContext, RetryFailure, RetryPolicy};
-use object_store::{MultipartUpload, ObjectStoreExt, PutMultipartOptions};
+use object_store::{MultipartUpload, ObjectStoreExt, PutMultipartOptions, PutPayload};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
@@ -32,6 +33,7 @@ const SHARE_BYTES_MIN: u64 = PART_BYTES_MIN / 2;
 const PARTS_AT_ONCE: u64 = 6;
 /// Each attempt has the library's retries in it.
 const PART_ATTEMPTS_MAX: usize = 3;
+const CHUNK_BYTES: usize = 1 << 20;
 const STILL_MIN: Duration = Duration::from_secs(5);
 
 /// Bounds the parts that all of a process's uploads have in memory, and so in flight.
@@ -140,7 +142,7 @@ impl Bucket {
         if size <= part_bytes {
             let _permit = memory.reserve(url, size).await;
             let (whole, _guard) = read(size as usize).await?;
-            let stored = self.store.put(&path, whole.into()).await.map_err(fault)?;
+            let stored = self.store.put(&path, payload(whole)).await.map_err(fault)?;
             step();
             return Ok(stored.e_tag);
         }
@@ -162,7 +164,7 @@ impl Bucket {
                 }
             };
             let (part, guard) = part?;
-            sending.push(upload.put_part(part.into()).map(|sent| {
+            sending.push(upload.put_part(payload(part)).map(|sent| {
                 drop((permit, guard));
                 sent.inspect(|()| step()).map_err(fault)
             }));
@@ -176,6 +178,13 @@ impl Bucket {
             _ => Ok(etag),
         }
     }
+}
+
+/// The HTTP library sends all of a chunk that it has begun, even if its request is dropped. In one chunk,
+/// the object of a cancelled job would go on using the link, and land after the job's clean-up.
+fn payload(bytes: Vec<u8>) -> PutPayload {
+    let bytes = Bytes::from(bytes);
+    bytes.chunks(CHUNK_BYTES).map(|chunk| bytes.slice_ref(chunk)).collect()
 }
 
 /// Sends a part again, with a new signature, since its failure would cost all the other parts.
@@ -201,5 +210,32 @@ impl Drop for Unfinished {
         if let (Some(mut upload), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
             runtime.spawn(async move { upload.abort().await });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ClientOptions;
+    use object_store::client::{HttpConnector, ReqwestConnector};
+    use tokio::io::{AsyncReadExt, copy, sink};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_is_dropped_does_not_send_the_rest_of_its_body() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let options = ClientOptions::new().with_allow_http(true).with_timeout_disabled();
+        let client = ReqwestConnector::default().connect(&options).unwrap();
+        let request = http::Request::put(format!("http://{}/", listener.local_addr().unwrap()));
+        let request = request.body(payload(vec![0; 128 << 20]).into()).unwrap();
+        let store = async {
+            let mut connection = listener.accept().await.unwrap().0;
+            connection.read_exact(&mut [0; 4096]).await.map(|_| connection).unwrap()
+        };
+        let mut connection = tokio::select! {
+            connection = store => connection,
+            outcome = client.execute(request) => panic!("{outcome:?}"),
+        };
+        assert!(copy(&mut connection, &mut sink()).await.unwrap() < 64 << 20);
     }
 }
