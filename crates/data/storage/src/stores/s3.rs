@@ -40,8 +40,13 @@ fn with_amazons_defaults(
     if endpoints.iter().any(|it| variables.contains_key(*it)) {
         return builder;
     }
-    // A bucket with Object Lock refuses a write with no checksum. The signature needs this one anyway.
-    builder.with_checksum_algorithm(Checksum::SHA256).with_s3_express(bucket.ends_with("--x-s3"))
+    let builder = builder.with_s3_express(bucket.ends_with("--x-s3"));
+    match variables.get("AWS_SERVER_SIDE_ENCRYPTION").map(String::as_str) {
+        // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
+        Some("sse-c") => builder,
+        // A bucket with Object Lock refuses a write with no checksum. The signature needs this one anyway.
+        _ => builder.with_checksum_algorithm(Checksum::SHA256),
+    }
 }
 
 #[cfg(test)]
@@ -61,5 +66,7 @@ mod tests {
         assert_eq!(defaults("lake", &Variables::new()), (true, false));
         assert_eq!(defaults("lake--use1-az4--x-s3", &Variables::new()), (true, true));
         assert_eq!(defaults("lake--use1-az4--x-s3", &other), (false, false));
+        let own_key = Variables::from([("AWS_SERVER_SIDE_ENCRYPTION".into(), "sse-c".into())]);
+        assert_eq!(defaults("lake", &own_key), (false, false));
     }
 }
