@@ -108,8 +108,12 @@ impl JobFolder {
 
     /// All that the job has stored, in its folder and in its shards. Names are relative to those.
     pub(super) async fn entries(&self) -> Result<Vec<Entry>> {
+        self.list(self.has_shards()).await
+    }
+
+    async fn list(&self, with_shards: bool) -> Result<Vec<Entry>> {
         let mut stored: Vec<Entry> = self.bucket.entries(&self.url)?.try_collect().await?;
-        let shards = (0..SHARDS).filter(|_| self.has_shards()).map(|shard| async move {
+        let shards = (0..SHARDS).filter(|_| with_shards).map(|shard| async move {
             let entries = self.bucket.entries(&self.parent.join(&self.own_path(Some(shard))))?;
             entries.try_collect::<Vec<_>>().await
         });
@@ -194,7 +198,9 @@ impl JobFolder {
     }
 
     async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
-        let stored = self.entries().await?.into_iter().map(|it| it.meta);
+        // The commit waits for each listing, and one that hangs takes a minute.
+        let is_spread = files.iter().any(|it| !it.path.starts_with(&self.own_path(None)));
+        let stored = self.list(is_spread).await?.into_iter().map(|it| it.meta);
         let stored: HashMap<_, _> = stored.map(|it| (it.location, (it.size, it.e_tag))).collect();
         let mut in_doubt = Vec::new();
         for file in &mut files {

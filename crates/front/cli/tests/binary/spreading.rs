@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
+use lazyjoin_testbed::store_proxy::{Kind, StoreLimits};
 use lazyjoin_testbed::{Cluster, ClusterSpec, wait_until};
 
 use crate::harness::spec;
@@ -41,8 +42,9 @@ s3.put_object(Bucket="lake", Key=log % 1, Body=json.dumps(action).encode())
     shell.ok("cancel j");
     lake.release(ServerMode::Normal);
     join.wait();
+    // The first job's orphans may go first, so a count of files would prove nothing.
+    wait_until(|| prefixes(&lake).iter().all(|it| it == "out/"));
     wait_until(|| prefixes(&lake).len() <= plain.len());
-    assert!(prefixes(&lake).iter().all(|it| it == "out/"));
 
     // The files that were merged into others go, and the published ones stay.
     let files = shell.json(&replace)["files"].as_u64().unwrap() as usize;
@@ -73,4 +75,18 @@ table.transaction().set_properties({"write.object-storage.enabled": "true"}).com
     assert!(spread.len() > 8 && spread.iter().all(|it| it.len() == "out/data/0/".len()));
     lake.s3.read_added("out", 1, &lake.shell.path("seen")).unwrap();
     lake.shell.check_folder("seen", "inner");
+}
+
+#[test]
+fn the_commit_of_an_ordinary_table_lists_no_shards() {
+    let mut lake = Lake::alone();
+    let proxy = lake.s3.proxy(StoreLimits::NONE).unwrap();
+    lake.shell.env.extend([proxy.env()]);
+    let join = lake.join_up_to(Gate::Commit, "");
+    // The files have been checked twice by now, which would be 32 listings of shards.
+    let listings = proxy.counts().sum(&[Kind::List], |it| it.requests);
+    assert!((1..32).contains(&listings), "{listings}");
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+    lake.check_delta("out", 0, "inner");
 }
