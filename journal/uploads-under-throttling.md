@@ -85,3 +85,24 @@ takes only `Bytes`, and hashes them to sign the request. These ways round it wer
 - Signing a placeholder, and swapping the body in the HTTP layer. The payload would go unsigned, and a missed swap would upload the placeholder.
 - Sending parts with a client of our own, signed by the library's public authorizers after a pass that hashes the part. This is the sound one. It needs the
   endpoint, proxy, certificate and encryption settings of three stores, which the library keeps private.
+
+## A review
+
+A model that wrote none of this read it, and joined 66 MB through the proxy and through a relay that refuses or stalls chosen requests. DuckDB and deltalake
+checked each result. It found no wrong result, no repeated conditional write and no clean-up that deletes too much. These faults are fixed:
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A request waited for its turn while holding the line's lock. A caller that stopped polling it, as a listing does while its consumer is busy, held up every ranged read of the bucket. | On a simulated clock, the next read never began. | A task waits for the turn. |
+| The gap shrank only with accepted requests, so a burst of refusals slowed the next job, however much later it came. | 60 parts took 102 s, and not 5. | It is forgotten after a minute with no request. |
+| hyper sends all of a chunk that it has begun, even for a dropped request. So the loser of a hedge, or a cancelled job's object, could land late. | A stalled request delivered all of its 29.8 MB, seconds after it was dropped. | Bodies are chunks of 1 MiB. What the kernel has taken can still land. |
+| Every commit listed the 16 shards twice, and listings are not hedged. | 45 listings before an ordinary commit, against 13 in d6c88c6. With 3% of requests hung, three joins of four were still committing after 170 s, and the fourth merging. | A commit lists the shards only if its files are in them. |
+| Amazon documents that an SSE-C upload with checksums needs the key to be completed, and `object_store` does not send it then. | By reading only. | SSE-C gets no checksum by default. |
+
+These are not fixed:
+
+- A store that refuses every ranged read with 503 fails the job on time, but the error says that the store has not answered. d6c88c6 named `SlowDown`.
+- A dropped request whose connection is stalled keeps its part outside the uploads' memory, until that connection ends. reqwest sets `TCP_USER_TIMEOUT` to 30 s.
+  Four stalls at `--memory 64MiB` left the peak at 64 MiB against 62, and a run with many was not made.
+
+Of the tests that were changed beside this work, one had become weaker: the lone coordinator that ran on could answer from its old state for 600 s. It must now stop doing so once a worker has told it of the newer state.
