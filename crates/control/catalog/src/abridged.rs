@@ -4,7 +4,8 @@
 //! names of the job, its tables and its folder, the kind of work and the output's format. It is never run.
 
 use lazyjoin_model::{
-    AttachOptions, JobRequest, JoinRequest, JoinSpec, Marks, OutputFormat, Work, WriteOptions,
+    AttachOptions, JobRequest, JoinRequest, JoinSpec, Layout, Marks, OutputFormat, Work,
+    WriteOptions,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -71,7 +72,14 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
         Work::Load { digest } => bytes(&(2u8, digest)),
     };
     let WriteOptions { format, mode, partition_by, file_bytes } = &request.write;
-    [work, bytes(&(format, mode, partition_by, file_bytes))].concat()
+    let write = bytes(&(mode, partition_by, file_bytes));
+    let OutputFormat::Files(Some(layout)) = format else {
+        return [work, bytes(format), write].concat();
+    };
+    let Layout { schema, partition_by, stores_partition_columns, spreads_files } = layout;
+    let format = bytes(&(2u8, Some((schema, partition_by, stores_partition_columns))));
+    let later = if *spreads_files { bytes(&"spreads_files") } else { Vec::new() };
+    [work, format, write, later].concat()
 }
 
 fn bytes(value: &impl Serialize) -> Vec<u8> {
