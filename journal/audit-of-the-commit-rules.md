@@ -1,6 +1,6 @@
 # An audit of the new commit rules, full disks and heavy joins
 
-The reviewer is a model that had written none of the work. It listed [what the documents newly promise](../docs/promises.md#promised-in-release-02), ran [the recorded audit](../testing/audit/README.md),
+The reviewer is a model that had written none of the work. It listed [what the documents newly promise](../testing/audit/promises.md#promised-in-release-02), ran [the recorded audit](../testing/audit/README.md),
 tried scenarios of its own, and read every fault test that had changed since d6c88c6. All runs used builds for tests, on a machine with three to five times as much work as cores.
 
 ## The recorded runs

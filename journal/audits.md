@@ -82,7 +82,7 @@ In all, 15,840 jobs committed. 18,862 reads and 2,486 Delta and Iceberg versions
 - **Three short trials of the new code found nothing, and are not counted.** Nor are three runs that reproduced the first two bugs.
 
 The audit now checks P59, P64, P118, P137, P138, P150, P151 and P159, wholly or in part, which nothing checked from outside before. It also checks P66, P67, P85 and P86, and more of P6, P12, P87, P128 and P133.
-[The list](../docs/promises.md) says how much of each. It still does not check P104, which needs a binary of release 0.1, nor Spark, Ray, Kubernetes or an Iceberg catalog.
+[The list](../testing/audit/promises.md) says how much of each. It still does not check P104, which needs a binary of release 0.1, nor Spark, Ray, Kubernetes or an Iceberg catalog.
 
 ### The review of the checks that these runs changed
 

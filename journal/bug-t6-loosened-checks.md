@@ -3,7 +3,7 @@
 ## How it showed
 
 The simulator accepted any stuck load or attach, and any stuck join with a short stall timeout, once some fault had been seen, however small and however long ago.
-So its seeds passed while jobs failed that had all they needed. Several other checks had been changed after a seed failed. An independent review held each against [the promises](../docs/promises.md).
+So its seeds passed while jobs failed that had all they needed. Several other checks had been changed after a seed failed. An independent review held each against [the promises](../testing/audit/promises.md).
 
 ## The cause, and the fix
 

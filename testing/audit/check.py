@@ -1,4 +1,4 @@
-"""Holds a record against the promises of `docs/promises.md`.
+"""Holds a record against the promises of `testing/audit/promises.md`.
 
 Each check yields violations, and counts in `judged` how often it had something to decide, so that a run which tested nothing shows it.
 """
