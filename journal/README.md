@@ -294,6 +294,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 
 ## Reviews and costs
 
+- [What the fixes after d6c88c6 cost, and their last checks](cost-of-the-fixes-after-d6c88c6.md)
 - [What the correctness fixes cost a calm join](cost-of-the-fixes.md)
 - [A review of the stored formats, upgrades and the control plane](review-of-formats-and-upgrades.md)
 - [A differential review of values](differential-review.md)

@@ -19,6 +19,8 @@ Release builds have no line tables now, and a profile of its own keeps them for 
 
 The wheel holds the binary twice. Leaving it out of the wheel's jar would halve the wheel, but Spark's executors get the binary through the jar, and need not have the Python package.
 
+The wheel installed in 4 s, with pyarrow. An install from a git URL took 4 minutes on 32 cores, and its demo ran.
+
 ## Not tried
 
 The workflow passes `actionlint`, and has never run. No Arm build and no image was made.
