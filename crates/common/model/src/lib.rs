@@ -30,6 +30,7 @@ mod plan;
 mod racks;
 mod recovery;
 mod redundancy;
+mod refresh;
 mod region;
 mod resource_use;
 mod roster;
@@ -78,6 +79,9 @@ pub use plan::{LocalHotPartitions, Plan, Split};
 pub use racks::{RackId, Racks};
 pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name};
 pub use redundancy::{FailureDomain, Redundancy, Site};
+pub use refresh::{
+    Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,
+};
 pub use region::Region;
 pub use resource_use::{Bottleneck, ResourceUse, UplinkUse, WorkerUse};
 pub use roster::{
