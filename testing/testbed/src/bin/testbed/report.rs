@@ -107,7 +107,7 @@ pub fn paragraph(figures: &Figures) -> String {
 
 /// A row for each scenario and contender. Pairs are median/worst.
 pub fn table(records: &[RunRecord]) -> String {
-    let header = "scenario placement runs seconds limit x-limit x-calm x-ideal link-MB x-calm MiB cpu-s x-duck reads/MB disk-ops/MB bar verdict";
+    let header = "scenario placement runs seconds limit x-limit x-calm x-ideal link-MB x-calm MiB cpu-s x-duck result-MB disk-x-input reads/MB disk-ops/MB bar verdict";
     let mut rows = vec![header.split(' ').map(String::from).collect::<Vec<_>>()];
     let mut left: Vec<&RunRecord> = records.iter().collect();
     while let Some(&first) = left.first() {
@@ -159,8 +159,13 @@ fn row(records: &[&RunRecord]) -> Vec<String> {
                 .reduce(f64::max),
             0,
         ),
-        median(0, |run| Some(run.cpu_seconds)),
+        pair(1, |run| run.cpu_seconds),
         median(2, |run| Some(run.cpu_over_duckdb)),
+        median(0, |run| Some(run.measured.result_bytes? as f64 / 1e6)),
+        median(2, |run| {
+            let calls = run.measured.disk_calls;
+            Some((calls.read_bytes + calls.written_bytes) as f64 / run.input_bytes as f64)
+        }),
         median(0, |run| Some(run.measured.disk_calls.reads as f64 * 1e6 / run.input_bytes as f64)),
         median(0, |run| {
             Some(run.measured.disk_calls.operations as f64 * 1e6 / run.input_bytes as f64)

@@ -19,7 +19,7 @@ pub struct Source {
     /// How the join keys are distributed.
     #[arg(long, default_value = "zipf")]
     keys: Keys,
-    /// Use TPC-H lineitem and orders in place of scans and parcels.
+    /// Use TPC-H lineitem and orders, in date order, in place of scans and parcels.
     #[arg(long, conflicts_with = "keys")]
     tpch: bool,
 }
@@ -42,7 +42,7 @@ pub struct TestData {
 
 impl Source {
     pub fn name(&self) -> String {
-        if self.tpch { "tpch".into() } else { format!("{:?}", self.keys).to_lowercase() }
+        if self.tpch { "tpch-by-date".into() } else { format!("{:?}", self.keys).to_lowercase() }
     }
 }
 
