@@ -146,7 +146,7 @@ impl FilePart {
             split,
             pass,
             keys_only: false,
-            totals: SplitTotals { shipped, dropped_rows, dropped_null_keys: 0 },
+            totals: SplitTotals { shipped, dropped_rows, dropped_null_keys: 0, stage: None },
             run_bytes,
             local_hot_run_bytes: self.run_bytes_in(descriptor.partitioning.local_hot(), descriptor),
             heavy: Vec::from_iter(is_heavy.then_some((hot, hot_bytes))),

@@ -37,6 +37,7 @@ mod roster;
 mod row_checksum;
 mod side;
 mod span;
+mod stage;
 mod summary;
 mod table;
 mod timestamp;
@@ -90,6 +91,7 @@ pub use roster::{
 pub use row_checksum::{RowChecksum, SplitTotals};
 pub use side::{Side, Sides};
 pub use span::Span;
+pub use stage::{Emits, StageKind, StagePlan, StageTotals, VECTORS_HEADER};
 pub use summary::{MISSED_DEADLINE, MatchCounts, Phases, Summary, Traffic, WorkerShare};
 pub use table::{
     Checksum, FileStats, Location, Origin, Part, Schema, Table, TableFile, TableIdentity, digest_of,

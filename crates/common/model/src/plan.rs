@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Estimate, Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, WorkerId};
+use crate::{
+    Estimate, Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, StagePlan, WorkerId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
@@ -13,6 +15,9 @@ pub struct Plan {
     /// A file whose partition values fail the predicate has no splits.
     pub splits: Sides<Vec<Split>>,
     pub estimates: Sides<Estimate>,
+    /// Present if the join is a stage of a refresh.
+    #[serde(default)]
+    pub stage: Option<StagePlan>,
     /// Present if there are local hot partitions.
     pub local_hot_sets: Option<LocalHotPartitions>,
 }
@@ -39,4 +44,7 @@ pub struct Split {
     /// A position in the table's list of files.
     pub file: u32,
     pub part: Part,
+    /// Whether a scan keeps only the rows whose class is in the stage's dirty set.
+    #[serde(default)]
+    pub only_dirty: bool,
 }

@@ -5,6 +5,8 @@ use std::ops::{Add, AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
+use crate::StageTotals;
+
 /// A count of rows, and the wrapping sum of their hashes. XOR would not do, since equal rows would
 /// cancel out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,4 +56,7 @@ pub struct SplitTotals {
     pub dropped_rows: u64,
     /// Those of the dropped rows that passed the predicate. They count as unmatched.
     pub dropped_null_keys: u64,
+    /// Present if the split was read for a stage of a refresh, and not as any join reads it.
+    #[serde(default)]
+    pub stage: Option<StageTotals>,
 }

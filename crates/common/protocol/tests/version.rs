@@ -16,14 +16,14 @@ fn messages_change_only_with_the_protocol_version() {
         ("Response", digest::<Response>(), 3887930041),
         ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
-        ("RetainedWork", digest::<RetainedWork>(), 2996806090),
-        ("Order", digest::<Order>(), 4240068288),
-        ("Event", digest::<Event>(), 3188405172),
+        ("RetainedWork", digest::<RetainedWork>(), 1714959530),
+        ("Order", digest::<Order>(), 1671819476),
+        ("Event", digest::<Event>(), 731034605),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 133704604),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 869963956),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2300023889),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2806558220),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

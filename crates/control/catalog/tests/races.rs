@@ -25,6 +25,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         estimates: Sides::default(),
         local_hot_sets: None,
         splits: Sides::default(),
+        stage: None,
     });
     Command::Job(JobCommand::Submit {
         job: JobId(job),
@@ -156,7 +157,14 @@ fn ready_to_publish() -> Catalog {
     let seal = Command::Object(ObjectCommand::Seal { job: JobId(2), sealed: sealed.into() });
     assert!(matches!(catalog.apply(seal.clone()), Err(Denial::Ledger(_))));
     let accept = Entry::Accept(
-        Segment { id, cover, stats, input_checksums, matched_rows: Default::default() },
+        Segment {
+            id,
+            cover,
+            stats,
+            input_checksums,
+            matched_rows: Default::default(),
+            classes: Default::default(),
+        },
         Vec::new(),
     );
     catalog.apply(JobCommand::Enter(JobId(2), accept)).unwrap();

@@ -12,6 +12,7 @@
 mod matches;
 mod reconcile;
 mod segment;
+mod vectors;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,7 @@ use serde_with::{As, Same, Seq};
 
 pub use reconcile::Mismatch;
 pub use segment::{Accepted, Segment};
+pub use vectors::StoredVector;
 
 /// Changed by [`Ledger::enter`], which the catalog calls in log order, and read at the commit by
 /// [`Ledger::manifest`].

@@ -53,7 +53,8 @@ mod tests {
         let mut enter = |entry| ledger.enter(entry, &Roster::default()).unwrap();
         let shipped = RowChecksum { rows: 10, hash_sum: 0 };
         for (side, index) in [(Side::Left, 0), (Side::Left, 1), (Side::Right, 0)] {
-            let totals = SplitTotals { shipped, dropped_rows: 5, dropped_null_keys: 1 };
+            let totals =
+                SplitTotals { shipped, dropped_rows: 5, dropped_null_keys: 1, stage: None };
             enter(Entry::Totals(SplitId { side, index }, totals));
         }
         for (serial, left, right) in
@@ -66,6 +67,7 @@ mod tests {
                 stats: Default::default(),
                 input_checksums: Sides::from_fn(|_| shipped),
                 matched_rows: Sides { left: Some(7), right },
+                classes: Default::default(),
             };
             enter(Entry::Accept(segment, Vec::new()));
         }

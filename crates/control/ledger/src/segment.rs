@@ -17,6 +17,9 @@ pub struct Segment {
     pub input_checksums: Sides<RowChecksum>,
     /// How many of those rows match a key that its task saw, if the task could count them.
     pub matched_rows: Sides<Option<u64>>,
+    /// In a refresh's join, its rows and the sum of their classes.
+    #[serde(default)]
+    pub classes: RowChecksum,
 }
 
 /// A segment in the ledger.

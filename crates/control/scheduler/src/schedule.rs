@@ -443,9 +443,9 @@ impl Schedule {
             }
             self.accepted.note_accepted(&holders);
             join.order(writer, JobOrder::Release(id), out);
-            let Written { stats, input_checksums, matched_rows, .. } = written;
+            let Written { stats, input_checksums, matched_rows, classes, .. } = written;
             out.push(Step::Enter(Entry::Accept(
-                Segment { id, cover, stats, input_checksums, matched_rows },
+                Segment { id, cover, stats, input_checksums, matched_rows, classes },
                 holders,
             )));
         } else {

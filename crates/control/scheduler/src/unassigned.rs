@@ -102,7 +102,7 @@ mod tests {
 
     /// Two shuffled partitions, and two in each of three local hot sets.
     fn plan() -> Plan {
-        let split = Split { file: 0, part: Part { index: 0, count: 1 } };
+        let split = Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false };
         let owners = [(0, 1), (1, 3), (3, 4)].map(|(at, end)| (WorkerId(at), Span::new(at, end)));
         Plan {
             inputs: Sides::from_fn(|_| JobId(1)),
@@ -111,6 +111,7 @@ mod tests {
             splits: Sides { left: vec![split], right: vec![split; 4] },
             estimates: Sides::from_fn(|_| Estimate::whole(&[])),
             local_hot_sets: Some(LocalHotPartitions { side: Side::Right, owners: owners.into() }),
+            stage: None,
         }
     }
 

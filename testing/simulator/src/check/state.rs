@@ -74,13 +74,23 @@ impl State {
             let work = Work::Load { digest: Default::default() };
             Box::new(JobRequest::new(name, into, stall_timeout, work))
         };
-        let splits = Sides::from_fn(|_| vec![Split { file: 0, part: Part { index: 0, count: 1 } }]);
+        let splits = Sides::from_fn(|_| {
+            vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false }]
+        });
         let inputs = Sides::from_fn(|_| INPUT);
         let redundancy =
             if left.across_racks { Redundancy::TwoRacks } else { Redundancy::TwoMachines };
         let partitioning = Partitioning::plain(0, 2);
         let (result, estimates) = (Schema::default(), Sides::default());
-        let plan = Plan { inputs, result, partitioning, splits, estimates, local_hot_sets: None };
+        let plan = Plan {
+            inputs,
+            result,
+            partitioning,
+            splits,
+            estimates,
+            local_hot_sets: None,
+            stage: None,
+        };
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [
             Command::Job(JobCommand::Submit {

@@ -134,6 +134,7 @@ pub fn segment(task: u8, flaw: Flaw) -> Segment {
         stats: FileStats::default(),
         input_checksums,
         matched_rows: Sides::default(),
+        classes: Default::default(),
     }
 }
 

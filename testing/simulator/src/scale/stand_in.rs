@@ -222,7 +222,12 @@ impl StandIn {
             split,
             pass,
             keys_only: false,
-            totals: SplitTotals { shipped, dropped_rows: shipped.rows / 100, dropped_null_keys: 0 },
+            totals: SplitTotals {
+                shipped,
+                dropped_rows: shipped.rows / 100,
+                dropped_null_keys: 0,
+                stage: None,
+            },
             run_bytes: run_bytes(1.0),
             local_hot_run_bytes: run_bytes(
                 job.weights.part(split.side, job.descriptor.partitioning.local_hot()),
@@ -333,6 +338,7 @@ impl StandIn {
                 input_checksums,
                 matched_rows: Default::default(),
                 block_bytes: (bytes * BLOCK_RATIO) as u64,
+                classes: Default::default(),
             };
             // A pull from its own runs crosses no link, so its costs are paid with the join's.
             let (setting, local_bytes) = (&self.setting, open.local_bytes);

@@ -239,7 +239,13 @@ impl Job {
         let content = Rc::new(Content { stats, skew: Skew::default(), origin: Some(origin) });
         env.history.record_written(id, content.clone(), env.now);
         hardware.disk.store.insert(id, File { content, is_synced: false, is_damaged: false });
-        Ok(Written { stats, input_checksums, matched_rows: Sides::default(), block_bytes })
+        Ok(Written {
+            stats,
+            input_checksums,
+            matched_rows: Sides::default(),
+            block_bytes,
+            classes: Default::default(),
+        })
     }
 }
 

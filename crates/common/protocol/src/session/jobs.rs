@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lazyjoin_model::{
     Extent, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides, Span,
-    SplitId,
+    SplitId, StagePlan, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,16 @@ pub struct JobDescriptor {
     pub racks: Racks,
     /// The columns that the result will be published with, if another release may have planned them.
     pub planned_result: Option<Schema>,
+    /// Present for a stage of a refresh. `spec.how` is then [`StagePlan::scheduled_as`].
+    pub stage: Option<StageDescriptor>,
+}
+
+/// A stage's plan, and the files of the two sets that it names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StageDescriptor {
+    pub plan: StagePlan,
+    pub dirty: Vec<TableFile>,
+    pub wanted: Vec<TableFile>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ pub use events::Event;
 pub use heartbeat::{Arrival, Computation, DOWN_AFTER, Flow, Heartbeat, HeartbeatTimes, Usage};
 pub use hello::{Capacity, Hello, HelloReply};
 pub use inputs::{Described, DescribedFile};
-pub use jobs::{JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork};
+pub use jobs::{JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, StageDescriptor};
 pub use orders::Order;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};

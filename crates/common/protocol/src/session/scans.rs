@@ -14,6 +14,8 @@ pub struct Scan {
     pub partition_values: PartitionValues,
     pub deletes: Vec<Deletes>,
     pub part: Part,
+    /// Whether to keep only the rows whose class is in the stage's dirty set.
+    pub only_dirty: bool,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
 }

@@ -33,6 +33,8 @@ pub struct Written {
     pub input_checksums: Sides<RowChecksum>,
     /// How many of those rows match a key that the task saw, if it could count them.
     pub matched_rows: Sides<Option<u64>>,
+    /// In a refresh's join, the segment's rows and the sum of their classes.
+    pub classes: RowChecksum,
     /// The size of the task's blocks, or about what it would have been without a Bloom filter.
     pub block_bytes: u64,
 }

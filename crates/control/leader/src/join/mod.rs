@@ -22,11 +22,13 @@ use lazyjoin_catalog::{Denial, JobCommand, Past};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
-    Extent, Failure, JobId, JoinType, Policy, Roster, SegmentId, Sides, Summary, Table, Work,
-    WorkerId,
+    Extent, Failure, JobId, JoinSpec, JoinType, Policy, Roster, SegmentId, Sides, StagePlan,
+    Summary, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob};
+use lazyjoin_protocol::session::{
+    Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob, StageDescriptor,
+};
 use lazyjoin_scheduler::{Schedule, Step, View};
 use rand::Rng;
 
@@ -74,9 +76,21 @@ impl Join {
             unreachable!("the job is a join")
         };
         let view = cluster.view(job).expect("it is running");
+        let how = join.plan.stage.as_ref().map_or(request.spec.how, StagePlan::scheduled_as);
+        let set_files = |set: Option<JobId>| {
+            let table =
+                |set| &cluster.catalog().tables().version(set).expect("sets are kept").table;
+            set.map_or(Vec::new(), |set| table(set).files.clone())
+        };
+        let stage = join.plan.stage.clone().map(|plan| StageDescriptor {
+            dirty: set_files(plan.dirty),
+            wanted: set_files(plan.wanted),
+            plan,
+        });
         let descriptor = Arc::new(JobDescriptor {
             job,
-            spec: request.spec.clone(),
+            spec: JoinSpec { how, ..request.spec.clone() },
+            stage,
             schemas: view.tables.map(|table| table.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),

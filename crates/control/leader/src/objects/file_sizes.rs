@@ -194,6 +194,7 @@ mod tests {
             stats: FileStats { bytes, rows: 1, parts_max: pieces, ..FileStats::default() },
             input_checksums: Sides::default(),
             matched_rows: Sides::default(),
+            classes: Default::default(),
         };
         let segments = Vec::from_iter((0..count).map(segment));
         let conditions =

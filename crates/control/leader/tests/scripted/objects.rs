@@ -128,6 +128,7 @@ impl Script {
                             input_checksums: Sides::default(),
                             matched_rows: Default::default(),
                             block_bytes: 1,
+                            classes: Default::default(),
                         },
                     ),
                     _ => JobEvent::ReadyForTask,

@@ -108,6 +108,7 @@ fn segment(id: SegmentId, axes: &[&str], short: u64) -> Segment {
         stats: FileStats::default(),
         input_checksums,
         matched_rows: Default::default(),
+        classes: Default::default(),
     }
 }
 

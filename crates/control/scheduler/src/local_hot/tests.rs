@@ -26,7 +26,7 @@ fn assigns_every_local_hot_set(
     hangs: impl Fn(WorkerId, SplitId) -> bool,
 ) -> bool {
     let tables = Sides { left: table(owners[owners.len() - 1].1.end), right: table(1) };
-    let split = |file| Split { file, part: Part { index: 0, count: 1 } };
+    let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
     let plan = Plan {
         inputs: Sides::from_fn(|_| JobId(1)),
         result: Schema::default(),
@@ -34,6 +34,7 @@ fn assigns_every_local_hot_set(
         splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
         estimates: tables.map(|table| Estimate::whole(&table.files)),
         local_hot_sets: Some(LocalHotPartitions { side: Side::Left, owners: owners.into() }),
+        stage: None,
     };
     let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
     for worker in WORKERS {

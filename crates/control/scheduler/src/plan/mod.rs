@@ -1,13 +1,14 @@
 //! How finely a join is cut, into splits, partitions and tasks, and which keys are joined where they lie.
 
 mod size_estimate;
+mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
     Estimate, Fingerprint, JoinType, KIB, KeySample, LocalHotPartitions, Location, MIB, Part,
-    Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Span, Split, SplitId, Table,
-    TableFile, WorkerId,
+    Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Span, Split, SplitId,
+    StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
@@ -55,6 +56,9 @@ pub struct Draft<'a> {
     pub files: Sides<Vec<u32>>,
     estimates: Sides<Estimate>,
     pub how: JoinType,
+    stage: Option<StagePlan>,
+    /// For each file, or for none.
+    only_dirty: Sides<Vec<bool>>,
     policy: Policy,
     fleet: &'a Fleet,
     racks: Racks,
@@ -70,7 +74,8 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
         let estimates = tables.map(|table| Estimate::whole(&table.files));
-        Draft { tables, files, estimates, how, policy, fleet, racks }
+        let (stage, only_dirty) = Default::default();
+        Draft { tables, files, estimates, how, stage, only_dirty, policy, fleet, racks }
     }
 
     /// The splits whose keys should be sampled first, each by a different worker.
@@ -94,7 +99,7 @@ impl<'a> Draft<'a> {
     }
 
     fn scan(&self, side: Side, index: u32, splits: &[Split]) -> Scan {
-        let Split { file, part } = splits[index as usize];
+        let Split { file, part, only_dirty } = splits[index as usize];
         let file = &self.tables[side].files[file as usize];
         let deletes = self.tables[side].deletes_of(file);
         let TableFile { location, stats, partition_values, .. } = file.clone();
@@ -105,6 +110,7 @@ impl<'a> Draft<'a> {
             partition_values,
             deletes,
             part,
+            only_dirty,
             keys_only: false,
         }
     }
@@ -145,19 +151,24 @@ impl<'a> Draft<'a> {
             partitioning: Partitioning { seed, partitions, local_hot_partitions, popular },
             splits,
             estimates: self.estimates,
+            stage: self.stage.clone(),
             local_hot_sets,
         }
     }
 
     fn partitions_wanted(&self) -> u64 {
         let join_memory_bytes = self.capacities().map(|it| it.join_memory_bytes).min();
+        let fitting_bytes = join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
+        if let Some(partitions) = self.partitions_of_stage(fitting_bytes) {
+            return partitions.min(PARTITIONS_MAX);
+        }
         // A column that is small on disk may be large when decoded, so a selection is not counted.
         let decoded_bytes = |side: Side| {
             let bytes: u64 = self.files_read(side).map(|(file, _)| file.stats.decoded_bytes).sum();
             (bytes as f64 * self.estimates[side].row_part()) as u64
         };
         let decoded_bytes = decoded_bytes(Side::Left) + decoded_bytes(Side::Right);
-        let to_fit = decoded_bytes / join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
+        let to_fit = decoded_bytes / fitting_bytes;
         let tasks = self.bytes() / task_bytes(self.bytes(), self.workers() as usize, self.fleet);
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
         (to_fit + 1).max(tasks * PARTITIONS_PER_TASK_MIN).clamp(least, PARTITIONS_MAX)
@@ -173,8 +184,10 @@ impl<'a> Draft<'a> {
         files
             .flat_map(|(entry, file)| {
                 let wanted = (entry.stats.bytes + split_bytes / 2) / split_bytes;
-                let count = wanted.min(entry.stats.parts_max.into()).max(1) as u32;
-                (0..count).map(move |index| Split { file, part: Part { index, count } })
+                let parts_max = if self.keeps_files_whole() { 1 } else { entry.stats.parts_max };
+                let count = wanted.min(parts_max.into()).max(1) as u32;
+                let only_dirty = self.only_dirty[side].get(file as usize) == Some(&true);
+                (0..count).map(move |index| Split { file, part: Part { index, count }, only_dirty })
             })
             .collect()
     }

@@ -232,6 +232,7 @@ impl Senders {
                 partition_values,
                 deletes,
                 part: state.split.part,
+                only_dirty: state.split.only_dirty,
                 keys_only,
             };
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));

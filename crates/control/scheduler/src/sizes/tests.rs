@@ -14,7 +14,7 @@ const HOT: u32 = 42;
 /// Nothing is scanned yet, and this part of the rows is expected to pass.
 fn planned(passing_part: f64) -> Sizes {
     let split_bytes = EXTENT.splits.map(|&count| vec![SPLIT_BYTES; count as usize]);
-    let split = Split { file: 0, part: Part { index: 0, count: 1 } };
+    let split = Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false };
     let estimates = EXTENT.splits.map(|&count| {
         let bytes = u64::from(count) * SPLIT_BYTES;
         let rows = (bytes as f64 / 40.0 * passing_part) as u64;
@@ -27,6 +27,7 @@ fn planned(passing_part: f64) -> Sizes {
         splits: EXTENT.splits.map(|&count| vec![split; count as usize]),
         estimates,
         local_hot_sets: None,
+        stage: None,
     };
     Sizes::new(&plan, split_bytes)
 }
@@ -44,6 +45,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
                     shipped: RowChecksum { rows: 1, hash_sum: 0 },
                     dropped_rows: 0,
                     dropped_null_keys: 0,
+                    stage: None,
                 },
                 run_bytes: SPLIT_BYTES,
                 local_hot_run_bytes: 0,
@@ -143,6 +145,7 @@ fn splits_that_a_predicate_empties_do_not_make_the_others_look_empty() {
                 shipped: RowChecksum { rows, hash_sum: 0 },
                 dropped_rows: 1 - rows,
                 dropped_null_keys: 0,
+                stage: None,
             },
             run_bytes: rows * SPLIT_BYTES,
             local_hot_run_bytes: 0,

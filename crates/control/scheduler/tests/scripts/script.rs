@@ -39,7 +39,7 @@ impl Script {
     /// Both workers hold all 21 files, of 1 MiB each. If there are local hot partitions, each owns ten.
     pub fn new(partitioning: Partitioning) -> Script {
         let tables = Sides { left: table(20), right: table(1) };
-        let split = |file| Split { file, part: Part { index: 0, count: 1 } };
+        let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
         let owners = vec![(WORKERS[0], Span::new(0, 10)), (WORKERS[1], Span::new(10, 20))];
         let plan = Plan {
             inputs: tables.map(|table| table.job),
@@ -49,6 +49,7 @@ impl Script {
             partitioning,
             splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
             estimates: tables.map(|table| Estimate::whole(&table.files)),
+            stage: None,
         };
         let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
         let capacity = Capacity {
@@ -227,6 +228,7 @@ pub fn written() -> Written {
         input_checksums: Sides::default(),
         matched_rows: Sides::default(),
         block_bytes: MIB,
+        classes: Default::default(),
     }
 }
 

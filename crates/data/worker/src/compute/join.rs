@@ -80,6 +80,7 @@ impl JoinWork {
             input_checksums: Sides::from_fn(|side| input_checksums[side] + filtered_out[side]),
             matched_rows,
             block_bytes: block_bytes + filtered_rows * (block_bytes / block_rows.max(1)),
+            classes: Default::default(),
         })
     }
 

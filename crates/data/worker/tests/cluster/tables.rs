@@ -55,6 +55,7 @@ impl Job {
                     partition_values: Default::default(),
                     deletes: Vec::new(),
                     part: Part { index: 0, count: 1 },
+                    only_dirty: false,
                 },
             ));
         }
@@ -72,6 +73,7 @@ impl Job {
                 partitioning: Partitioning::plain(1, extent.partitions),
                 extent,
                 big_side: Side::Left,
+                stage: None,
             }),
             scans,
             rows,
