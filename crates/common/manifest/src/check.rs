@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::Manifest;
 
 /// What [`Manifest::encode`] writes before its digest, and between that and its contents.
-const OPENING: &[u8] = br#"{"format":2,"xxh3":""#;
+const OPENINGS: [&[u8]; 2] = [br#"{"format":2,"xxh3":""#, br#"{"format":3,"xxh3":""#];
 const MIDDLE: &[u8] = br#"","manifest":"#;
 const DIGEST_BYTES: usize = 16;
 /// Enough for the closing brace, and any white space around it.
@@ -23,7 +23,7 @@ impl ManifestCheck {
     pub fn update(&mut self, bytes: &[u8]) {
         self.unhashed.extend_from_slice(bytes);
         if self.digests.is_none()
-            && let Some(rest) = self.unhashed.strip_prefix(OPENING)
+            && let Some(rest) = OPENINGS.iter().find_map(|&it| self.unhashed.strip_prefix(it))
             && let Some((stated, rest)) = rest.split_at_checked(DIGEST_BYTES)
             && let Some(contents @ [b'{', ..]) = rest.strip_prefix(MIDDLE)
         {

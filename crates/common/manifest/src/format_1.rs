@@ -67,6 +67,7 @@ impl Contents {
             redundancy: None,
             request: None,
             input_digests: None,
+            record: None,
         }
     }
 }

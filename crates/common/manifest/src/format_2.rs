@@ -1,6 +1,9 @@
 //! The manifests that this release writes. The names of these fields are the format. An optional field or
 //! a variant may be added; any other change needs a new format.
 //!
+//! A table with hidden files has the same contents under the number 3, since a release that ignores
+//! unknown fields would otherwise recover it with its deleted rows.
+//!
 //! Numbers that can pass 2^53 are hexadecimal strings, as in the names of the stored files, since
 //! many readers of JSON would round them.
 
@@ -40,11 +43,15 @@ pub struct Contents {
     /// The identity and the version of an [`Origin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<[String; 2]>,
-    /// The only part that is serialized from the model's own types, as it is in the quorum's log.
-    /// If a later release has added to it, it is left out, and the table can still be recovered.
+    /// This and `record` are serialized from the model's own types, as they are in the quorum's log.
+    /// If a later release has added to one, it is left out, and the table can still be recovered.
     request: serde_json::Value,
     /// Of a join's left and right table.
     input_digests: Option<[String; 2]>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    hidden: Vec<File>,
+    #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
+    record: serde_json::Value,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,9 +128,18 @@ enum FileLocation {
 
 impl From<&Manifest> for Contents {
     fn from(manifest: &Manifest) -> Contents {
-        let Manifest { name, cluster, order, table, workers, redundancy, request, input_digests } =
-            manifest;
-        let Table { job, schema, files, delete_files, origin } = table;
+        let Manifest {
+            name,
+            cluster,
+            order,
+            table,
+            workers,
+            redundancy,
+            request,
+            input_digests,
+            record,
+        } = manifest;
+        let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
             address: address.0.clone(),
             machine: site.machine.clone(),
@@ -143,6 +159,8 @@ impl From<&Manifest> for Contents {
             request: serde_json::to_value(request).unwrap_or_default(),
             input_digests: input_digests
                 .map(|it| [it.left, it.right].map(|it| format!("{:016x}", it.0))),
+            hidden: hidden.iter().map(File::from).collect(),
+            record: serde_json::to_value(record).unwrap_or_default(),
         }
     }
 }
@@ -205,7 +223,10 @@ impl TryFrom<Contents> for Manifest {
         let Contents { name, version, order, schema, workers, files, input_digests, .. } = contents;
         let (job, [epoch, sequence]) = (JobId(number(&version)?), order);
         let schema = Schema(bytes_of(&schema)?);
-        let files = files.into_iter().map(|file| file.into_model(job)).collect::<Result<_, _>>()?;
+        let into_model = |files: Vec<File>| {
+            files.into_iter().map(|file| file.into_model(job)).collect::<Result<_, _>>()
+        };
+        let (files, hidden) = (into_model(files)?, into_model(contents.hidden)?);
         let delete_files = contents.delete_files.into_iter().map(DeleteFileList::into_model);
         let delete_files = delete_files.collect::<Result<_, _>>()?;
         let worker = |Worker { address, machine, rack }| (Address(address), Site { machine, rack });
@@ -225,11 +246,12 @@ impl TryFrom<Contents> for Manifest {
             name,
             cluster: contents.cluster.as_deref().map(number).transpose()?.map(ClusterId),
             order: CommitOrder { epoch, sequence },
-            table: Table { job, schema, files, delete_files, origin },
+            table: Table { job, schema, files, delete_files, origin, hidden },
             workers: workers.into_iter().map(|it| it.map(worker)).collect(),
             redundancy: contents.copies_across.as_deref().map(parse_redundancy).transpose()?,
             request: decode_whole(contents.request).ok(),
             input_digests,
+            record: decode_whole(contents.record).ok(),
         })
     }
 }

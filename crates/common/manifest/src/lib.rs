@@ -9,9 +9,11 @@ mod check;
 mod format_1;
 mod format_2;
 
+use std::sync::Arc;
+
 use lazyjoin_model::{
-    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Redundancy, Sides, Site,
-    Table, Timestamp,
+    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Record, Redundancy, Sides,
+    Site, Table, Timestamp,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,9 @@ pub struct Manifest {
     pub request: Option<JobRequest>,
     /// For a join, the digests of the tables that it read, by which a retry is checked.
     pub input_digests: Option<Sides<Checksum>>,
+    /// Present if a refresh made the table, unless this release cannot parse what another one wrote.
+    /// Without it the next refresh joins in full.
+    pub record: Option<Arc<Record>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,8 +82,12 @@ impl Manifest {
         let contents = serde_json::value::to_raw_value(&format_2::Contents::from(self));
         let contents = contents.expect("every key is a string");
         let xxh3 = Some(digest(&contents));
-        let envelope = Envelope { format: Some(2), xxh3, manifest: Some(&contents) };
+        let envelope = Envelope { format: Some(self.format()), xxh3, manifest: Some(&contents) };
         serde_json::to_string(&envelope).expect("every key is a string")
+    }
+
+    fn format(&self) -> u32 {
+        if self.table.hidden.is_empty() { 2 } else { 3 }
     }
 
     /// Checks the text without building the table. Format 1 has no checksum, so only its syntax
@@ -99,20 +108,22 @@ impl Manifest {
             Envelope { format: None, .. } => {
                 serde_json::from_slice::<format_1::Contents>(bytes)?.into_manifest(written_at)
             }
-            Envelope { format: Some(2), xxh3, manifest } => {
+            Envelope { format: Some(format @ (2 | 3)), xxh3, manifest } => {
                 let intact = manifest.filter(|contents| Some(digest(contents)) == xxh3);
                 let contents = intact.ok_or_else(|| damaged("it fails its checksum"))?;
-                decode_whole::<format_2::Contents>(contents)?.try_into()?
+                let manifest = Manifest::try_from(decode_whole::<format_2::Contents>(contents)?)?;
+                let sound = Some(manifest).filter(|it| it.format() == format);
+                sound.ok_or_else(|| damaged("its contents are not of its format"))?
             }
             Envelope { format: Some(later), .. } => return Err(ManifestError::Format(later)),
         };
         let is_foreign = |location: &Location| {
             location.segment().is_some_and(|segment| segment.job != manifest.table.job)
         };
-        match manifest.table.files.iter().any(|file| is_foreign(&file.location)) {
-            true => Err(damaged("it names a file of another job")),
-            false => Ok(manifest),
+        if manifest.table.all_files().any(|file| is_foreign(&file.location)) {
+            return Err(damaged("it names a file of another job"));
         }
+        Ok(manifest)
     }
 }
 

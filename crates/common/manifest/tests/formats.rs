@@ -38,6 +38,7 @@ fn sample() -> Manifest {
         redundancy: Some(Redundancy::TwoMachines),
         request: None,
         input_digests: None,
+        record: None,
     }
 }
 
@@ -60,8 +61,8 @@ fn no_flipped_bit_gives_another_manifest() {
 
 #[test]
 fn a_later_format_is_refused_by_its_number() {
-    let later = FORMAT_2.replace(r#""format":2"#, r#""format":3"#);
-    assert!(matches!(decode(later.as_bytes()), Err(ManifestError::Format(3))));
+    let later = FORMAT_2.replace(r#""format":2"#, r#""format":4"#);
+    assert!(matches!(decode(later.as_bytes()), Err(ManifestError::Format(4))));
 }
 
 #[test]

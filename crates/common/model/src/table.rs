@@ -1,12 +1,15 @@
 //! Tables, and the files that they are made of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::{DeleteFiles, Deletes, JobId, Object, PartitionValues, SegmentId, WorkerId};
+use crate::{
+    DeleteFiles, Deletes, DeletionVector, JobId, Object, PartitionValues, Record, ResultFile,
+    SegmentId, WorkerId,
+};
 
 /// One version of a table. For the result of a join, this is its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +22,10 @@ pub struct Table {
     pub delete_files: Vec<DeleteFiles>,
     /// Present if it was attached as the then latest state of a Delta or Iceberg table.
     pub origin: Option<Origin>,
+    /// Files that hold none of its rows: a refreshed table's index and deletion vectors. They are
+    /// stored, repaired and deleted like the others.
+    #[serde(default)]
+    pub hidden: Vec<TableFile>,
 }
 
 /// One version of a Delta or Iceberg table.
@@ -36,7 +43,56 @@ pub struct TableIdentity(pub u64);
 impl Table {
     /// A table that has no delete files.
     pub fn new(job: JobId, schema: Schema, files: Vec<TableFile>) -> Table {
-        Table { job, schema, files, delete_files: Vec::new(), origin: None }
+        Table { job, schema, files, delete_files: Vec::new(), origin: None, hidden: Vec::new() }
+    }
+
+    /// The table that a refresh's record describes. `find` gives a file as some other table has it.
+    pub fn of_record<'a>(
+        job: JobId,
+        schema: Schema,
+        record: &Record,
+        find: impl Fn(&Location) -> Option<&'a TableFile>,
+    ) -> Option<Table> {
+        let file = |ResultFile { file, vector }: &ResultFile| {
+            let mut file = find(file)?.clone();
+            let written_rows = file.stats.rows + file.deleted_rows();
+            file.deletes = vector.iter().cloned().map(Deletes::Vector).collect();
+            file.stats.rows = written_rows.checked_sub(file.deleted_rows())?;
+            Some(file)
+        };
+        let files = record.result_files().map(file).collect::<Option<_>>()?;
+        let vectors = record.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
+        let hidden = BTreeSet::from_iter(vectors.chain(&record.index));
+        let hidden = hidden.into_iter().map(|it| find(it).cloned()).collect::<Option<_>>()?;
+        Some(Table { hidden, ..Table::new(job, schema, files) })
+    }
+
+    /// Its files, and then the hidden ones.
+    pub fn all_files(&self) -> impl Iterator<Item = &TableFile> + Clone {
+        self.files.iter().chain(&self.hidden)
+    }
+
+    pub fn all_files_mut(&mut self) -> impl Iterator<Item = &mut TableFile> {
+        self.files.iter_mut().chain(&mut self.hidden)
+    }
+
+    /// The hidden files that hold its deletion vectors.
+    pub fn vector_files(&self) -> impl Iterator<Item = &TableFile> {
+        let vectors = self.files.iter().filter_map(TableFile::vector);
+        let named = BTreeSet::from_iter(vectors.map(|vector| &vector.file));
+        self.hidden.iter().filter(move |file| named.contains(&file.location))
+    }
+
+    /// The files without which it cannot be read. The loss of any other costs only a full join.
+    pub fn needed_files(&self) -> impl Iterator<Item = &TableFile> {
+        self.files.iter().chain(self.vector_files())
+    }
+
+    /// Puts its files, and its hidden ones, in the order of their locations.
+    pub fn sort(&mut self) {
+        for files in [&mut self.files, &mut self.hidden] {
+            files.sort_by(|a, b| a.location.cmp(&b.location));
+        }
     }
 
     /// The deletes of one of its files, in the form that a scan is given.
@@ -76,8 +132,7 @@ impl Table {
         let digest = |file: &TableFile| {
             let version = if let Location::Object(it) = &file.location { version(it) } else { "" };
             // The deletes of a file only ever grow, so their count tells its versions apart.
-            let deleted_rows: u64 = file.deletes.iter().map(Deletes::rows).sum();
-            digest_of([(&file.stats, &file.partition_values)]).0.wrapping_add(deleted_rows)
+            digest_of([(&file.stats, &file.partition_values)]).0.wrapping_add(file.deleted_rows())
                 ^ xxh3_64(version.as_bytes())
         };
         let delete_files = self.delete_files.iter().flat_map(|list| &list.files);
@@ -115,6 +170,20 @@ pub struct TableFile {
     pub deletes: Vec<Deletes>,
     /// The workers that were last known to have a copy.
     pub holders: Vec<WorkerId>,
+}
+
+impl TableFile {
+    /// How many of its rows are known to be deleted.
+    pub fn deleted_rows(&self) -> u64 {
+        self.deletes.iter().map(Deletes::rows).sum()
+    }
+
+    /// A file in the workers' stores has no other kind of deletes, and at most one vector.
+    pub fn vector(&self) -> Option<&DeletionVector> {
+        self.deletes
+            .iter()
+            .find_map(|it| if let Deletes::Vector(it) = it { Some(it) } else { None })
+    }
 }
 
 /// Where a holder keeps its copy of a file.

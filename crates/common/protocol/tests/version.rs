@@ -13,17 +13,17 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 1220354427),
-        ("Response", digest::<Response>(), 3887930041),
+        ("Response", digest::<Response>(), 661350858),
         ("Hello", digest::<Hello>(), 1289588002),
         ("HelloReply", digest::<HelloReply>(), 4098992762),
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
-        ("Order", digest::<Order>(), 1671819476),
+        ("Order", digest::<Order>(), 3152783307),
         ("Event", digest::<Event>(), 731034605),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2300023889),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2806558220),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3587142477),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 86042169),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

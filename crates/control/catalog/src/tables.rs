@@ -1,11 +1,12 @@
 //! Published tables, and the tombstones that allow stored data to be deleted.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
-    CommitOrder, JobId, Location, Redundancy, Roster, SegmentId, Table, TableFile, WorkerId,
-    fallback_name,
+    CommitOrder, JobId, Location, Record, Redundancy, Roster, SegmentId, Table, TableFile,
+    WorkerId, fallback_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +42,13 @@ pub struct Version {
     /// The name that it has, or had until it was dropped or replaced.
     pub name: String,
     pub order: CommitOrder,
-    /// Its files are in the order of their locations.
+    /// It is [sorted](Table::sort).
     pub table: Table,
     /// Absent for attached files, whose copies are the user's own.
     pub redundancy: Option<Redundancy>,
+    /// Present if a refresh made it.
+    #[serde(default)]
+    pub record: Option<Arc<Record>>,
 }
 
 impl Version {
@@ -55,12 +59,12 @@ impl Version {
         redundancy: Redundancy,
         roster: &Roster,
     ) -> Result<Version, Rejection> {
-        table.files.sort_by(|a, b| a.location.cmp(&b.location));
-        for file in &mut table.files {
+        table.sort();
+        for file in table.all_files_mut() {
             file.holders.retain(|&holder| roster.get(holder).is_some());
         }
-        let mut version = Version { name, order, table, redundancy: None };
-        for file in &version.table.files {
+        let mut version = Version { name, order, table, redundancy: None, record: None };
+        for file in version.table.all_files() {
             if let Location::Store(segment) = file.location {
                 if !roster.spreads(redundancy, file.holders.iter().copied()) {
                     return Err(Rejection::TooFewCopies(segment));
@@ -76,24 +80,30 @@ impl Version {
         self.redundancy.is_some()
     }
 
-    /// Whether no worker is known to have one of its stored files.
+    /// Whether no worker is known to have one of the stored files that readers need.
     pub fn lacks_files(&self) -> bool {
-        self.is_stored() && self.table.files.iter().any(|file| file.holders.is_empty())
+        self.is_stored() && self.table.needed_files().any(|file| file.holders.is_empty())
     }
 
     /// The file of this version that is the given segment.
     pub fn stored(&self, segment: SegmentId) -> Option<&TableFile> {
-        Some(&self.table.files[self.position(segment)?])
+        self.file_at(&Location::Store(segment))
     }
 
+    /// It finds hidden files too.
     pub fn file_at(&self, location: &Location) -> Option<&TableFile> {
-        let files = &self.table.files;
-        Some(&files[files.binary_search_by(|file| file.location.cmp(location)).ok()?])
+        let mut lists = [&self.table.files, &self.table.hidden].into_iter();
+        lists.find_map(|files| files.get(position(files, location)?))
     }
 
-    fn position(&self, segment: SegmentId) -> Option<usize> {
-        self.table.files.binary_search_by(|file| file.location.cmp(&Location::Store(segment))).ok()
+    fn stored_mut(&mut self, segment: SegmentId) -> Option<&mut TableFile> {
+        let mut lists = [&mut self.table.files, &mut self.table.hidden].into_iter();
+        lists.find_map(|files| position(files, &Location::Store(segment)).map(|at| &mut files[at]))
     }
+}
+
+fn position(sorted: &[TableFile], location: &Location) -> Option<usize> {
+    sorted.binary_search_by(|file| file.location.cmp(location)).ok()
 }
 
 impl Tables {
@@ -244,15 +254,14 @@ impl Tables {
     }
 
     pub(crate) fn remove_holder(&mut self, worker: WorkerId) {
-        for file in self.versions.values_mut().flat_map(|version| &mut version.table.files) {
+        for file in self.versions.values_mut().flat_map(|version| version.table.all_files_mut()) {
             file.holders.retain(|&holder| holder != worker);
         }
     }
 
     pub(crate) fn set_holder(&mut self, segment: SegmentId, worker: WorkerId, holds: bool) {
         let Some(version) = self.versions.get_mut(&segment.job) else { return };
-        let Some(at) = version.position(segment) else { return };
-        let holders = &mut version.table.files[at].holders;
+        let Some(TableFile { holders, .. }) = version.stored_mut(segment) else { return };
         holders.retain(|&holder| holder != worker);
         holders.extend(holds.then_some(worker));
     }

@@ -98,8 +98,17 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
 /// are matched by address.
 fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
-    let Manifest { name, order, mut table, workers, redundancy, request, input_digests, .. } =
-        manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
+    let Manifest {
+        name,
+        order,
+        mut table,
+        workers,
+        redundancy,
+        request,
+        input_digests,
+        record,
+        ..
+    } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
     let catalog = log.catalog();
     let lacks_files = catalog.tables().version(table.job).is_some_and(Version::lacks_files);
@@ -115,11 +124,11 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let roster = catalog.roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));
     let present_id = |holder: &WorkerId| *ids.get(holder.0 as usize)?;
-    for file in &mut table.files {
+    for file in table.all_files_mut() {
         file.holders = file.holders.iter().filter_map(present_id).collect();
     }
-    table.files.sort_by(|a, b| a.location.cmp(&b.location));
-    let is_stored = table.files.iter().any(|file| file.location.segment().is_some());
+    table.sort();
+    let is_stored = table.all_files().any(|file| file.location.segment().is_some());
     let redundancy = redundancy.map_or_else(|| roster.redundancy(None), Ok)?;
     if !is_stored {
         remember_inputs(&table, log);
@@ -128,7 +137,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);
-    let version = Box::new(Version { name, order, table, redundancy });
+    let version = Box::new(Version { name, order, table, redundancy, record });
     let restored = log.apply(RecoveryCommand::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
 }

@@ -90,7 +90,7 @@ impl Schemas {
             check_delete_files(snapshot)?;
             files.iter_mut().for_each(|file| apply(snapshot, file));
             let (schema, delete_files) = (snapshot.schema.clone(), snapshot.delete_files.clone());
-            return Ok(Table { job, schema, files, delete_files, origin: None });
+            return Ok(Table { delete_files, ..Table::new(job, schema, files) });
         }
         let schema = self.unified.take().ok_or_else(|| Failure::NoFiles(folder.into()))?.1?;
         let paths: Vec<_> = files.iter().map(|file| file.location.to_string()).collect();

@@ -65,6 +65,9 @@ pub async fn answer(
         Question::Verify(segments) => {
             store::verify(&node, segments, &watch).await.map(Answer::MissingCopies)
         }
+        Question::Adopt(links) => {
+            store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
+        }
         Question::VerifyInputs(files) => {
             Ok(Answer::InputsVerified(verify(&node, files, &watch).await))
         }

@@ -61,6 +61,7 @@ pub fn answer(
             });
             Ok(Answer::MissingCopies(segments.into_iter().map(|(id, _)| id).collect()))
         }
+        Question::Adopt(_) => unreachable!("no join is a refresh"),
         Question::VerifyInputs(files) => {
             let is_sound = |(path, stats)| hardware.disk.has_sound(&Location::Input(path), stats);
             Ok(Answer::InputsVerified(files.into_iter().map(is_sound).collect()))

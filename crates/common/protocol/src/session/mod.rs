@@ -33,7 +33,7 @@ pub use orders::Order;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
 pub use scans::{Sample, Scan, Scanned};
-pub use stored::{ALLOWED_FILES_MAX, Access, StoredCopy};
+pub use stored::{ALLOWED_FILES_MAX, Access, Link, StoredCopy};
 pub use tasks::{Task, Twin, Written};
 
 pub use crate::sources::{RackPreference, SourceList, Sources};

@@ -6,7 +6,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Described, Sample, StoredCopy};
+use super::{Described, Link, Sample, StoredCopy};
 use crate::Fault;
 use crate::objects::StorageRequest;
 use crate::objects::StorageResponse;
@@ -45,6 +45,8 @@ pub enum Question {
     /// Like [`Question::Confirm`], but reads every copy from the disk against its checksum, whoever
     /// wrote it.
     Verify(Vec<(SegmentId, FileStats)>),
+    /// Makes and syncs these links, and then answers as [`Question::Confirm`] does for their new names.
+    Adopt(Vec<Link>),
 
     // Witnesses and manifests
     /// Syncs a record of these facts, and then this log position, unless the worker has a newer one.

@@ -21,6 +21,14 @@ impl StoredCopy {
     }
 }
 
+/// A second name for a stored file, by which another job keeps it. Neither name depends on the other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub from: SegmentId,
+    pub to: SegmentId,
+    pub stats: FileStats,
+}
+
 /// All that a key other than a node's can be allowed to do at a worker's data port.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Access {

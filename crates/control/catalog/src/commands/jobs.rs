@@ -1,11 +1,13 @@
 //! A job from its submission to its end, if it publishes on the workers or fails.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::{Confirmations, Entry};
 use lazyjoin_model::{
-    CommitOrder, Failure, JobId, JobRequest, Outcome, Plan, Redundancy, Sides, Summary, Table,
+    CommitOrder, Failure, Incarnation, JobId, JobRequest, Outcome, Plan, Record, Redundancy, Sides,
+    Summary, Table, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,12 +30,20 @@ pub enum JobCommand {
     Fail(JobId, Failure),
     /// The history of a join so far, for the next leader and for people.
     JobHistory { job: JobId, name: String, job_history: Arc<JobHistory> },
+    /// Publishes the files that a refresh has linked or copied under its own names. A holder counts only
+    /// if the incarnation that confirmed its copies is its present one.
+    Adopt {
+        table: Table,
+        record: Arc<Record>,
+        confirmations: BTreeMap<WorkerId, Incarnation>,
+        summary: Box<Summary>,
+    },
 }
 
 impl Subject for JobCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
-            Self::Commit { .. } | Self::Publish { .. } => Witnessing::Commit,
+            Self::Commit { .. } | Self::Publish { .. } | Self::Adopt { .. } => Witnessing::Commit,
             Self::Refuse { .. } | Self::Fail(..) => Witnessing::Needed,
             Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } => {
                 Witnessing::NotNeeded
@@ -44,7 +54,11 @@ impl Subject for JobCommand {
     fn may_be_large(&self) -> bool {
         matches!(
             self,
-            Self::Submit { .. } | Self::Refuse { .. } | Self::Publish { .. } | Self::Fail(..)
+            Self::Submit { .. }
+                | Self::Refuse { .. }
+                | Self::Publish { .. }
+                | Self::Adopt { .. }
+                | Self::Fail(..)
         )
     }
 
@@ -55,7 +69,7 @@ impl Subject for JobCommand {
     fn publishes(&self) -> Option<JobId> {
         match self {
             Self::Commit { job, .. } => Some(*job),
-            Self::Publish { table, .. } => Some(table.job),
+            Self::Publish { table, .. } | Self::Adopt { table, .. } => Some(table.job),
             _ => None,
         }
     }
@@ -76,7 +90,10 @@ impl Catalog {
             }
             Enter(job, entry) => self.enter(job, entry)?,
             Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
-            Publish { table, summary } => self.publish(table, *summary)?,
+            Publish { table, summary } => self.publish(table, None, *summary)?,
+            Adopt { table, record, confirmations, summary } => {
+                self.publish(self.as_confirmed(table, &confirmations), Some(record), *summary)?
+            }
             Fail(job, failure) => {
                 self.jobs.revocable(job)?;
                 self.end(job, intents::failed(self.jobs.writing(job), failure));
@@ -122,11 +139,28 @@ impl Catalog {
     ) -> Result<(), Denial> {
         let join = self.jobs.join(job).ok_or(Denial::NotRunning)?;
         let files = join.ledger.manifest(confirmations, &self.roster)?;
-        self.publish(Table::new(job, join.plan.result.clone(), files), summary)
+        self.publish(Table::new(job, join.plan.result.clone(), files), None, summary)
+    }
+
+    /// Takes away the holders that do not count. A name of another job counts on none, since that job's
+    /// tombstone would delete it.
+    fn as_confirmed(&self, mut table: Table, by: &BTreeMap<WorkerId, Incarnation>) -> Table {
+        let job = table.job;
+        for TableFile { location, holders, .. } in table.all_files_mut() {
+            let is_own = location.segment().is_some_and(|it| it.job == job);
+            let present = |holder| self.roster.get(holder).map(|it| &it.incarnation);
+            holders.retain(|&it| is_own && by.get(&it) == present(it));
+        }
+        table
     }
 
     /// Makes a job's table appear, whole, and ends the job.
-    fn publish(&mut self, table: Table, summary: Summary) -> Result<(), Denial> {
+    fn publish(
+        &mut self,
+        table: Table,
+        record: Option<Arc<Record>>,
+        summary: Summary,
+    ) -> Result<(), Denial> {
         let id = table.job;
         let job = self.jobs.running(id).ok_or(Denial::NotRunning)?;
         job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
@@ -137,7 +171,8 @@ impl Catalog {
             return Err(Failure::InputReplaced(name).into());
         }
         let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
-        let version = Version::new(name, order, table, job.redundancy, &self.roster)?;
+        let version =
+            Version { record, ..Version::new(name, order, table, job.redundancy, &self.roster)? };
         let summary = with_totals(summary, &version.table.files, version.redundancy);
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));

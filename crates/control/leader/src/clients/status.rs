@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Build, Direction, Location, Outcome, WorkerId};
+use lazyjoin_model::{Build, Direction, Location, Outcome, TableFile, WorkerId};
 use lazyjoin_protocol::client::{
     JobState, JobStatus, Refusal, Reply, Response, Status, TableStatus, WorkerStatus,
 };
@@ -76,13 +76,16 @@ fn table_status(
     let counts = |&w: &WorkerId| cluster.fleet.is_live(w) && maintenance.has_listed_store(w);
     let (table, roster) = (&version.table, cluster.catalog().roster());
     let rule = version.redundancy.map(|rule| attainable.demanded(rule));
-    let (mut files_short, mut files_unavailable) = (0, 0);
-    for file in table.files.iter().filter(|it| !matches!(it.location, Location::Object(_))) {
-        let holders = || file.holders.iter().copied().filter(counts);
-        files_unavailable += u64::from(holders().next().is_none());
-        let shown = holders().filter(|&holder| !maintenance.is_unshown(holder, file));
-        files_short += u64::from(rule.is_some_and(|rule| !roster.spreads(rule, shown)));
-    }
+    let is_unavailable = |file: &&TableFile| {
+        !matches!(file.location, Location::Object(_)) && !file.holders.iter().any(counts)
+    };
+    let is_short = |file: &&TableFile| {
+        let holders = file.holders.iter().copied().filter(counts);
+        let shown = holders.filter(|&holder| !maintenance.is_unshown(holder, file));
+        rule.is_some_and(|rule| !roster.spreads(rule, shown))
+    };
+    let files_unavailable = table.needed_files().filter(is_unavailable).count() as u64;
+    let files_short = table.all_files().filter(is_short).count() as u64;
     TableStatus {
         name: name.into(),
         version: table.job,

@@ -92,5 +92,6 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         redundancy: version.redundancy,
         request: made_by.map(|job| (*job.request).clone()),
         input_digests: made_by.and_then(|job| job.input_digests),
+        record: version.record.clone(),
     }
 }

@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
-    Failure, Incarnation, JobId, Location, Policy, Role, Schema, SegmentId, Summary, Table,
-    TableFile, WorkerId,
+    Failure, Incarnation, JobId, Location, Role, Schema, SegmentId, Summary, Table, TableFile,
+    WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat};
-use lazyjoin_scheduler::{Copies, Shares};
 
+use super::recopying::Recopying;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer};
 use crate::progress::stall_timer::StallTimer;
-use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::schemas::evolution_warning;
 use crate::tables::verification::CommitVerification;
 
@@ -34,15 +33,14 @@ pub(crate) struct Load {
     confirmed: BTreeMap<WorkerId, Incarnation>,
     verification: CommitVerification,
     /// Makes new copies of the files that have lost a holder since they were uploaded.
-    copies: Copies,
-    watermarks: BTreeMap<SegmentId, Watermark>,
+    recopying: Recopying,
 }
 
 impl Load {
     pub fn new(job: JobId, timer: StallTimer, log: &Log) -> Load {
         let unwitnessed = log.witnessed_to()..log.to_witness();
-        let (confirmed, verification, copies, watermarks) = Default::default();
-        Load { job, timer, unwitnessed, table: None, confirmed, verification, copies, watermarks }
+        let (confirmed, verification, recopying) = Default::default();
+        Load { job, timer, unwitnessed, table: None, confirmed, verification, recopying }
     }
 
     /// The leader cannot see an upload, so until it ends, word from the client that makes it counts
@@ -107,14 +105,14 @@ impl Load {
                 file.holders.iter().partition(|holder| self.confirmed.contains_key(holder));
             let present = file.holders.iter().copied().filter(|&holder| fleet.takes_work(holder));
             if roster.spreads(redundancy, holders.iter().copied()) {
-                self.copies.end(segment, None, &mut steps);
+                self.recopying.copies.end(segment, None, &mut steps);
                 files.push(TableFile { holders, ..file.clone() });
             } else if file.holders.is_empty() {
                 return cluster.log.fail(self.job, Failure::UploadLost);
             } else {
                 awaited = unconfirmed.first().or(holders.first()).copied();
                 if !roster.spreads(redundancy, present) {
-                    self.copies.want(segment, file.stats, redundancy, holders);
+                    self.recopying.copies.want(segment, file.stats, redundancy, holders);
                 }
             }
             for holder in unconfirmed {
@@ -139,8 +137,7 @@ impl Load {
             );
             return self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
-        self.copies.review(fleet, roster, &Shares::new(Policy::Lazy), &mut steps);
-        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        self.recopying.review(steps, cluster);
         for (holder, copies) in due {
             if !cluster.outbox.is_asking_about(holder, self.job) {
                 let topic = Topic::Job(self.job, Subject::Files);
@@ -151,16 +148,9 @@ impl Load {
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
-        self.copies.hear(worker, heartbeat, cluster.fleet.now());
-        // A copy may take longer than the stall timeout, but must not keep breaking for ever.
-        for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
-            let watermark = self.watermarks.entry(copy.id).or_default();
-            let rise = watermark.note(copy.bytes, cluster.fleet.now());
-            if rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX) {
-                self.timer.advance(cluster.fleet.now());
-            }
-        }
-        if self.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox) {
+        if self.recopying.hear(worker, heartbeat, cluster.fleet.now())
+            || self.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox)
+        {
             self.timer.advance(cluster.fleet.now());
         }
     }
@@ -172,9 +162,7 @@ impl Load {
         result: Result<(), Fault>,
         cluster: &mut Director,
     ) {
-        let (mut steps, is_copied) = (Vec::new(), result.is_ok());
-        self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
-        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        let is_copied = self.recopying.finished(worker, segment, result, cluster);
         let mut files = self.table.iter_mut().flat_map(|table| &mut table.files);
         if is_copied
             && let Some(file) = files.find(|file| file.location == Location::Store(segment))

@@ -9,10 +9,12 @@
 //! A job that an earlier leader logged begins as `Queued`. A job ends when a command ends it in the
 //! catalog, and its runner is then dropped.
 
+mod adoption;
 mod answering;
 pub mod attach;
 mod heavy;
 mod load;
+mod recopying;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +24,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_scheduler::Fleet;
 
+use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
 use self::load::Load;
@@ -63,6 +66,9 @@ pub(crate) enum Runner {
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
+    /// A refresh on the cluster whose stages have ended.
+    #[allow(dead_code)]
+    Adoption(Box<Adoption>),
     /// An attach of a folder in object storage.
     Listing(Listing),
     /// A join into object storage whose destination is being checked.
@@ -96,6 +102,7 @@ impl Runner {
                 attach.described(worker, answer, &mut contention.progress, &mut cluster.decider())
             }
             (Runner::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
+            (Runner::Adoption(it), Subject::Files) => it.answer(worker, answer, cluster),
             (Runner::Listing(listing), _) => {
                 listing.answer(worker, subject, answer, &mut cluster.decider())
             }
@@ -121,6 +128,7 @@ impl Runner {
     fn question_timer(&mut self) -> Option<&mut StallTimer> {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
+            Runner::Adoption(_) => None,
             Runner::Attach(it) => Some(&mut it.timer),
             Runner::Listing(it) => Some(&mut it.timer),
             Runner::Preflight(it) => Some(&mut it.timer),
@@ -136,6 +144,7 @@ impl Runner {
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(&mut cluster.decider()),
             Runner::Load(load) => load.review(cluster),
+            Runner::Adoption(adoption) => adoption.review(cluster),
             Runner::Listing(listing) => listing.review(&mut cluster.decider()),
             Runner::Preflight(preflight) => preflight.review(&mut cluster.decider()),
             Runner::Rechecking(rechecking) => rechecking.review(&mut cluster.decider()),
@@ -211,6 +220,7 @@ impl Jobs {
                     join.hear(worker, heartbeat, &mut self.contention.progress, cluster)
                 }
                 Runner::Load(load) => load.hear(worker, heartbeat, cluster),
+                Runner::Adoption(adoption) => adoption.hear(worker, heartbeat, cluster),
                 _ => {}
             }
         }
@@ -236,7 +246,7 @@ impl Jobs {
 
     /// Whether the job's runner looks after the copies of its segments, and so must hear of them.
     pub fn is_storing(&self, job: JobId) -> bool {
-        matches!(self.get(job), Some(Runner::Join(_) | Runner::Load(_)))
+        matches!(self.get(job), Some(Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_)))
     }
 
     pub fn copied(
@@ -250,6 +260,7 @@ impl Jobs {
         match self.runners.get_mut(&segment.job) {
             Some(Runner::Join(join)) => join.copied(worker, segment, result, progress, cluster),
             Some(Runner::Load(load)) => load.copied(worker, segment, result, cluster),
+            Some(Runner::Adoption(adoption)) => adoption.copied(worker, segment, result, cluster),
             _ => {}
         }
     }
@@ -259,7 +270,16 @@ impl Jobs {
         match self.runners.get_mut(&segment.job) {
             Some(Runner::Join(join)) => join.lost(worker, segment, progress, cluster),
             Some(Runner::Load(load)) => load.lost(worker, &[segment]),
+            Some(Runner::Adoption(adoption)) => adoption.lost(worker, segment),
             _ => {}
+        }
+    }
+
+    pub fn end_session(&mut self, worker: WorkerId) {
+        for runner in self.runners.values_mut() {
+            if let Runner::Adoption(adoption) = runner {
+                adoption.forget(worker);
+            }
         }
     }
 

@@ -257,6 +257,7 @@ impl Leader {
     fn end_session(&mut self, worker: WorkerId) {
         self.sessions.end(worker, &mut self.cluster.fleet, &mut self.cluster.outbox);
         self.reads.end_session(worker, &mut self.cluster.log);
+        self.jobs.end_session(worker);
         self.maintenance.forget(worker);
         self.authorization.end_session(worker);
         self.departures.end_session(worker);

@@ -75,7 +75,7 @@ impl Authorization {
         if lists.is_empty() {
             return;
         }
-        for file in &named.table.files {
+        for file in named.table.needed_files() {
             for holder in &file.holders {
                 if let Some(list) = lists.get_mut(holder).filter(|it| it.len() < ALLOWED_FILES_MAX)
                 {

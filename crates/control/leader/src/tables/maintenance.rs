@@ -116,7 +116,7 @@ impl Maintenance {
         }
         let due = std::mem::take(&mut self.inventories_due).into_iter();
         let mut credited = BTreeMap::from_iter(due.map(|worker| (worker, Vec::new())));
-        let files = catalog.tables().versions().flat_map(|version| &version.table.files);
+        let files = catalog.tables().versions().flat_map(|version| version.table.all_files());
         let published = files.filter_map(|file| Some((file.location.segment()?, &file.holders)));
         let published = published.flat_map(|(id, all)| all.iter().map(move |&holder| (id, holder)));
         let joins = catalog.jobs().all_running().iter().flat_map(|job| &job.join);

@@ -99,7 +99,7 @@ impl Repairs {
     ) -> BTreeMap<SegmentId, Shortage> {
         let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let versions = cluster.catalog().tables().versions();
-        let stored = versions.filter_map(|it| Some((it.redundancy?, &it.table.files)));
+        let stored = versions.filter_map(|it| Some((it.redundancy?, it.table.all_files())));
         let (mut shortages, attainable) = (BTreeMap::new(), Attainable::now(cluster));
         for (own_rule, file) in stored.flat_map(|(it, files)| repeat(it).zip(files)) {
             let Some(segment) = file.location.segment() else { continue };

@@ -97,7 +97,8 @@ impl Trimming {
         let versions = catalog.tables().versions().filter(|version| version.is_stored());
         // A join may be scanning the very copy that would go.
         let idle = versions.filter(|version| !catalog.jobs().is_reading(version.table.job));
-        for file in idle.flat_map(|version| &version.table.files).filter(|it| it.holders.len() > 2)
+        for file in
+            idle.flat_map(|version| version.table.all_files()).filter(|it| it.holders.len() > 2)
         {
             let Some((segment, trim)) = Trim::of(file, attainable, cluster.observer()) else {
                 continue;

@@ -350,7 +350,8 @@ fn doubt(
     }
     let is_missed = |file: &&TableFile| !file.holders.iter().any(|&it| fleet.is_live(it));
     let mut stored = catalog.tables().all_named().filter(|(_, version)| version.is_stored());
-    let missed = stored.find_map(|(name, it)| Some((name, it.table.files.iter().find(is_missed)?)));
+    let missed =
+        stored.find_map(|(name, it)| Some((name, it.table.needed_files().find(is_missed)?)));
     if let Some((table, TableFile { location, .. })) = missed {
         return Some(format!(
             "{location} of table `{table}` has no copy on a worker that is up, and this worker may \
@@ -404,7 +405,7 @@ fn witnesses_in_the_way(worker: WorkerId, cluster: Observer) -> Option<String> {
 
 fn files_of(worker: WorkerId, catalog: &Catalog) -> impl Iterator<Item = (&Version, &TableFile)> {
     let versions = catalog.tables().versions();
-    let files = versions.flat_map(|it| it.table.files.iter().map(move |file| (it, file)));
+    let files = versions.flat_map(|it| it.table.all_files().map(move |file| (it, file)));
     files.filter(move |(_, file)| file.holders.contains(&worker))
 }
 

@@ -139,7 +139,8 @@ pub(super) fn judge(
     inventory.note_healthy(copy, FileStamp::of(&metadata));
     if !inventory.is_verified(copy.segment) {
         let synced = store.disk.watch(|| file.sync_all());
-        synced.and_then(|()| inventory.mark_verified(copy.segment)).map_err(write_fault)?;
+        let SegmentId { job, serial } = copy.segment;
+        synced.and_then(|()| inventory.mark_verified(job, &[serial])).map_err(write_fault)?;
     }
     Ok(true)
 }

@@ -111,6 +111,17 @@ impl Inventory {
         Ok(())
     }
 
+    /// Makes `to` a hard link to `from`. Returns whether this process has verified that very file, and
+    /// nothing has touched it since.
+    pub(super) fn link(&self, from: StoredCopy, to: StoredCopy) -> io::Result<bool> {
+        let (_naming, path) = (self.naming(to), self.path_of(to));
+        fs::hard_link(self.path_of(from), &path)?;
+        let healthy = Condition::Healthy(FileStamp::of(&path.metadata()?));
+        self.unverify(to.segment);
+        lock(&self.state).copies.insert(to, healthy);
+        Ok(self.condition(from) == Some(healthy) && self.is_verified(from.segment))
+    }
+
     /// Forgets a copy and calls `delete`, so that no check can report the file as lost in between.
     pub(super) fn remove<T>(&self, copy: StoredCopy, delete: impl FnOnce() -> T) -> T {
         let _naming = self.naming(copy);
@@ -124,12 +135,12 @@ impl Inventory {
         state.copies.retain(|copy, _| copy.segment.job != job);
     }
 
-    /// Syncs the directory entry of a segment whose bytes are known to be right and synced.
-    pub(super) fn mark_verified(&self, segment: SegmentId) -> io::Result<()> {
-        let folder = names::job_folder(&self.disk.data, segment.job);
-        let folder_is_synced = lock(&self.state).verified.contains_key(&segment.job);
+    /// Syncs the directory entries of a job's segments whose bytes are known to be right and synced.
+    pub(super) fn mark_verified(&self, job: JobId, serials: &[u64]) -> io::Result<()> {
+        let folder = names::job_folder(&self.disk.data, job);
+        let folder_is_synced = lock(&self.state).verified.contains_key(&job);
         if folder_is_synced { self.disk.sync(&folder) } else { self.disk.sync_upwards(&folder) }?;
-        lock(&self.state).verified.entry(segment.job).or_default().insert(segment.serial);
+        lock(&self.state).verified.entry(job).or_default().extend(serials);
         Ok(())
     }
 
@@ -241,6 +252,10 @@ impl Inventory {
         let path = self.path_of(copy);
         let renamed = fs::rename(&path, names::set_aside(&path));
         self.report_lost(copy, renamed.err().map(|_| Condition::ReportedLost));
+        // Another name with these contents may be a link to the same file.
+        let is_alike = |other: &StoredCopy| other.checksum == copy.checksum;
+        let alike = Vec::from_iter(lock(&self.state).copies.keys().copied().filter(is_alike));
+        alike.into_iter().for_each(|other| self.mark_suspect(other));
     }
 
     /// The caller holds `naming`, so the leader never hears of a loss after the copy that repairs

@@ -13,6 +13,7 @@
 //! only once it is complete and synced. A damaged one is renamed, and only an order from the leader
 //! deletes anything. Calls block unless they say otherwise.
 
+mod adoption;
 mod confirmation;
 mod direct;
 mod draft;
@@ -34,6 +35,7 @@ use lazyjoin_model::{FileStats, JobId, SegmentId};
 use lazyjoin_protocol::Fault;
 use tokio::sync::{Notify, mpsc};
 
+pub use adoption::adopt;
 pub use confirmation::{confirm, has, verify};
 pub use draft::Draft;
 pub use earlier_records::follow_earlier_records;
@@ -225,19 +227,33 @@ impl Store {
 
     /// Moves a synced draft into the store, and syncs its new name.
     fn install(&self, draft: &Path, segment: SegmentId, stats: &FileStats) -> Result<(), Fault> {
+        self.name_files(segment.job, || {
+            self.disk.watch(|| self.inventory.add(draft, StoredCopy::new(segment, stats)))?;
+            Ok(vec![segment.serial])
+        })
+    }
+
+    /// Has `place` put files in a job's folder, and syncs the folder once. `place` returns the serials
+    /// whose bytes are known to be right and synced.
+    fn name_files(
+        &self,
+        job: JobId,
+        place: impl FnOnce() -> io::Result<Vec<u64>>,
+    ) -> Result<(), Fault> {
         self.check_owned()?;
         self.finish_deletions();
-        let folder = names::job_folder(&self.disk.data, segment.job);
-        let placed = self.disk.watch(|| {
+        let folder = names::job_folder(&self.disk.data, job);
+        let made = self.disk.watch(|| {
             if !folder.is_dir() {
-                self.inventory.unverify_job(segment.job);
+                self.inventory.unverify_job(job);
                 fs::create_dir_all(&folder)?;
             }
-            self.inventory.add(draft, StoredCopy::new(segment, stats))
+            Ok(())
         });
-        let synced = placed.and_then(|()| self.inventory.mark_verified(segment));
+        let placed = made.and_then(|()| place());
+        let synced = placed.and_then(|serials| self.inventory.mark_verified(job, &serials));
         // This comes last, so that either it sees the job's deletion or the deletion sees the file.
-        self.sweep_if_deleted(segment.job)?;
+        self.sweep_if_deleted(job)?;
         synced.map_err(write_fault)
     }
 

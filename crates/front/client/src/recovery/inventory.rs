@@ -201,7 +201,7 @@ fn rank(manifest: &Manifest) -> impl Ord {
 }
 
 fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileStats)> {
-    manifest.table.files.iter().filter_map(|file| Some((file.location.segment()?, file.stats)))
+    manifest.table.all_files().filter_map(|file| Some((file.location.segment()?, file.stats)))
 }
 
 #[cfg(test)]
@@ -235,6 +235,7 @@ mod tests {
             redundancy: None,
             request: None,
             input_digests: None,
+            record: None,
         }
     }
 

@@ -179,7 +179,7 @@ pub(super) fn plan(
 fn with_present_holders(manifest: &Manifest, inventory: &Inventory) -> Manifest {
     let mut manifest = manifest.clone();
     let mut ids = BTreeMap::new();
-    for file in &mut manifest.table.files {
+    for file in manifest.table.all_files_mut() {
         let Some(segment) = file.location.segment() else { continue };
         let id = |holder| {
             *ids.entry(holder).or_insert_with_key(|&holder: &&Address| {
@@ -205,7 +205,7 @@ fn describe(
     };
     let files_with = |copies: usize| {
         let has = |file: &&TableFile| file.holders.iter().filter(is_present).count() == copies;
-        table.files.iter().filter(has).count() as u64
+        table.needed_files().filter(has).count() as u64
     };
     let (stored_in, files_short, files_missing) = match table.files.first().map(|it| &it.location) {
         Some(Location::Store(_)) | None => (StoredIn::Store, files_with(1), files_with(0)),

@@ -1,0 +1,53 @@
+//! Makes new copies for a job whose files are all written, but have lost holders before its commit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazyjoin_model::{Policy, SegmentId, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::Heartbeat;
+use lazyjoin_scheduler::{Copies, Shares, Step};
+
+use crate::cluster::views::Director;
+use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
+
+#[derive(Default)]
+pub(super) struct Recopying {
+    pub copies: Copies,
+    watermarks: BTreeMap<SegmentId, Watermark>,
+}
+
+impl Recopying {
+    /// Carries out `steps`, and orders the copies that are wanted.
+    pub fn review(&mut self, mut steps: Vec<Step>, cluster: &mut Director) {
+        let (roster, shares) = (cluster.catalog().roster(), Shares::new(Policy::Lazy));
+        self.copies.review(cluster.fleet, roster, &shares, &mut steps);
+        steps.into_iter().for_each(|step| cluster.carry_out(step));
+    }
+
+    /// Returns whether the heartbeat shows progress. A copy may take longer than the stall timeout,
+    /// but must not keep breaking for ever.
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) -> bool {
+        self.copies.hear(worker, heartbeat, now);
+        let mut has_advanced = false;
+        for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
+            let rise = self.watermarks.entry(copy.id).or_default().note(copy.bytes, now);
+            has_advanced |= rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX);
+        }
+        has_advanced
+    }
+
+    /// Returns whether the worker has made the copy.
+    pub fn finished(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Director,
+    ) -> bool {
+        let (mut steps, is_copied) = (Vec::new(), result.is_ok());
+        self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
+        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        is_copied
+    }
+}
