@@ -24,7 +24,7 @@ No request, format or message was added.
 
 ## What is still open
 
-The README calls the single request "Late writes". `a_write_that_is_under_way_does_not_land_in_another_table_that_has_got_as_far` holds a Delta commit at the store, makes the table again, and lets the commit go on. It lands, and the test is expected to fail.
+The single request is [an assumption of the guarantees](../docs/guarantees.md#assumptions). A test held a Delta commit at the store, made the table again, and let the commit go on. It landed.
 No writer can prevent that. Both formats commit by creating one object of a fixed name, and a store can make that depend only on the absence of that object, which is absent in both tables.
 Every check comes before the request is sent. A check afterwards cannot take back a version that others may have read or built on.
 
@@ -37,6 +37,19 @@ which was not measured. The expected failure is deterministic, because the test 
 
 A further review read this check for a healthy commit that it could end as unknown, and found none. An intent that creates its table has no id to compare, as one of an earlier build has none. One that follows a rival's creation takes the rival's id.
 The check reads the very version that the intent was made on, so a later `CREATE OR REPLACE` or `RESTORE` does not change it. A fault of the store during the read is tried again, and is never taken for a lost race.
+
+## A conditional copy was tried, and loses commits
+
+I guessed that a commit could be tied to its table: stage the entry inside the log, check the table's id, and then copy the entry to its name with `If-None-Match: *`. Deleting the folder would delete the source, so a late copy would fail.
+
+| Way | What happened |
+|---|---|
+| One `CopyObject` | Against moto 5.2.7, with a rival's entry at that name, a conditional `PutObject` got 412. The conditional copy got **200, and replaced the rival's entry**. Ceph's support for that condition was still [an open pull request](https://github.com/ceph/ceph/pull/71588). Amazon's own store was not tried. |
+| A multipart copy, as `object_store` offers | Not run. One request reads the source and a later one creates the object, so the later one can be as late as a `PutObject`. |
+| A hard link, in a shared folder | This is already so. |
+
+A store that ignores a condition says nothing. So the first way would trade a fault that needs a deleted table, and is reported, for a silent loss in any ordinary race between two writers.
+No store documents that a copy reads its source and creates its target at one instant, so even where the condition holds it would only narrow the window. Commits stay a conditional put.
 
 ## The attempt to break it
 
