@@ -83,9 +83,13 @@ fn an_export_fails_over_to_the_other_copy() {
 #[test]
 fn an_export_that_lacks_one_file_leaves_nothing() {
     let (cluster, shell) = loaded_cluster(2);
+    // Running workers could scrub the first copy, and repair it from the second, before that is damaged.
+    cluster.workers().for_each(|worker| cluster.pause(worker));
     for worker in cluster.workers() {
         samples::corrupt_last_page(&parquet_files(&cluster.data_dir(worker))[0]);
     }
+    cluster.workers().for_each(|worker| cluster.resume(worker));
+    cluster.wait_until_up().unwrap();
     shell.fails("export scans out --stall-timeout 2s", 1, &["segment"]);
     assert_eq!(shell.names(), ["parcels", "scans"]);
 }
