@@ -5,8 +5,8 @@
 | Case | Outcome |
 |---|---|
 | A lone coordinator on loopback is paused while its cluster moves to a copy of it | fixed |
-| Coordinators that ran on confirm a commit that the standby lacks, and the standby goes on | it stops, and `recover` finds the commit |
-| Coordinators that are cut off and run on answer from their old state | assumed away: no coordinator runs twice |
+| Coordinators that ran on confirm a commit that the standby lacks, and the standby goes on | fixed: the standby does not go on |
+| Coordinators that are cut off and run on answer from their old state | assumed away: no client asks them |
 | A pause that no clock shows | the same |
 | A node is resumed from a snapshot of its memory | assumed away |
 
@@ -29,18 +29,27 @@ The earlier entry suspected this from the code, and it is easy to provoke. A rel
 Five seconds later the standby bootstraps from its old log, on the strength of reports that are no longer true. When the relay turns to it again, the workers accept its later term and overwrite their positions.
 With the released build, `tables` exited with 0 and lacked the load, and the cluster went on, with only a warning of an unknown manifest. In Paxos terms, a report was an answer to a prepare with no promise in it.
 
-- **Make the vouchers promise.** The standby would confirm nothing until as many witnesses as vouch had recorded its epoch, and shown their last position in the same step. That prevents the fork.
-  It needs the open promise in the log, so that it outlasts a leader, a new answer from workers, and a way out if a voucher dies in between, which is one more wait after every restart. It was not built.
 - **Use only recent reports.** That shortens the window, and the loss in it stays silent.
 - **Stop at the first worker that shows a position beyond the log,** as an epoch does for which too few vouched. But a worker that was away may rightly know of an entry that was never confirmed, so ordinary restarts from old disks would need `recover`.
-- **Stop once a write quorum of the old log's witnesses shows such a position.** This was chosen (`has_predecessor_run_on`). The cluster then serves nothing until `recover`, which finds the commit by its manifests and deletes nothing.
+- **Stop once a write quorum of the old log's witnesses shows such a position.** This was built first, and is deleted. It was detection and not prevention: until enough witnesses had called, the standby answered without the commit and could confirm its own.
+  And only the bootstrapper knew the old log's witnesses, so the rule fell silent once another coordinator led.
+- **Bootstrap, and confirm nothing until the vouchers have witnessed the new epoch.** This was the first sketch of a promise. The open promise would be in the log, so that it outlasts a leader, and the catalog, the leader and the simulator would all get a new kind of wait.
+  It also has a hole. The original takes a worker's later position for a clock's jump, and lowers it, as long as the other witnesses still follow. The standby could collect its witnesses one at a time while that happened. It was not built.
+- **Have the vouchers promise before the bootstrap.** This was chosen (`rules/promises.rs`). It is the prepare of Paxos.
 
-The rule only adds a stop, so it cannot make a bootstrap unsafe. The quorum model checks both of its sides, over every old log of its searches with up to six workers, changes of the witnesses and moves: every confirmed commit raises the alarm
-once its witnesses have called, and the workers that did not vouch never raise it by themselves. So it costs nothing while no coordinator runs twice.
-The model refuted the first version, which wanted a quorum of both sets if the log ended in the middle of a change. The original can finish that change, and then commits with the new set alone.
+The chosen bootstrapper picks the epoch's number, and every pending coordinator answers a hello with it. The worker ends any session, keeps the number in the name of a file, as it does its position, and says hello again. It refuses earlier leaders from then on.
+The bootstrap needs as many promises as vouchers, by the same function. A promise that is not synced counts like a report from a disk, of which it takes one more, so one broken disk does not hold up a restart.
+Nothing changed in the catalog or the leader. A voucher that dies before it promises is named like any silent witness, and `recover` goes on without it.
 
-It is detection and not prevention. Until enough of those witnesses have called, the standby answers without the commit, and can confirm commits of its own with the other workers.
-Only the coordinator that bootstrapped the epoch knows the old log's witnesses, so the rule is silent once another leads or that one restarts. `status` then still reports the manifests that the catalog lacks.
+Three things were not in the sketch.
+
+- **The promise must name the new epoch, and not the old one.** "Epoch 5 is over" needs no number to be agreed. But the original can bootstrap epoch 6 and commit there, while the standby holds its word on 5.
+  For the same reason a bare majority that remembers its log now needs promises too.
+- **A promise can outlive its standby.** That worker would refuse the original for ever, and releasing it is unsafe, since the standby may only be cut off. So one such promise ends the epoch, and the next is numbered beyond it.
+- **Lowering a position after a clock's jump takes back its promise,** so it must not rest on failure detection. It used to ask whether a quorum of witnesses seemed live. It now needs their echoes of heartbeats that were sent after the worker first called.
+
+A restart costs one more hello from each worker, which is 0.1 to 1.5 s by how long they have searched. The quorum model tries every old log of its searches with every subset of promisers, while all others have left stale reports.
+A promise that is rolled back with its disk, while the original still runs, can be broken. Tolerating that would take one more witness for every restart.
 
 ## Why old answers remain
 

@@ -39,6 +39,28 @@ impl WitnessedPosition {
     }
 }
 
+/// A worker's word that it will follow no leader of an epoch of the quorum before this one, like an
+/// acceptor's answer to a prepare in Paxos.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub cluster: ClusterId,
+    pub epoch: u64,
+    /// Drawn by the coordinator that asks, since two could pick the same epoch.
+    pub token: u64,
+}
+
+impl Promise {
+    /// Whether a worker that has given this promise may no longer give the `other`.
+    pub fn rules_out(self, other: Promise) -> bool {
+        self.cluster == other.cluster && self.epoch >= other.epoch
+    }
+
+    /// Whether a worker that has given this promise must refuse the leader of this term.
+    pub fn excludes(self, cluster: ClusterId, term: u64) -> bool {
+        self.cluster == cluster && self.epoch > term >> WitnessedPosition::ELECTION_BITS
+    }
+}
+
 /// A worker's index in the roster, which is the catalog's list of workers. It is reused after the
 /// worker has been retired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -62,7 +62,8 @@ pub use folders::{
 };
 pub use formats::{Marks, TableFormat, has_uuid, split_version};
 pub use ids::{
-    Address, ClusterId, Incarnation, JobId, Place, SegmentId, SplitId, WitnessedPosition, WorkerId,
+    Address, ClusterId, Incarnation, JobId, Place, Promise, SegmentId, SplitId, WitnessedPosition,
+    WorkerId,
 };
 pub use input::{InputChange, InputContents, InputHistory, InputState, Inputs};
 pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work};

@@ -14,8 +14,8 @@ fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 1220354427),
         ("Response", digest::<Response>(), 661350858),
-        ("Hello", digest::<Hello>(), 1289588002),
-        ("HelloReply", digest::<HelloReply>(), 4098992762),
+        ("Hello", digest::<Hello>(), 196303412),
+        ("HelloReply", digest::<HelloReply>(), 3810298329),
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
         ("Order", digest::<Order>(), 3152783307),
         ("Event", digest::<Event>(), 731034605),

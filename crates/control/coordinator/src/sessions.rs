@@ -1,7 +1,8 @@
 //! Carries a worker's session between its socket and the leader.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use lazyjoin_model::WitnessedPosition;
 use lazyjoin_protocol::session::{Event, Heartbeat, Hello, HelloReply, Order};
 use lazyjoin_protocol::sizes::frames;
 use lazyjoin_quorum::rules::WorkerReport;
@@ -18,12 +19,13 @@ const ORDERS_PER_FRAME_MAX: usize = 1024;
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(), WireError> {
     connection.set_frame_limit(FRAME_BYTES_MAX);
+    let mut first_heard = None;
     // A worker may ask again on the same connection, until there is a leader.
     while let Ok(hello) = timeout(SILENCE_MAX, connection.recv::<Hello>()).await {
         let hello = hello?;
         let (address, place) = (hello.address.clone(), hello.incarnation.place());
         node.note_caller(&hello);
-        let outcome = admit(node, hello).await;
+        let outcome = admit(node, hello, &mut first_heard).await;
         if let Outcome::Refused(HelloReply::Retired | HelloReply::WrongCluster { .. }) = outcome {
             node.forget_caller(&address);
         }
@@ -49,13 +51,17 @@ enum Outcome {
 }
 
 /// Passes a hello to the leader, unless the log position that the worker has witnessed shows that
-/// this is the wrong cluster or an old leader.
-async fn admit(node: &Node, hello: Hello) -> Outcome {
+/// this is the wrong cluster or an old leader. `first_heard` is when this connection first showed a later term.
+async fn admit(
+    node: &Node,
+    hello: Hello,
+    first_heard: &mut Option<(WitnessedPosition, Instant)>,
+) -> Outcome {
     // When a host replaces a coordinator, it begins a new cluster at the same address. The old
     // cluster's workers must not stop that one from forming, and return to it with empty disks.
     let position = hello.witnessed_position.filter(|_| !node.is_hosted);
-    let place = hello.incarnation.place();
-    let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place };
+    let (place, promise) = (hello.incarnation.place(), hello.promise);
+    let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place, promise };
     node.quorum.witness(hello.address.clone(), report);
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that
@@ -65,7 +71,10 @@ async fn admit(node: &Node, hello: Hello) -> Outcome {
         None => None,
     };
     let Some((term, current)) = confirmed else {
-        return Outcome::Refused(HelloReply::NotLeader { leader: node.leader_hint() });
+        return Outcome::Refused(match node.quorum.wanted_promise() {
+            Some(promise) => HelloReply::PromiseWanted(promise),
+            None => HelloReply::NotLeader { leader: node.leader_hint() },
+        });
     };
     let witnessed = hello.witnessed_position;
     if witnessed.is_some_and(|position| position.cluster != term.cluster) {
@@ -84,9 +93,9 @@ async fn admit(node: &Node, hello: Hello) -> Outcome {
     // has left behind looks the same from here, but it has lost its witnesses to the new one.
     if let Some(stale) = witnessed.filter(|position| position.term > term.number) {
         let noted = node.quorum.read(|replica| replica.0.recovery().epoch());
-        let (sender, is_followed) = oneshot::channel();
-        let _closed_if_deposed = term.calls.send(Call::IsFollowed(sender)).await;
-        let is_over = is_followed.await == Ok(true) && disproved.is_none_or(|it| it <= noted);
+        first_heard.take_if(|(position, _)| *position != stale);
+        let age = first_heard.get_or_insert((stale, Instant::now())).1.elapsed();
+        let is_over = node.quorum.is_followed_within(age) && disproved.is_none_or(|it| it <= noted);
         return Outcome::Refused(match is_over {
             true => HelloReply::Superseded { stale, current },
             false => HelloReply::NotLeader { leader: None },

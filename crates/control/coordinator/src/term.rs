@@ -49,8 +49,6 @@ pub(crate) enum Call {
     StaleFounding {
         epoch: u64,
     },
-    /// Answered with whether a quorum of the witnesses follows this leader.
-    IsFollowed(oneshot::Sender<bool>),
     RetainedWork(SessionId, RetainedWork),
     Events(SessionId, Vec<Event>),
     SessionEnded(SessionId),
@@ -216,7 +214,6 @@ impl Driver {
         match call {
             Call::Hello(hello, session) => drop(session.send(self.open_session(hello))),
             Call::StaleFounding { epoch } => self.leader.note_stale_founding(epoch),
-            Call::IsFollowed(answer) => drop(answer.send(self.leader.is_followed())),
             Call::RetainedWork(id, retained) if is_current(id) => {
                 self.handle(Input::RetainedWork(id.worker, retained));
             }

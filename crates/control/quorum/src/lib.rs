@@ -12,7 +12,8 @@
 //!   then swaps it for the same coordinator's dead node by an ordinary membership change.
 //! - Otherwise that Raft group can never elect a leader again. The lifetime of one group is an
 //!   *epoch*. A majority of pending nodes *bootstraps* the next epoch from the best log among them,
-//!   once [`rules::choose_bootstrapper`] is satisfied that this log lacks no confirmed commit.
+//!   once [`rules::choose_bootstrapper`] is satisfied that this log lacks no confirmed commit, and the
+//!   witnesses have [promised](rules::missing_promises) to follow no earlier epoch.
 //!
 //! If no log can be shown to be such, they all wait, and [`Quorum::obstacle`] says for whom. An
 //! operator can end the wait with [`Quorum::recover`].

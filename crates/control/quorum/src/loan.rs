@@ -55,18 +55,24 @@ pub(crate) struct Borrower {
 }
 
 impl Borrower {
-    /// Notes which other node the rules choose now, and returns its log if that has been fetched.
-    pub fn take_log_of(&mut self, chosen: Option<NodeId>) -> Option<Stored> {
+    /// Notes which other node the rules choose now, and returns whether its log has been fetched.
+    pub fn has_log_of(&mut self, chosen: Option<NodeId>) -> bool {
         if self.lender.map(|(lender, _)| lender) != chosen {
             *self = Self { lender: chosen.map(|it| (it, Instant::now())), log: None };
         }
-        self.log.take()
+        self.log.is_some()
+    }
+
+    pub fn into_log(self) -> Option<Stored> {
+        self.log
     }
 
     /// That may take long, so the rules must be asked again before the log is used.
     pub async fn fetch_if_due(&mut self, members: &PeerSet, own: NodeId) {
         let patience = PATIENCE_STEP * (own.member() as u32 + 1);
-        if let Some((lender, _)) = self.lender.filter(|(_, since)| since.elapsed() > patience) {
+        if self.log.is_none()
+            && let Some((lender, _)) = self.lender.filter(|(_, since)| since.elapsed() > patience)
+        {
             self.log = fetch(members, lender).await;
         }
     }

@@ -87,7 +87,7 @@ pub(crate) struct Status {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum NodeState {
     Pending {
-        report: LogReport,
+        report: Box<LogReport>,
         /// What the others have said that they had applied, even if they have since fallen silent.
         applied_elsewhere: Vec<(Address, WitnessedPosition)>,
         /// The epoch of the log on its disk.
@@ -204,7 +204,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (13, 1636373290, 104320781),
+            (13, 1636373290, 3660433243),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }

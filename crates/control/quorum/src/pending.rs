@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, Place, WitnessSets};
+use lazyjoin_model::{Address, ClusterId, Membership, Place, Promise, WitnessSets};
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +18,8 @@ use crate::message::{NodeState, Status};
 use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
-    LogHistory, Touch, choose_bootstrapper, detect_loss, majority, may_lend, more_than_majority,
+    LogHistory, Touch, choose_bootstrapper, detect_loss, majority, may_lend, missing_promises,
+    more_than_majority,
 };
 use crate::store::{Disk, Stored, replay};
 use crate::supervisor::{Supervisor, TICK};
@@ -49,6 +50,10 @@ pub(crate) struct PendingNode {
     pub loan: Option<Arc<Loan>>,
     /// Whether a peer may have that loan now.
     pub is_lending: bool,
+    /// The promise that this node needs in order to bootstrap, and since when.
+    pub wanted: Option<(Promise, Instant)>,
+    /// The promise that it asks of the workers, for itself or for a peer.
+    pub asked: Option<Promise>,
 }
 
 /// The cluster that a log belongs to, and the coordinators that kept it.
@@ -151,6 +156,8 @@ impl<M: StateMachine> LoadedStore<M> {
             voters: self.stored.as_ref().and_then(Stored::voters),
             loan: self.stored.clone().map(Loan::new),
             is_lending: false,
+            wanted: None,
+            asked: None,
         }
     }
 
@@ -222,6 +229,7 @@ pub(crate) async fn await_start<M: StateMachine>(
     let (mut logged, began) = (None, Instant::now());
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
     let mut together = ((Vec::new(), false), began);
+    let mut wanted: Option<(Promise, Instant)> = None;
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
@@ -240,7 +248,7 @@ pub(crate) async fn await_start<M: StateMachine>(
         let mut advice = None;
         let own = pending_nodes.iter().position(|it| it.node_id == node_id);
         supervisor.set_lending(own.is_some_and(|own| may_lend(&evidence, own)));
-        let decision = choose_bootstrapper(&evidence);
+        let mut decision = choose_bootstrapper(&evidence);
         // The epoch before may still have a majority, if one of these is a standby. Its lease must run out.
         let ids = Vec::from_iter(pending_nodes.iter().map(|it| it.node_id));
         // A lone standby may have run before it was given the address, which only a worker's call shows.
@@ -262,9 +270,31 @@ pub(crate) async fn await_start<M: StateMachine>(
             }
             _ => None,
         };
-        let borrowed = borrower.take_log_of(other);
+        let mut is_ready = borrower.has_log_of(other) == other.is_some() && !must_wait;
+        let at = if let Bootstrapper { at, .. } = decision { Some(at) } else { None };
+        let missing = |promise| missing_promises(&evidence, at?, promise);
+        let needs_promises = is_ready && missing(None).is_some();
+        wanted.take_if(|(promise, _)| !needs_promises || evidence.outbids(*promise));
+        // A promise ends the epoch before, so none is asked for on the strength of old statuses.
+        if needs_promises
+            && evidence.wanted_promise().is_none()
+            && let Ok(Some((_, log))) = evidence.best_log()
+            && are_still_pending(&members, &pending_nodes).await
+        {
+            let Epoch(epoch) = next_epoch(&statuses, &evidence, None);
+            let promise = Promise { cluster: log.cluster, epoch, token: rand::random() };
+            wanted = Some((promise, Instant::now()));
+        }
+        let promise = wanted.map(|it| it.0);
+        supervisor.ask_for_promise(wanted, promise.or(evidence.wanted_promise()));
+        is_ready &= missing(promise).is_none();
+        if evidence.reports.iter().any(|it| it.wanted.is_some_and(|it| it.1 > LISTEN_MIN))
+            && let Some(silent) = missing(evidence.wanted_promise())
+        {
+            decision = Blocked(BootstrapObstacle::Unverified { silent });
+        }
         let basis = match (decision, detect_loss(&evidence)) {
-            (Bootstrapper { .. }, _) if must_wait || other.is_some() && borrowed.is_none() => None,
+            (Bootstrapper { .. }, _) if !is_ready => None,
             (Bootstrapper { is_verified: true, .. }, _) => Some(BootstrapBasis::Verified),
             (Bootstrapper { is_verified: false, .. }, _) => Some(BootstrapBasis::Unverified),
             // A client sends `init` to every coordinator at once, and rival epochs would split the
@@ -292,15 +322,14 @@ pub(crate) async fn await_start<M: StateMachine>(
             && are_still_pending(&members, &pending_nodes).await
             && supervisor.members().membership == members.membership
         {
-            let membership = &members.membership;
-            return plan_bootstrap(
-                membership,
-                &statuses,
-                &pending_nodes,
-                basis,
-                borrowed,
-                decided_at,
-            );
+            let recovered =
+                if let BootstrapBasis::Recovery(base) = &basis { Some(base) } else { None };
+            let epoch = match promise.filter(|_| recovered.is_none()) {
+                Some(promise) => Epoch(promise.epoch),
+                None => next_epoch(&statuses, &evidence, recovered),
+            };
+            let (membership, borrowed) = (&members.membership, borrower.into_log());
+            return plan_bootstrap(membership, epoch, &pending_nodes, basis, borrowed, decided_at);
         }
         borrower.fetch_if_due(&members, node_id).await;
         sleep(TICK).await;
@@ -333,19 +362,24 @@ async fn are_still_pending(members: &PeerSet, pending_nodes: &[&Status]) -> bool
     join_all(checks).await.into_iter().all(|still| still)
 }
 
-/// Numbers the new epoch, and gives every member a vote in it, whether present or not.
+/// A number beyond every epoch that these nodes have, that a worker has promised, or that a recovery continues.
+fn next_epoch(statuses: &[Status], evidence: &Evidence, recovered: Option<&LogHistory>) -> Epoch {
+    let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let promised = evidence.given_promises().map(|it| Epoch(it.epoch));
+    let witnessed = recovered.and_then(LogHistory::end).map(|end| end.epoch());
+    let epochs = statuses.iter().filter_map(Status::epoch).chain(promised).chain(witnessed);
+    Epoch::after(epochs.max(), clock, rand::random())
+}
+
+/// Gives every member a vote in the new epoch, whether present or not.
 fn plan_bootstrap(
     membership: &Membership,
-    statuses: &[Status],
+    epoch: Epoch,
     pending_nodes: &[&Status],
     basis: BootstrapBasis,
     borrowed: Option<Stored>,
     decided_at: Instant,
 ) -> StartMode {
-    let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let witnessed = if let BootstrapBasis::Recovery(base) = &basis { base.end() } else { None };
-    let epochs = statuses.iter().filter_map(Status::epoch).chain(witnessed.map(|end| end.epoch()));
-    let epoch = Epoch::after(epochs.max(), clock, rand::random());
     let voter = |member| {
         let mut node_ids = pending_nodes.iter().map(|pending| pending.node_id);
         node_ids.find(|node_id| node_id.member() == member).unwrap_or(NodeId::vacant(member))

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, Build, ClusterId, Membership, Place, WitnessSets, WitnessedPosition,
+    Address, Build, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
 };
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
@@ -34,7 +34,7 @@ use crate::rules::{
 };
 use crate::store::{decode, off_runtime};
 use crate::supervisor::{Supervisor, TICK};
-use crate::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError};
+use crate::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError, clock};
 
 /// A call ends when the leadership does, so it waits this long only if a majority's disks stall.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
@@ -243,17 +243,26 @@ impl<M: StateMachine> Quorum<M> {
     }
 
     /// Returns the current epoch's number if this late report shows that the log it began from lacks a
-    /// witnessed entry. One report does if too few workers vouched for that log. Otherwise it takes as
-    /// many as confirm a commit, so pass it to [`witness`](Self::witness) first.
+    /// witnessed entry. It does only if too few workers vouched for that log.
     pub fn bootstrap_disproved_by(&self, witnessed: WitnessedPosition) -> Option<u64> {
         let node = self.supervisor.raft_node()?;
         let epoch_info = &node.epoch_info;
         let is_missing = witnessed.cluster == epoch_info.base.cluster
             && LogPosition::from(witnessed).epoch() != epoch_info.epoch
             && !epoch_info.base.contains(witnessed.into());
-        let is_proof =
-            || epoch_info.is_unverified || self.supervisor.has_seen_predecessor_run_on(&node);
-        (is_missing && is_proof()).then_some(epoch_info.epoch.0)
+        (is_missing && epoch_info.is_unverified).then_some(epoch_info.epoch.0)
+    }
+
+    /// What to ask of every worker that calls, if the coordinators are about to bootstrap an epoch.
+    pub fn wanted_promise(&self) -> Option<Promise> {
+        self.supervisor.asked_promise()
+    }
+
+    /// Whether a quorum of the witnesses has [answered](Self::note_follower) what was sent less than
+    /// `age` ago. If so, no later epoch had had their promises before then.
+    pub fn is_followed_within(&self, age: Duration) -> bool {
+        let Some(since) = clock::now().checked_sub(age) else { return false };
+        self.read(M::witnesses).shortfall(|it| self.supervisor.has_followed_since(it, since)) == 0
     }
 
     pub fn member_state(&self) -> watch::Receiver<MemberState> {

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, WitnessSets, WitnessedPosition};
+use lazyjoin_model::WitnessedPosition;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{Instant as _, LogIdOptionExt};
@@ -36,8 +36,6 @@ const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct RaftNode<M: StateMachine> {
     pub node_id: NodeId,
     pub epoch_info: Arc<EpochInfo>,
-    /// The witnesses of the log that the epoch began from, if this node bootstrapped it.
-    pub base_witnesses: WitnessSets<Address>,
     pub raft: Raft<M>,
     pub state: AppliedState<M>,
     /// For each member, the node id that may enter the epoch. The supervisor sends the invitations.
@@ -76,16 +74,11 @@ impl<M: StateMachine> RaftNode<M> {
         let state =
             AppliedState::new(writer.clone(), bootstrap.or(stored.map(|it| it.snapshot))).await?;
         let (members, bootstrapper) = (supervisor.membership.subscribe(), epoch_info.bootstrapper);
-        let base_witnesses = match bootstrapper == node_id {
-            true => state.read(M::witnesses),
-            false => WitnessSets::default(),
-        };
         let network = Network { members, from: node_id, bootstrapper };
         let raft = Raft::new(node_id, settings(), network, log, state.clone()).await;
         Ok(Self {
             node_id,
             epoch_info,
-            base_witnesses,
             raft: raft.map_err(io::Error::other)?,
             state,
             invited: Mutex::new(invited),

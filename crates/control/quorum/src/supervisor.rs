@@ -22,7 +22,7 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use lazyjoin_model::{
-    Address, Build, ClusterId, Membership, Place, WitnessSets, WitnessedPosition,
+    Address, Build, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -38,8 +38,8 @@ use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
 use crate::rules::{
-    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport,
-    has_predecessor_run_on, is_replaced, is_vouched_for, majority,
+    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport, is_replaced,
+    is_vouched_for, majority,
 };
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
@@ -109,7 +109,7 @@ struct ProcessMemory {
     witnessed: BTreeMap<Address, WorkerReport>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
-    /// The workers that have answered a lone coordinator in their sessions, with the time of the question.
+    /// The workers that have answered this coordinator in their sessions, with the time of the question.
     followers: BTreeMap<Address, (Place, Instant)>,
     /// What each peer last said that it had applied, unless it has since shown that it has lost that.
     applied: BTreeMap<Address, WitnessedPosition>,
@@ -210,6 +210,16 @@ impl<M: StateMachine> Supervisor<M> {
         }
     }
 
+    pub fn ask_for_promise(&self, wanted: Option<(Promise, Instant)>, asked: Option<Promise>) {
+        if let Phase::Pending(pending) = &mut *self.phase.lock() {
+            (pending.wanted, pending.asked) = (wanted, asked);
+        }
+    }
+
+    pub fn asked_promise(&self) -> Option<Promise> {
+        if let Phase::Pending(pending) = &*self.phase.lock() { pending.asked } else { None }
+    }
+
     pub fn loan_of(&self, of: NodeId) -> Option<Arc<Loan>> {
         match &*self.phase.lock() {
             Phase::Pending(it) if it.node_id == of && it.is_lending => it.loan.clone(),
@@ -242,6 +252,7 @@ impl<M: StateMachine> Supervisor<M> {
                     workers: memory.witnessed.clone(),
                     outdated: memory.outdated_workers(),
                     listened: memory.listened,
+                    wanted: pending.wanted.map(|(promise, since)| (promise, since.elapsed())),
                 };
                 let wants_init = Instant::now() < *self.init_wanted_until.lock();
                 let wants_recovery = Instant::now() < *self.recovery_wanted_until.lock();
@@ -249,7 +260,7 @@ impl<M: StateMachine> Supervisor<M> {
                 let applied_elsewhere = Vec::from_iter(memory.applied.clone());
                 let others = Vec::from_iter(members.peers().filter_map(Peer::status));
                 let state = NodeState::Pending {
-                    report,
+                    report: report.into(),
                     applied_elsewhere,
                     epoch,
                     wants_init,
@@ -372,9 +383,7 @@ impl<M: StateMachine> Supervisor<M> {
     }
 
     pub fn note_follower(&self, worker: &Address, place: Place, age: Duration) {
-        if self.size == 1
-            && let Some(asked_at) = clock::now().checked_sub(age)
-        {
+        if let Some(asked_at) = clock::now().checked_sub(age) {
             let memory = &mut *self.memory.lock();
             if memory.witnessed.contains_key(worker) {
                 memory.followers.insert(worker.clone(), (place, asked_at));
@@ -395,19 +404,29 @@ impl<M: StateMachine> Supervisor<M> {
             if let Some(&(place, _)) = memory.followers.get(worker).filter(|it| it.1 > since) {
                 // It was welcomed while this node was sure, and has followed no other leader since.
                 let position = log.end().map(|end| end.in_cluster(log.cluster));
-                return Some(WorkerReport { position, is_from_memory: true, place });
+                return Some(WorkerReport { position, is_from_memory: true, place, promise: None });
             }
             memory.called_at.get(worker).filter(|&&at| at >= since + BACKLOG_TIME)?;
             memory.witnessed.get(worker).copied()
         })
     }
 
-    /// Whether the workers' reports show that a later epoch has taken the place of this node's.
+    /// Whether the workers' reports show that a later epoch has taken the place of this node's. One promise
+    /// is enough if its epoch may never have begun, since only a still later one can have that worker again.
     pub fn has_seen_replaced(&self, node: &RaftNode<M>) -> bool {
         let EpochInfo { epoch, base, .. } = &*node.epoch_info;
         let is_later = |it: WitnessedPosition| {
             it.cluster == base.cluster && LogPosition::from(it).epoch() > *epoch
         };
+        let is_promised_away = |report: &WorkerReport| {
+            let promise = report.promise.filter(|it| it.cluster == base.cluster);
+            promise.is_some_and(|it| {
+                it.epoch > report.position.map_or(0, |it| it.epoch()).max(epoch.0)
+            })
+        };
+        if self.memory.lock().witnessed.values().any(is_promised_away) {
+            return true;
+        }
         let later: BTreeSet<_> = (self.memory.lock().witnessed.iter())
             .filter(|(_, report)| report.position.is_some_and(is_later))
             .map(|(worker, _)| worker.clone())
@@ -415,11 +434,8 @@ impl<M: StateMachine> Supervisor<M> {
         !later.is_empty() && is_replaced(&node.state.read(M::witnesses), &later)
     }
 
-    /// Whether the workers' reports show a commit that the epoch before confirmed behind this node's back.
-    pub fn has_seen_predecessor_run_on(&self, node: &RaftNode<M>) -> bool {
-        let (EpochInfo { epoch, base, .. }, memory) = (&*node.epoch_info, self.memory.lock());
-        let position_of = |worker: &Address| memory.witnessed.get(worker)?.position;
-        has_predecessor_run_on(*epoch, base, &node.base_witnesses, position_of)
+    pub fn has_followed_since(&self, worker: &Address, since: Instant) -> bool {
+        self.memory.lock().followers.get(worker).is_some_and(|it| it.1 > since)
     }
 
     fn searching_workers(&self) -> usize {

@@ -5,7 +5,7 @@
 //! The position is encoded in the name of an empty file in `--data`,
 //! `mark-CLUSTER-TERM-INDEX-CHECKSUM`. The file is created at the first start and only renamed from
 //! then on. A rename is atomic and needs no free space, so a worker whose disk is full can still
-//! witness a commit.
+//! witness a commit. The worker's [`Promise`] is kept in the same way, as `promise-CLUSTER-EPOCH-TOKEN-CHECKSUM`.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use lazyjoin_model::{ClusterId, WitnessedPosition};
+use lazyjoin_model::{ClusterId, Promise, WitnessedPosition};
 use lazyjoin_protocol::Fault;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,64 +25,74 @@ use crate::pool::lock;
 const FIRST_NAME: &str = "mark";
 
 pub struct Witness {
-    disk: Arc<Disk>,
-    newest: Mutex<Option<WitnessedPosition>>,
+    position: Mark,
     has_witnessed: AtomicBool,
-    /// The file's current name. Unlike `newest`, this lock is held across the rename, so that an
-    /// older position never replaces a newer one.
-    path: Mutex<PathBuf>,
+    /// It has the epoch for a term, and the token for an index.
+    promise: Mark,
+    synced_promise: Mutex<Option<WitnessedPosition>>,
 }
 
 impl Witness {
-    /// A damaged position counts as none, just as a wiped one does. An I/O error is returned,
-    /// because a worker that reports no position raises no objection to any coordinator's log.
     pub fn load(disk: Arc<Disk>) -> io::Result<Witness> {
-        let first = disk.data.join(FIRST_NAME);
-        let contents = unless_absent(fs::read(&first))?.unwrap_or_default();
-        let mut newest = (decode(String::from_utf8_lossy(&contents).trim_end()), first);
-        if newest.0.is_none() && !contents.is_empty() {
-            disk.set_aside(FIRST_NAME);
-        }
-        for entry in fs::read_dir(&disk.data)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().replace('-', " ");
-            let position = name.strip_prefix("mark ").and_then(decode);
-            if position > newest.0 {
-                newest = (position, entry.path());
-            }
-        }
-        let (position, path) = newest;
-        if position.is_none() {
-            // If the disk is too full even for this, each sync tries again and reports the error.
-            File::create_new(&path).ok();
-        }
-        let (newest, has_witnessed) = (Mutex::new(position), AtomicBool::new(false));
-        Ok(Witness { disk, newest, has_witnessed, path: Mutex::new(path) })
+        let position = Mark::load(disk.clone(), FIRST_NAME)?;
+        let promise = Mark::load(disk, "promise")?;
+        let synced_promise = Mutex::new(promise.get());
+        Ok(Witness { position, has_witnessed: AtomicBool::new(false), promise, synced_promise })
     }
 
     pub fn newest(&self) -> Option<WitnessedPosition> {
-        *lock(&self.newest)
+        self.position.get()
     }
 
-    /// Whether this process has been given a position. Ask before [`Witness::newest`].
+    /// Whether this process has been given a position, and its promise would outlast a restart. Ask
+    /// before [`Witness::newest`].
     pub fn has_witnessed(&self) -> bool {
         self.has_witnessed.load(Ordering::SeqCst)
+            && *lock(&self.synced_promise) == self.promise.get()
     }
 
-    /// Stores `current` although it sorts before `stale`, if that is still the newest. Blocks.
+    pub fn promise(&self) -> Option<Promise> {
+        let WitnessedPosition { cluster, term: epoch, index: token } = self.promise.get()?;
+        Some(Promise { cluster, epoch, token })
+    }
+
+    /// Binds this process at once, whatever becomes of [`Witness::sync_promise`].
+    pub fn give(&self, Promise { cluster, epoch: term, token: index }: Promise) {
+        self.promise.set(WitnessedPosition { cluster, term, index });
+    }
+
+    /// Blocks.
+    pub fn sync_promise(&self) -> Result<(), Fault> {
+        let mut path = lock(&self.promise.path);
+        let Some(promise) = self.promise.get() else { return Ok(()) };
+        self.promise.write(&mut path, promise)?;
+        *lock(&self.synced_promise) = Some(promise);
+        Ok(())
+    }
+
+    /// Stores `current` although it sorts before `stale`, if that is still the newest, and takes back
+    /// the promise that led to `stale`. Blocks.
     pub fn replace(
         &self,
         stale: WitnessedPosition,
         current: WitnessedPosition,
     ) -> Result<(), Fault> {
-        let mut path = lock(&self.path);
-        if self.newest() == Some(stale) { self.store(&mut path, current) } else { Ok(()) }
+        let mut path = lock(&self.position.path);
+        if self.newest() != Some(stale) {
+            return Ok(());
+        }
+        if let Some(promise) =
+            lock(&self.promise.value).as_mut().filter(|it| it.term <= stale.epoch())
+        {
+            promise.term = current.epoch();
+        }
+        self.sync_promise().and(self.store(&mut path, current))
     }
 
     /// Stores the position, unless a newer one is known. It writes even if nothing has changed,
     /// since the disk may have been wiped. Blocks.
     pub fn sync(&self, position: WitnessedPosition) -> Result<(), Fault> {
-        let mut path = lock(&self.path);
+        let mut path = lock(&self.position.path);
         let newest = self.newest().unwrap_or(position);
         if newest.cluster != position.cluster {
             return Err(Fault::Forbidden);
@@ -92,9 +102,59 @@ impl Witness {
 
     fn store(&self, path: &mut PathBuf, newest: WitnessedPosition) -> Result<(), Fault> {
         // Even if the write fails, this process can still report the position to coordinators.
-        *lock(&self.newest) = Some(newest);
+        self.position.set(newest);
         self.has_witnessed.store(true, Ordering::SeqCst);
-        let next = self.disk.data.join(format!("mark {}", encode(newest)).replace(' ', "-"));
+        self.position.write(path, newest)
+    }
+}
+
+/// A value that is kept in the name of a file.
+struct Mark {
+    disk: Arc<Disk>,
+    first_name: &'static str,
+    value: Mutex<Option<WitnessedPosition>>,
+    /// The file's current name. Unlike `value`, this lock is held across the rename, so that an
+    /// older value never replaces a newer one.
+    path: Mutex<PathBuf>,
+}
+
+impl Mark {
+    /// A damaged position counts as none, just as a wiped one does. An I/O error is returned,
+    /// because a worker that reports no position raises no objection to any coordinator's log.
+    fn load(disk: Arc<Disk>, first_name: &'static str) -> io::Result<Mark> {
+        let first = disk.data.join(first_name);
+        let contents = unless_absent(fs::read(&first))?.unwrap_or_default();
+        let mut newest = (decode(String::from_utf8_lossy(&contents).trim_end()), first);
+        if newest.0.is_none() && !contents.is_empty() {
+            disk.set_aside(first_name);
+        }
+        for entry in fs::read_dir(&disk.data)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().replace('-', " ");
+            let position = name.strip_prefix(&format!("{first_name} ")).and_then(decode);
+            if position > newest.0 {
+                newest = (position, entry.path());
+            }
+        }
+        let (position, path) = newest;
+        if position.is_none() {
+            // If the disk is too full even for this, each sync tries again and reports the error.
+            File::create_new(&path).ok();
+        }
+        Ok(Mark { disk, first_name, value: Mutex::new(position), path: Mutex::new(path) })
+    }
+
+    fn get(&self) -> Option<WitnessedPosition> {
+        *lock(&self.value)
+    }
+
+    fn set(&self, value: WitnessedPosition) {
+        *lock(&self.value) = Some(value);
+    }
+
+    fn write(&self, path: &mut PathBuf, value: WitnessedPosition) -> Result<(), Fault> {
+        let name = format!("{} {}", self.first_name, encode(value));
+        let next = self.disk.data.join(name.replace(' ', "-"));
         let placed = self.disk.watch(|| match unless_absent(fs::rename(&*path, &next))? {
             Some(()) => Ok(()),
             None => {
@@ -146,7 +206,22 @@ mod tests {
         let later = WitnessedPosition { index: 1235, ..POSITION };
         load().sync(later).unwrap();
         assert_eq!(load().newest(), Some(later));
-        assert_eq!(fs::read_dir(data.path()).unwrap().count(), 1);
+        // The other file is for the promise.
+        assert_eq!(fs::read_dir(data.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn a_promise_counts_in_full_only_once_it_would_outlast_a_restart() {
+        let data = tempfile::tempdir().unwrap();
+        let load = || Witness::load(Arc::new(Disk::new(data.path().into()))).unwrap();
+        let (witness, promise) =
+            (load(), Promise { cluster: POSITION.cluster, epoch: 9, token: 4 });
+        witness.sync(POSITION).unwrap();
+        witness.give(promise);
+        assert_eq!((witness.promise(), witness.has_witnessed()), (Some(promise), false));
+        witness.sync_promise().unwrap();
+        assert!(witness.has_witnessed());
+        assert_eq!((load().promise(), load().newest()), (Some(promise), Some(POSITION)));
     }
 
     #[test]

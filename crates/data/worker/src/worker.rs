@@ -86,6 +86,7 @@ impl Worker {
             incarnation: Incarnation::at(place_of(&listener), rand::random()),
             // `session` fills this in from the witness for each connection.
             witnessed_position: None,
+            promise: None,
             has_witnessed: false,
             capacity: node.budget.capacity(),
             input_path: node.mount.path(),

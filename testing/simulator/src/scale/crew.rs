@@ -135,6 +135,7 @@ pub fn hello(setting: &Setting, number: usize) -> Hello {
         site: setting.site(number),
         incarnation: Incarnation(number as u64),
         witnessed_position: None,
+        promise: None,
         has_witnessed: false,
         capacity: setting.budget().capacity(),
     }

@@ -221,6 +221,7 @@ impl Process {
             site: spec.site.clone(),
             incarnation: self.incarnation,
             witnessed_position,
+            promise: None,
             has_witnessed: false,
             capacity: spec.capacity,
         };

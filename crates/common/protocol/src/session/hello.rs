@@ -1,7 +1,7 @@
 //! How a session begins: who the worker is, and whether it is welcome.
 
 use lazyjoin_model::{
-    Address, Build, ClusterId, Incarnation, Roster, Site, WitnessedPosition, WorkerId,
+    Address, Build, ClusterId, Incarnation, Promise, Roster, Site, WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,10 @@ pub struct Hello {
     pub incarnation: Incarnation,
     /// The newest position in the quorum's log that the worker has witnessed.
     pub witnessed_position: Option<WitnessedPosition>,
-    /// Whether a leader has had this very process witness a position. If not, the position was read
-    /// from a disk that may have been rolled back.
+    /// The worker's latest promise. It read the position after it gave that.
+    pub promise: Option<Promise>,
+    /// Whether a leader has had this very process witness a position, and its promise is synced. If
+    /// not, the position was read from a disk that may have been rolled back, or a restart would undo the promise.
     pub has_witnessed: bool,
     pub capacity: Capacity,
     /// `HOSTNAME:PATH` of its `--input`, if it has one.
@@ -59,4 +61,6 @@ pub enum HelloReply {
     /// The position in the hello has a later term than the leader's, yet comes from an epoch of the
     /// quorum that has ended, because a clock has jumped back. The worker replaces it and asks again.
     Superseded { stale: WitnessedPosition, current: WitnessedPosition },
+    /// The coordinators are about to bootstrap an epoch. The worker gives the promise, and asks again.
+    PromiseWanted(Promise),
 }

@@ -168,11 +168,6 @@ impl Leader {
         }
     }
 
-    /// Whether a quorum of the witnesses is with this leader.
-    pub fn is_followed(&self) -> bool {
-        self.cluster.catalog().witness_shortfall(|&it| self.cluster.fleet.is_live(it)) == 0
-    }
-
     /// Adds a key that a node is using to the catalog's list.
     pub fn register_key(&mut self, key: &KeyInfo) {
         self.keys.register(key, &mut self.cluster.proposer());

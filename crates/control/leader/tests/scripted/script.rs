@@ -108,6 +108,7 @@ impl Script {
             site: Site { machine: format!("m{worker}"), rack: None },
             incarnation,
             witnessed_position: None,
+            promise: None,
             has_witnessed: false,
             capacity: Capacity {
                 join_memory_bytes: GIB,

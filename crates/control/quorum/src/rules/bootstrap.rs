@@ -21,7 +21,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{Address, ClusterId, Place, Vouching, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{
+    Address, ClusterId, Place, Promise, Vouching, WitnessSets, WitnessedPosition,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{LogHistory, majority};
@@ -61,6 +63,8 @@ pub struct LogReport {
     pub outdated: BTreeSet<Address>,
     /// For how long those reports have been collected.
     pub listened: Duration,
+    /// The promise that it needs of the workers in order to bootstrap, and for how long it has asked.
+    pub wanted: Option<(Promise, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +75,7 @@ pub struct WorkerReport {
     /// not depend on the worker's disk.
     pub is_from_memory: bool,
     pub place: Place,
+    pub promise: Option<Promise>,
 }
 
 impl WorkerReport {
@@ -180,10 +185,7 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
         reports.iter().filter(|report| counts(report)).count() >= majority(*members)
     };
-    // Without witnesses, a bare majority could have bootstrapped nothing behind the backs of any others.
-    let remembering = reports.iter().filter(|it| it.remembers(log, &reports[at])).count();
-    let is_only_epoch =
-        remembering > majority(*members) || (witnesses.members().is_empty() && *members > 1);
+    let is_only_epoch = evidence.is_only_epoch(log, &reports[at]);
     let backs = |report: &LogReport| {
         report.remembers(log, &reports[at]) && (is_only_epoch || !report.was_out_of_touch)
             || report.has_vouchers(log, &reports[at])
@@ -210,6 +212,14 @@ impl Evidence {
         let ours = self.logs().filter(|(_, log)| log.cluster == cluster);
         let best = ours.max_by_key(|(_, log)| log.end());
         Ok(best.filter(|&(at, _)| !self.is_disowned(cluster, &self.reports[at].witnesses)))
+    }
+
+    /// Whether no standby can have bootstrapped an epoch behind the backs of the nodes that remember this
+    /// log. Without witnesses, that would have taken every coordinator.
+    pub(super) fn is_only_epoch(&self, log: &LogHistory, holder: &LogReport) -> bool {
+        let remembering = self.reports.iter().filter(|it| it.remembers(log, holder)).count();
+        remembering > majority(self.members)
+            || (holder.witnesses.members().is_empty() && self.members > 1)
     }
 
     /// Whether the workers belong to another cluster than this log's, which must then not take that
@@ -328,7 +338,7 @@ pub(crate) fn is_vouched_for(
     report_of: impl Fn(&Address) -> Option<WorkerReport>,
 ) -> bool {
     witnesses.have_vouched(|worker| {
-        let WorkerReport { position, is_from_memory, place } = report_of(worker)?;
+        let WorkerReport { position, is_from_memory, place, .. } = report_of(worker)?;
         let position = position.filter(|it| it.cluster == log.cluster)?;
         let knows_all = is_from_memory && places.get(worker) == Some(&place);
         let how = if knows_all { Vouching::FromMemory } else { Vouching::FromDisk };
@@ -414,7 +424,7 @@ mod tests {
     fn a_process_that_slept_does_not_silence_the_one_that_took_its_address() {
         let report = |place, index| {
             let position = Some(LogPosition { term: 1, index }.in_cluster(ClusterId(1)));
-            WorkerReport { position, is_from_memory: true, place: Place(place) }
+            WorkerReport { position, is_from_memory: true, place: Place(place), promise: None }
         };
         let mut kept = report(1, 5);
         for (later, expected) in [((2, 9), (2, 9)), ((1, 5), (2, 9)), ((2, 3), (2, 3))] {
@@ -430,7 +440,8 @@ mod tests {
         let history = Some(LogHistory::new(ClusterId(1)).continued_to(at(9)));
         for (index, is_lent) in [(9, true), (10, false)] {
             let position = Some(at(index).in_cluster(ClusterId(1)));
-            let report = WorkerReport { position, is_from_memory: true, place: Place(0) };
+            let report =
+                WorkerReport { position, is_from_memory: true, place: Place(0), promise: None };
             let workers = [(Address("worker:1".into()), report)].into();
             let own = LogReport { history: history.clone(), ..LogReport::default() };
             let reports = vec![own, LogReport { workers, ..LogReport::default() }];

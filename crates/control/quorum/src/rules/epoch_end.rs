@@ -8,10 +8,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, WitnessSets};
 use serde::{Deserialize, Serialize};
 
-use super::{Epoch, LogHistory, LogPosition, majority};
+use super::majority;
 use crate::members::NodeId;
 
 /// Longer than an election.
@@ -71,26 +71,6 @@ pub(crate) fn is_replaced(
     in_later_epochs: &BTreeSet<Address>,
 ) -> bool {
     witnesses.shortfall(|worker| !in_later_epochs.contains(worker)) > 0
-}
-
-/// Whether the epoch before `epoch` may have confirmed a commit after `epoch` was bootstrapped from `base`.
-/// It can if its coordinators ran on beside a standby, and the vouchers went back to them. `witnesses` are
-/// those of `base`. While no coordinator runs twice, those that did not vouch are too few to show this.
-pub fn has_predecessor_run_on(
-    epoch: Epoch,
-    base: &LogHistory,
-    witnesses: &WitnessSets<Address>,
-    position_of: impl Fn(&Address) -> Option<WitnessedPosition>,
-) -> bool {
-    let Some(end) = base.end() else { return false };
-    let is_beyond = |it: WitnessedPosition| {
-        let position = LogPosition::from(it);
-        it.cluster == base.cluster && end < position && position.epoch() < epoch
-    };
-    // A change that was under way may have ended since, and a commit then needed only its new set.
-    let latest = witnesses.next.as_ref().unwrap_or(&witnesses.current);
-    let shows_it = |worker: &&Address| position_of(worker).is_some_and(is_beyond);
-    !latest.is_empty() && WitnessSets::of(latest).shortfall(shows_it) == 0
 }
 
 /// Whether the `present` nodes are a majority of every set of voters.

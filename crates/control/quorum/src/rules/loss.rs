@@ -12,7 +12,7 @@ use lazyjoin_model::{Address, ClusterId};
 
 use super::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogHistory,
-    LogPosition, choose_bootstrapper,
+    LogPosition, choose_bootstrapper, missing_promises,
 };
 
 /// Every coordinator is present, and no log among them can be shown to have all that was confirmed.
@@ -32,10 +32,17 @@ pub struct StateLoss {
 pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
     use BootstrapObstacle::{Behind, Forked, Unverified};
     let Evidence { members, reports, .. } = evidence;
+    let are_promises_overdue = |at| {
+        let mut wanted = reports.iter().filter_map(|it| it.wanted).filter(|it| it.1 >= LISTEN_MAX);
+        wanted.any(|(promise, _)| missing_promises(evidence, at, Some(promise)).is_some())
+    };
     let (listening, is_certain) = match choose_bootstrapper(evidence) {
         BootstrapDecision::Blocked(Behind { .. }) => (LISTEN_MIN, true),
         BootstrapDecision::Blocked(Forked) => (LISTEN_MAX, true),
         BootstrapDecision::Blocked(Unverified { .. }) => (LISTEN_MAX, false),
+        BootstrapDecision::Bootstrapper { at, .. } if are_promises_overdue(at) => {
+            (LISTEN_MAX, false)
+        }
         _ => return None,
     };
     if reports.len() < *members || reports.iter().any(|report| report.listened < listening) {

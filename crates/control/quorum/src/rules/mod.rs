@@ -5,6 +5,7 @@ mod bootstrap;
 mod epoch_end;
 mod history;
 mod loss;
+mod promises;
 mod touch;
 
 pub(crate) use bootstrap::is_vouched_for;
@@ -12,12 +13,12 @@ pub use bootstrap::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogReport,
     WorkerReport, choose_bootstrapper, may_lend,
 };
-pub use epoch_end::has_predecessor_run_on;
 pub(crate) use epoch_end::{
     LeaderContact, ReachableMember, can_elect, epoch_has_ended, is_replaced,
 };
 pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
+pub use promises::missing_promises;
 pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};
 
 pub fn majority(of: usize) -> usize {

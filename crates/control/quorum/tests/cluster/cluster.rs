@@ -10,12 +10,13 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lazyjoin_model::{Address, ClusterId, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Place, Promise, WitnessSets, WitnessedPosition};
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_quorum::{
     Config, ConfirmLeadershipError, InitError, MemberState, ProposeError, Quorum, StateMachine,
 };
 use lazyjoin_wire::{Listener, Security};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use redb::{DatabaseError, ReadOnlyDatabase};
@@ -82,6 +83,9 @@ pub struct Cluster {
     pub may_have_standby: bool,
     /// The simulated workers that are up, and the log position on each one's disk.
     pub workers: BTreeMap<Address, Option<WitnessedPosition>>,
+    /// Whether the workers are still there when a coordinator asks for their promise.
+    pub do_workers_promise: bool,
+    pub promises: Mutex<BTreeMap<Address, Promise>>,
     /// Every value that has been confirmed.
     pub confirmed: Vec<u64>,
     processes: Vec<Option<Process>>,
@@ -122,6 +126,8 @@ impl Cluster {
             security: Security::ephemeral(),
             may_have_standby: false,
             workers: BTreeMap::new(),
+            do_workers_promise: true,
+            promises: Mutex::default(),
             confirmed: Vec::new(),
             processes: (0..members).map(|_| None).collect(),
             stalls: Arc::default(),
@@ -249,7 +255,15 @@ impl Cluster {
         loop {
             for process in self.processes.iter().flatten() {
                 for (worker, &position) in &self.workers {
+                    let mut promises = self.promises.lock();
+                    if let Some(wanted) = process.quorum.wanted_promise()
+                        && self.do_workers_promise
+                        && !promises.get(worker).is_some_and(|it| it.rules_out(wanted))
+                    {
+                        promises.insert(worker.clone(), wanted);
+                    }
                     let report = WorkerReport {
+                        promise: promises.get(worker).copied(),
                         position,
                         is_from_memory: position.is_some(),
                         place: Place(0),

@@ -82,7 +82,7 @@ fn init_waits_for_the_next_call_of_a_running_worker() {
             tokio::time::sleep(LISTEN_MIN / 4).await;
             quorum.witness(
                 worker,
-                WorkerReport { position, is_from_memory: true, place: Default::default() },
+                WorkerReport { position, is_from_memory: true, ..WorkerReport::default() },
             );
         };
         tokio::join!(quorum.init(true), report).0

@@ -204,22 +204,42 @@ fn two_restart_while_the_third_and_two_workers_of_five_are_gone_and_wait_for_one
 
 /// The workers vouch for a standby, and then confirm a commit with the original, which has run on.
 #[test]
-fn a_standby_notices_that_the_original_has_confirmed_a_commit_since_the_workers_vouched() {
+fn a_standby_does_not_go_on_without_a_commit_that_the_original_confirmed_after_the_workers_vouched()
+{
     let mut cluster = Cluster::formed(1, 3);
     let (backup, vouching) = (cluster.back_up(0), cluster.workers.clone());
     cluster.commit();
     cluster.kill(0);
     cluster.restore(0, &backup);
     let later = std::mem::replace(&mut cluster.workers, vouching);
+    cluster.do_workers_promise = false;
     cluster.start(0);
-    cluster.leader();
+    let until_lost = |cluster: &Cluster, is_certain| {
+        cluster.until_true("it offers a recovery", || {
+            assert_eq!(cluster.find_leader(), None);
+            cluster.quorum(0).loss().is_some_and(|it| it.is_certain == is_certain)
+        })
+    };
+    until_lost(&cluster, false);
+    cluster.waits_for(0, later.keys());
 
-    // One witness of three confirms nothing, and may rightly know of an entry that was lost.
-    for ((worker, position), is_proof) in later.into_iter().zip([false, true]) {
-        cluster.workers.insert(worker, position);
-        cluster.leader();
-        assert_eq!(cluster.quorum(0).bootstrap_disproved_by(position.unwrap()).is_some(), is_proof);
-    }
+    (cluster.workers, cluster.do_workers_promise) = (later, true);
+    until_lost(&cluster, true);
+}
+
+/// The standby that asked for the promise has died before it could bootstrap.
+#[test]
+fn a_worker_that_has_promised_an_epoch_that_never_began_gets_a_later_one() {
+    let mut cluster = Cluster::formed(3, 3);
+    let (id, term) = (cluster.id(), cluster.leader().1);
+    let epoch = lazyjoin_quorum::rules::Epoch::of_term(term).0 + 86_400_000;
+    let promise = lazyjoin_model::Promise { cluster: id, epoch, token: 0 };
+    let worker = cluster.workers.keys().next().unwrap().clone();
+    cluster.promises.lock().insert(worker, promise);
+    cluster.until_true("the worker may follow the leader", || {
+        cluster.find_leader().is_some_and(|(_, term)| !promise.excludes(id, term))
+    });
+    cluster.recovers();
 }
 
 #[test]

@@ -100,6 +100,7 @@ fn first_report() -> WorkerReport {
     let position = LogPosition { term: FIRST_EPOCH.bootstrap_term() + 1, index: 0 };
     WorkerReport {
         position: Some(position.in_cluster(CLUSTER)),
+        promise: None,
         is_from_memory: true,
         place: Place(0),
     }
@@ -144,6 +145,7 @@ fn report(
             name(worker),
             WorkerReport {
                 position: position.or(first_report().position),
+                promise: None,
                 is_from_memory: true,
                 place: Place(0),
             },

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Silence alone never ends a session, since the link may only be slow. The worker leaves a silent
-//! leader only when it has been welcomed to a new session.
+//! leader only when it has been welcomed to a new session, or is asked for a promise.
 
 mod search;
 
@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::WorkerError;
 use crate::node::Node;
 use crate::store::follow_earlier_records;
-use search::{Search, Welcome};
+use search::{Found, Search, Welcome};
 
 /// After this much silence, the worker asks the other coordinators whether one of them leads.
 const SILENCE_BEFORE_SEARCH: Duration = Duration::from_millis(2500);
@@ -79,16 +79,23 @@ impl Sessions {
     pub async fn run(mut self) -> Result<(), WorkerError> {
         let mut next = None;
         loop {
-            let welcome = match next {
-                Some(welcome) => welcome,
+            let found = match next.take() {
+                Some(found) => found,
                 None => match self.search.find(None).await {
-                    Ok(welcome) => welcome,
+                    Ok(found) => found,
                     Err(WorkerError::Retired) if self.search.followed.is_some() => {
                         tracing::info!("{}", WorkerError::Retired);
                         return Ok(());
                     }
                     Err(refusal) => return Err(refusal),
                 },
+            };
+            let welcome = match found {
+                Found::Leader(welcome) => *welcome,
+                Found::PromiseWanted(promise) => {
+                    self.search.give(promise).await;
+                    continue;
+                }
             };
             self.search.followed = Some((welcome.cluster, welcome.term));
             next = self.follow(welcome).await;
@@ -99,9 +106,8 @@ impl Sessions {
         }
     }
 
-    /// Runs one session. If it ends because a leader has welcomed the worker anew, returns that
-    /// welcome.
-    async fn follow(&self, welcome: Welcome) -> Option<Welcome> {
+    /// Runs one session. If a search has ended it, returns what that found.
+    async fn follow(&self, welcome: Welcome) -> Option<Found> {
         let Welcome { mut connection, leader, me, term, .. } = welcome;
         tracing::info!(%leader, term, worker = %me, "following a leader");
         let meter = Meter::default();
@@ -156,7 +162,7 @@ impl Sessions {
         leader: &Address,
         meter: &Meter,
         heartbeat_interval: &watch::Sender<Duration>,
-    ) -> Option<Welcome> {
+    ) -> Option<Found> {
         let mut silence = Duration::ZERO;
         loop {
             let bytes = meter.bytes_read();

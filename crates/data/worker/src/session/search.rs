@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lazyjoin_model::{Address, ClusterId, WorkerId};
+use lazyjoin_model::{Address, ClusterId, Promise, WorkerId};
 use lazyjoin_protocol::session::{Hello, HelloReply};
 use lazyjoin_wire::{CONNECT_TIMEOUT, Connection, Purpose, Security, WireError};
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,12 @@ pub struct Search {
     pub superseded_term: AtomicU64,
 }
 
+/// How a search ends. Either ends the session that the worker may still have.
+pub enum Found {
+    Leader(Box<Welcome>),
+    PromiseWanted(Promise),
+}
+
 pub struct Welcome {
     pub connection: Connection,
     pub leader: Address,
@@ -55,7 +61,7 @@ struct Probe {
 }
 
 enum Reply {
-    Welcome(Box<Welcome>),
+    Found(Found),
     /// The coordinator says that this one leads.
     Hint(Address),
     /// A misconfiguration, which another coordinator may not share.
@@ -69,7 +75,7 @@ impl Search {
     /// Does not call `except`, the current leader, because a new hello would end the session with
     /// it. Fails only if the worker has been retired, if another has its address, or if it has
     /// never had a session and every coordinator refuses it.
-    pub async fn find(&self, except: Option<&Address>) -> Result<Welcome, WorkerError> {
+    pub async fn find(&self, except: Option<&Address>) -> Result<Found, WorkerError> {
         let began = Instant::now();
         let probe = |address, pause| {
             self.probe(Probe { address, connection: None, wait: WAIT_STEP }, pause)
@@ -84,7 +90,7 @@ impl Search {
             let pause = (PAUSE_MIN + began.elapsed() / 50).min(PAUSE_MAX);
             let pause = pause.mul_f64(rand::random_range(0.5..1.5));
             match reply {
-                Reply::Welcome(welcome) => return Ok(*welcome),
+                Reply::Found(found) => return Ok(found),
                 // A hint may be another spelling of a coordinator that is left out or being asked.
                 Reply::Hint(leader)
                     if except.is_none()
@@ -110,6 +116,16 @@ impl Search {
         std::future::pending().await
     }
 
+    /// The worker must have no session, so that it witnesses nothing more for an earlier epoch.
+    pub async fn give(&self, promise: Promise) {
+        tracing::info!(epoch = promise.epoch, "promising to follow no earlier epoch of the quorum");
+        self.node.witness.give(promise);
+        let node = self.node.clone();
+        let synced = self.node.disk.file_ops.run(move || node.witness.sync_promise());
+        // The next hello says whether it is synced.
+        timeout(WAIT_STEP, synced).await.ok();
+    }
+
     async fn probe(&self, mut probe: Probe, pause: Duration) -> (Probe, Reply) {
         sleep(pause).await;
         let reply = match timeout(probe.wait, self.say_hello(&mut probe)).await {
@@ -130,7 +146,8 @@ impl Search {
             // new as it was when the coordinator's process started.
             let has_witnessed = self.node.witness.has_witnessed();
             let witnessed_position = self.node.witness.newest();
-            let hello = Hello { witnessed_position, has_witnessed, ..self.hello.clone() };
+            let promise = self.node.witness.promise();
+            let hello = Hello { witnessed_position, promise, has_witnessed, ..self.hello.clone() };
             connection.send(&hello).await?;
             Ok((connection.recv().await?, connection))
         };
@@ -154,7 +171,14 @@ impl Search {
         let followed =
             self.followed.filter(|&(_, term)| term != self.superseded_term.load(Relaxed));
         let known = || witnessed.into_iter().chain(followed);
+        let promise = self.node.witness.promise();
         match reply {
+            HelloReply::PromiseWanted(wanted) => {
+                probe.connection = Some(connection);
+                let is_free = known().all(|(ours, _)| ours == wanted.cluster)
+                    && !promise.is_some_and(|it| it.rules_out(wanted));
+                if is_free { Reply::Found(Found::PromiseWanted(wanted)) } else { Reply::Nothing }
+            }
             HelloReply::NotLeader { leader } => {
                 probe.connection = Some(connection);
                 leader.map_or(Reply::Nothing, Reply::Hint)
@@ -162,11 +186,14 @@ impl Search {
             HelloReply::Welcome { worker: me, cluster, term }
                 if known().all(|(ours, _)| ours == cluster) =>
             {
-                if known().any(|(_, newest)| term < newest) {
+                if known().any(|(_, newest)| term < newest)
+                    || promise.is_some_and(|it| it.excludes(cluster, term))
+                {
                     return Reply::Nothing;
                 }
                 let leader = probe.address.clone();
-                Reply::Welcome(Box::new(Welcome { connection, leader, me, cluster, term }))
+                let welcome = Welcome { connection, leader, me, cluster, term };
+                Reply::Found(Found::Leader(welcome.into()))
             }
             HelloReply::Superseded { stale, current } => {
                 tracing::warn!(?stale, ?current, "the coordinators' clocks have jumped back");

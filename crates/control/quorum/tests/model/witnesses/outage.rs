@@ -201,6 +201,7 @@ fn worker_report(bounds: &Bounds, (is_ahead, condition): Node) -> Option<WorkerR
     let state = state((is_ahead, if is_trusted { OldDisk } else { condition }));
     (condition != Silent).then_some(WorkerReport {
         position: state.map(|(cluster, position)| position.in_cluster(cluster)),
+        promise: None,
         is_from_memory: matches!(condition, Running | Sleeper | SleeperElsewhere)
             || bounds.flaw == Some(Flaw::DiskVouchesLikeMemory),
         place: Place(u32::from(

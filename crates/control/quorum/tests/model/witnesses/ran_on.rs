@@ -1,43 +1,64 @@
-//! A coordinator runs twice. Its standby has bootstrapped from an old log, whose witnesses then go back
-//! to the original and confirm a commit there. The standby must notice when they return.
+//! A coordinator runs twice. Every witness vouches for the standby's log, and some then go back to the
+//! original and confirm a commit there. The standby must not bootstrap from that log.
 
-use lazyjoin_model::{Address, ClusterId, Vouching};
-use lazyjoin_quorum::rules::{Epoch, LogHistory, LogPosition, has_predecessor_run_on};
+use lazyjoin_model::{Address, ClusterId, Place, Promise, Vouching};
+use lazyjoin_quorum::rules::{
+    BootstrapDecision, Epoch, Evidence, LISTEN_MAX, LogHistory, LogPosition, LogReport,
+    WorkerReport, choose_bootstrapper, missing_promises,
+};
 
 use super::past::{Exposure, exposures};
 use super::{Bounds, MOVING, SIX_WORKERS, SMALL};
 use crate::oracle::subsets;
 
 const ALL: [Bounds; 3] = [SMALL, SIX_WORKERS, MOVING];
+const PROMISE: Promise = Promise { cluster: ClusterId(1), epoch: 2, token: 7 };
 
-/// Whether the standby notices, if these workers show a position beyond its log.
-fn is_noticed(exposure: &Exposure, is_ahead: impl Fn(usize) -> bool) -> bool {
+/// Whether the standby goes on, if these workers have given this promise. One that has witnessed a
+/// later position can have promised only afterwards. Of the others, it has only their old reports.
+fn goes_on(exposure: &Exposure, promise: Promise, has_promised: impl Fn(usize) -> bool) -> bool {
     let at = |index| LogPosition { term: Epoch(1).bootstrap_term() + 1, index };
-    let base = LogHistory::new(ClusterId(1)).continued_to(at(1));
-    let witnesses = exposure.sets().map(|worker| Address(worker.to_string()));
-    has_predecessor_run_on(Epoch(2), &base, &witnesses, |worker| {
-        let index = if is_ahead(worker.0.parse().unwrap()) { 2 } else { 1 };
-        Some(at(index).in_cluster(base.cluster))
-    })
+    let (address, all) = (|worker: &usize| Address(worker.to_string()), 0..exposure.workers.len());
+    let report = |worker: usize| {
+        let index = 1 + u64::from(has_promised(worker) && exposure.workers[worker].knows_better);
+        let (position, promise) =
+            (Some(at(index).in_cluster(PROMISE.cluster)), has_promised(worker).then_some(promise));
+        WorkerReport { position, promise, is_from_memory: true, place: Place(0) }
+    };
+    let report = LogReport {
+        history: Some(LogHistory::new(PROMISE.cluster).continued_to(at(1))),
+        witnesses: exposure.sets().map(address),
+        places: all.clone().map(|it| (address(&it), Place(0))).collect(),
+        workers: all.map(|it| (address(&it), report(it))).collect(),
+        listened: LISTEN_MAX,
+        ..LogReport::default()
+    };
+    let evidence = Evidence { members: 1, reports: vec![report], active: Vec::new() };
+    matches!(choose_bootstrapper(&evidence), BootstrapDecision::Bootstrapper { .. })
+        && missing_promises(&evidence, 0, Some(PROMISE)).is_none()
+}
+
+/// Logs with an empty set of witnesses are outside the guarantee.
+fn witnessed_exposures() -> impl Iterator<Item = Exposure> {
+    ALL.iter()
+        .flat_map(exposures)
+        .filter(|it| it.sets().have_vouched(|_| Some(Vouching::FromMemory)))
 }
 
 #[test]
-fn every_commit_that_the_original_confirms_is_noticed() {
-    for exposure in ALL.iter().flat_map(exposures) {
-        let can_vouch = exposure.sets().have_vouched(|_| Some(Vouching::FromMemory));
-        let is_ahead = |worker: usize| exposure.workers[worker].knows_better;
-        assert!(!can_vouch || is_noticed(&exposure, is_ahead), "{exposure:?}");
+fn the_standby_never_goes_on_without_a_commit_of_the_original() {
+    for exposure in witnessed_exposures() {
+        for promisers in subsets(exposure.workers.len()) {
+            assert!(!goes_on(&exposure, PROMISE, |it| promisers.contains(&it)), "{exposure:?}");
+        }
     }
 }
 
 #[test]
-fn the_workers_that_did_not_vouch_never_raise_the_alarm_by_themselves() {
-    for exposure in ALL.iter().flat_map(exposures) {
-        for vouchers in subsets(exposure.workers.len()) {
-            let vouches =
-                |worker: &usize| vouchers.contains(worker).then_some(Vouching::FromMemory);
-            let is_alarmed = is_noticed(&exposure, |worker| !vouchers.contains(&worker));
-            assert!(!(exposure.sets().have_vouched(vouches) && is_alarmed), "{exposure:?}");
-        }
+fn without_such_a_commit_it_goes_on_once_it_has_the_promises_that_it_asked_for() {
+    for mut exposure in witnessed_exposures() {
+        exposure.workers.iter_mut().for_each(|it| it.knows_better = false);
+        assert!(goes_on(&exposure, PROMISE, |_| true), "{exposure:?}");
+        assert!(!goes_on(&exposure, Promise { token: 8, ..PROMISE }, |_| true), "{exposure:?}");
     }
 }
