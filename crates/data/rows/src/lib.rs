@@ -50,6 +50,7 @@ mod merge;
 mod output;
 mod oversized;
 mod partition_values;
+mod refresh;
 mod resolved;
 mod run;
 mod scan;
@@ -91,8 +92,10 @@ pub use oversized::{
     set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays};
+pub use refresh::{ClassSet, KeyTest, VECTOR_MAGIC};
 pub use resolved::{
-    AnalysisError, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_keys,
+    AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_keys,
+    with_class_column,
 };
 pub use run::{CombinedRun, Run, combine_runs};
 pub use scan::{

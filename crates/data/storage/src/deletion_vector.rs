@@ -8,10 +8,10 @@
 
 use lazyjoin_model::{Deletes, DeletionVector};
 use lazyjoin_protocol::Fault;
+pub(crate) use lazyjoin_rows::VECTOR_MAGIC as MAGIC;
 
 use crate::Result;
 
-pub(crate) const MAGIC: [u8; 4] = 1_681_511_377_u32.to_le_bytes();
 /// What the length and the checksum take.
 pub(crate) const FRAME_BYTES: u64 = 8;
 

@@ -18,18 +18,9 @@ pub(crate) struct DeletedRows {
 }
 
 impl DeletedRows {
-    /// Every reference among `deletes` must have been resolved into a bitmap.
     pub fn of(input: &Input, deletes: &[Deletes]) -> Result<DeletedRows> {
-        let mut deleted = DeletedRows::default();
-        for delete in deletes {
-            let Deletes::Bitmap { rows, bytes } = delete else {
-                panic!("{delete:?} was not resolved before the scan");
-            };
-            let positions = RoaringTreemap::deserialize_from(&bytes[..]).ok();
-            deleted.positions |= positions.filter(|it| it.len() == *rows).ok_or_else(|| {
-                corrupt("its deletion vector is not the one that its table lists")
-            })?;
-        }
+        let mut deleted =
+            DeletedRows { positions: deleted_positions(deletes)?, group_starts: Vec::new() };
         let Some(last) = deleted.positions.max() else { return Ok(deleted) };
         let mut end = 0;
         for group in 0..input.row_groups.len() {
@@ -66,6 +57,21 @@ impl DeletedRows {
     pub fn memory_bytes(&self) -> usize {
         if self.group_starts.is_empty() { 0 } else { self.positions.serialized_size() }
     }
+}
+
+/// Every reference among `deletes` must have been resolved into a bitmap.
+pub(crate) fn deleted_positions(deletes: &[Deletes]) -> Result<RoaringTreemap> {
+    let mut all = RoaringTreemap::new();
+    for delete in deletes {
+        let Deletes::Bitmap { rows, bytes } = delete else {
+            panic!("{delete:?} was not resolved before the scan");
+        };
+        let positions = RoaringTreemap::deserialize_from(&bytes[..]).ok();
+        all |= positions
+            .filter(|it| it.len() == *rows)
+            .ok_or_else(|| corrupt("its deletion vector is not the one that its table lists"))?;
+    }
+    Ok(all)
 }
 
 /// Removes the items at these ascending offsets, and moves each stretch between two of them once.

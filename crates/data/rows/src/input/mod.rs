@@ -64,7 +64,7 @@ use crate::schema::{self, Field, Leaf, LeafMapping, ValueSource, Widening};
 pub(crate) use calendar::{Calendar, Rebase};
 pub use cancellation::cancellable;
 pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read_number};
-pub(crate) use deleted::DeletedRows;
+pub(crate) use deleted::{DeletedRows, deleted_positions};
 pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
 pub use disk_file::DiskFile;
 use leaf::{Absent, LeafPlan};

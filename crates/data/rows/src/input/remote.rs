@@ -38,6 +38,21 @@ pub trait Remote {
     fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>>;
 }
 
+/// A file that has been fetched whole.
+impl Remote for Vec<u8> {
+    fn bytes(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn fetch(&self, range: Range<u64>, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        sink(&self[range.start as usize..range.end as usize])
+    }
+
+    fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
+        Ok(Box::new(bytes.to_vec()))
+    }
+}
+
 /// A [`Remote`] with a cache of its last bytes and of the prefetched ranges.
 pub struct RemoteFile {
     remote: Rc<dyn Remote>,

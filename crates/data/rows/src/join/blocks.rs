@@ -15,7 +15,7 @@ use crate::{Content, ExecContext, ResolvedJoin};
 
 /// The input of a join. A block is named by its index in the sorted list.
 pub struct Blocks<'a> {
-    resolved: &'a ResolvedJoin,
+    pub resolved: &'a ResolvedJoin,
     /// Sorted by partition, then side, then content.
     listed: Vec<Listed>,
     /// Fetches the bytes of the block with a given index.

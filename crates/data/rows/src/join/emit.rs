@@ -1,12 +1,13 @@
 //! Collects result rows and passes them to the Parquet writer. A result row is a pair of row
 //! numbers in two batches, so no value is copied until the writer takes it.
 
-use lazyjoin_model::{Side, Sides};
+use lazyjoin_model::{RowChecksum, Side, Sides};
 
 use super::JoinError;
 use super::writer::ResultWriter;
 use crate::column::{Batch, Column};
 use crate::output::Selection;
+use crate::refresh::EmittedClasses;
 use crate::resolved::ResultLeaf;
 use crate::{ExecContext, ResolvedJoin};
 
@@ -35,6 +36,7 @@ pub struct Emitter<'a, 'w> {
     /// How many result rows are collected before they are passed on.
     step_rows: usize,
     tile_rows: usize,
+    classes: EmittedClasses<'a>,
 }
 
 impl<'a, 'w> Emitter<'a, 'w> {
@@ -57,7 +59,19 @@ impl<'a, 'w> Emitter<'a, 'w> {
         let has_nulls =
             batches.map(|it| it.iter().flat_map(|it| &it.columns).map(Column::has_nulls).collect());
         let rows = Sides::default();
-        Emitter { resolved, context, writer, batches, has_nulls, outer, rows, step_rows, tile_rows }
+        let classes = EmittedClasses::new(resolved, outer_batch);
+        Emitter {
+            resolved,
+            context,
+            writer,
+            batches,
+            has_nulls,
+            outer,
+            rows,
+            step_rows,
+            tile_rows,
+            classes,
+        }
     }
 
     /// Emits rows of the outer side, with nulls for the other side's columns.
@@ -74,8 +88,9 @@ impl<'a, 'w> Emitter<'a, 'w> {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<(), JoinError> {
-        self.flush()
+    /// Returns the emitted rows' part of [`super::Joined::classes`].
+    pub fn finish(mut self) -> Result<RowChecksum, JoinError> {
+        self.flush().map(|()| self.classes.sum)
     }
 
     #[inline]
@@ -97,8 +112,10 @@ impl<'a, 'w> Emitter<'a, 'w> {
         if self.context.is_cancelled() {
             return Err(JoinError::Cancelled);
         }
+        self.classes.note(&self.rows[self.outer]);
         let selections = self.resolved.result_leaves().iter().map(|&leaf| {
             let (side, at) = match leaf {
+                ResultLeaf::Class => return Some(self.classes.selection()),
                 ResultLeaf::Key(at) => (self.outer, at),
                 ResultLeaf::Payload(side, at) => (side, at),
                 ResultLeaf::Coalesced(at) if self.batches.left.is_some() => (Side::Left, at.left),

@@ -14,7 +14,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
-use lazyjoin_model::{JoinType, Side, Sides};
+use lazyjoin_model::{JoinType, RowChecksum, Side, Sides};
 
 use super::blocks::{Blocks, Partition};
 use super::build_keys::{BuildKeys, NO_MATCH};
@@ -43,6 +43,8 @@ pub struct Joiner<'a, 'w> {
     /// The pairs found so far. The join fails once they exceed `pairs_max`.
     pairs: u64,
     pairs_max: u64,
+    /// See [`Joined::classes`].
+    classes: RowChecksum,
     /// See [`reproducible`].
     is_reproducible: bool,
 }
@@ -93,7 +95,17 @@ impl<'a, 'w> Joiner<'a, 'w> {
         is_reproducible: bool,
     ) -> Joiner<'a, 'w> {
         let seed = RandomState::new().hash_one(());
-        Joiner { resolved, blocks, writer, rows_bytes, seed, pairs: 0, pairs_max, is_reproducible }
+        Joiner {
+            resolved,
+            blocks,
+            writer,
+            rows_bytes,
+            seed,
+            pairs: 0,
+            pairs_max,
+            classes: RowChecksum::default(),
+            is_reproducible,
+        }
     }
 
     pub fn run(mut self, owns: Sides<bool>) -> Result<Joined, JoinError> {
@@ -105,7 +117,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 let columns = self.resolved.kinds(side, Content::Rows).len() as u64;
                 self.blocks.rows(partition.rows[side].clone()) * columns
             };
-            let pairs = how.emits_pairs();
+            let pairs = self.resolved.emits_pairs();
             // Build on the smaller side. Semi and anti joins need only the right side's keys, so
             // they always build on that.
             let builds_left = pairs && size(Side::Left) < size(Side::Right);
@@ -130,6 +142,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
             pieces,
             input_checksums: self.blocks.input_checksums,
             matched_rows,
+            classes: self.classes,
         })
     }
 
@@ -346,7 +359,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
         for &group in order {
             emitter.product(build.groups.rows(group), probe.groups.rows(group))?;
         }
-        emitter.finish()
+        emitter.finish().map(|classes| self.classes += classes)
     }
 
     /// Emits the rows of `portion` that have a match in a semi join, and those that have none in
@@ -366,7 +379,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 emitter.alone(portion.groups.rows(group))?;
             }
         }
-        emitter.finish()
+        emitter.finish().map(|classes| self.classes += classes)
     }
 
     /// Adds a block's keys to the hash table, without keeping its rows, and returns their groups.

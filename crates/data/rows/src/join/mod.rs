@@ -18,14 +18,15 @@ mod writer;
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use lazyjoin_model::{FileStats, RowChecksum, Side, Sides};
+use lazyjoin_model::{FileStats, RowChecksum, Side, Sides, StageKind};
 
 use crate::block::Subject;
 use crate::layout::LayoutWriter;
 use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
+use crate::refresh::{write_tally, write_vectors};
 use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
-use blocks::Blocks;
+pub(crate) use blocks::Blocks;
 use joiner::Joiner;
 use writer::ResultWriter;
 
@@ -108,6 +109,8 @@ pub struct Joined {
     /// How many of those rows match a key in the other side's blocks. It is `None` for a side that
     /// could be counted only by an extra pass, because some partition did not fit in memory.
     pub matched_rows: Sides<Option<u64>>,
+    /// In a refresh's join, the segment's rows and the sum of their classes.
+    pub classes: RowChecksum,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -143,6 +146,10 @@ pub fn join<H: BlockHandle>(
     new_scratch: NewScratch<'_>,
 ) -> Result<Joined, JoinError> {
     let _oversized = open_scope(resolved, context);
+    let (kind, owns) = (resolved.stage().map(|stage| stage.kind), input.owns);
+    if kind == Some(StageKind::Strike) {
+        return sum_up(resolved, input, context, |blocks| write_vectors(blocks, owns, &mut out));
+    }
     let (mut format, own_cache) = (resolved.file_format(), EncodingCache::default());
     // The shared cache holds whatever this worker happens to have written before.
     if input.is_reproducible {
@@ -150,6 +157,10 @@ pub fn join<H: BlockHandle>(
     }
     let mut writer =
         SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
+    if let Some(kind @ (StageKind::Tally | StageKind::Keys)) = kind {
+        let (_, bytes) = shares(context.memory_bytes);
+        return sum_up(resolved, input, context, |it| write_tally(kind, it, owns, bytes, writer));
+    }
     writer.set_keys(resolved.result_keys());
     join_into(resolved, input, context, ResultWriter::Segment(writer.into()))
 }
@@ -181,7 +192,35 @@ fn join_into<H: BlockHandle>(
     context: ExecContext<'_>,
     writer: ResultWriter<'_>,
 ) -> Result<Joined, JoinError> {
-    let JoinInput { blocks: mut stored, owns, result_rows_max, is_reproducible } = input;
+    let JoinInput { blocks, owns, result_rows_max, is_reproducible } = input;
+    let (_, rows_bytes) = shares(context.memory_bytes);
+    with_blocks(resolved, blocks, context, |blocks| {
+        Joiner::new(blocks.resolved, blocks, writer, rows_bytes, result_rows_max, is_reproducible)
+            .run(owns)
+    })
+}
+
+/// For a stage whose tasks `write` something else than a join.
+fn sum_up<H: BlockHandle>(
+    resolved: &ResolvedJoin,
+    input: JoinInput<H>,
+    context: ExecContext<'_>,
+    write: impl FnOnce(&mut Blocks<'_>) -> Result<(FileStats, ChunkSums), JoinError>,
+) -> Result<Joined, JoinError> {
+    with_blocks(resolved, input.blocks, context, |mut blocks| {
+        let ((stats, sums), (pieces, matched_rows, classes)) =
+            (write(&mut blocks)?, Default::default());
+        let input_checksums = blocks.input_checksums;
+        Ok(Joined { stats, sums, pieces, input_checksums, matched_rows, classes })
+    })
+}
+
+fn with_blocks<H: BlockHandle, T>(
+    resolved: &ResolvedJoin,
+    mut stored: Vec<StoredBlock<H>>,
+    context: ExecContext<'_>,
+    work: impl FnOnce(Blocks<'_>) -> T,
+) -> T {
     stored.sort_by_key(|block| (block.partition, block.side, block.content));
     let listed = stored.iter().map(|it| (it.subject(), it.rows));
     let mut read = |index: usize| {
@@ -189,10 +228,7 @@ fn join_into<H: BlockHandle>(
         crate::oversized::load(stored[index].handle.bytes() as usize);
         stored[index].handle.read()
     };
-    let blocks = Blocks::new(resolved, listed, &mut read, context);
-
-    let (_, rows_bytes) = shares(context.memory_bytes);
-    Joiner::new(resolved, blocks, writer, rows_bytes, result_rows_max, is_reproducible).run(owns)
+    work(Blocks::new(resolved, listed, &mut read, context))
 }
 
 /// The decoded size up to which a partition is joined in one piece. A larger one comes out in several

@@ -6,6 +6,7 @@ mod key_text;
 mod keys;
 mod layout;
 mod spaces;
+mod stage;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,8 @@ pub use file_filter::{FileFilter, FilterColumn};
 pub use key_text::split_keys;
 pub(crate) use keys::ComputedKey;
 use layout::Role;
+pub use stage::{CLASS_COLUMN, with_class_column};
+pub(crate) use stage::{Digests, ResolvedStage, index_columns};
 
 /// The most predicate operations that the leader spends on pruning one side's files. It is bounded
 /// because the join waits meanwhile.
@@ -60,6 +63,7 @@ struct Parts {
     result_leaves: Vec<ResultLeaf>,
     result_keys: Vec<usize>,
     result_schema: Schema,
+    stage: Option<ResolvedStage>,
     /// What this process has learnt about the data so far. These two caches affect only sizes and
     /// speed, never results.
     encoding_cache: EncodingCache,
@@ -74,6 +78,8 @@ pub(crate) enum ResultLeaf {
     Payload(Side, usize),
     /// The left row's value, or the right row's if there is no left row.
     Coalesced(Sides<usize>),
+    /// The class of the key, for [`CLASS_COLUMN`].
+    Class,
 }
 
 /// A side's predicate, and the columns that it reads.
@@ -225,8 +231,7 @@ impl ResolvedJoin {
         }
         let conditions = Sides::try_from_fn(|side| bind(spec, side, &scopes[side]))?;
 
-        let kinds =
-            shipped.map(|all| all.iter().flat_map(|it| &it.leaves).map(Leaf::kind).collect());
+        let kinds = kinds_of(&shipped);
         let result_schema = schema::encode(&result).map_err(|_| SchemaError::Malformed)?;
         // Each table is within the limits on a schema, but the two together may not be.
         schema::decode(&result_schema)?;
@@ -241,6 +246,7 @@ impl ResolvedJoin {
             result_leaves,
             result_keys,
             result_schema,
+            stage: None,
             encoding_cache: EncodingCache::default(),
             dictionaries: LatestDictionaries::default(),
         })))
@@ -407,6 +413,10 @@ impl<'a> Scope<'a> {
             .map(|(column, path)| structs.entry(column).or_default().at(&self.fields[column], path))
             .collect()
     }
+}
+
+fn kinds_of(shipped: &Sides<Vec<Shipped>>) -> Sides<Vec<Kind>> {
+    shipped.map(|all| all.iter().flat_map(|it| &it.leaves).map(Leaf::kind).collect())
 }
 
 fn parse(spec: &JoinSpec, side: Side) -> Result<Option<Syntax>, AnalysisError> {

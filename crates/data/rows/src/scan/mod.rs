@@ -19,6 +19,7 @@ use lazyjoin_model::{Deletes, Part, PartitionValues, Partitioning, Span, SplitId
 use crate::column::Batch;
 use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
+use crate::refresh::{KeyTest, StageReader};
 use crate::run::{Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 pub use delete_files::{DeleteError, DeleteSearch, DeleteSet};
@@ -26,7 +27,7 @@ pub use rewrite::{check_values_fit, rewrite_file};
 use route::Router;
 pub use sample::{sample, size_estimate};
 use sizes::Sizes;
-use split_reader::SplitReader;
+pub(crate) use split_reader::SplitReader;
 
 /// Keeps offsets within 32 bits, and a sort's random reads within reason.
 const MEMORY_BYTES_MAX: usize = 512 << 20;
@@ -48,6 +49,8 @@ pub struct Split<'a> {
     pub partition_values: &'a PartitionValues,
     /// The file's deleted rows, with every reference resolved into a bitmap.
     pub deletes: &'a [Deletes],
+    /// Rows whose keys fail it are dropped. A strike strikes those that pass.
+    pub test: Option<&'a KeyTest>,
     pub page_spiller: &'a PageSpiller,
 }
 
@@ -98,7 +101,7 @@ pub fn prefetch(
     }
     // Deletion vectors can be large too, and they matter here only if they empty a whole row group.
     let split = Split { origin: Origin::Prefetched(remote, &tail), deletes: &[], ..split };
-    let columns = resolved.shipped(split.id.side);
+    let columns = resolved.read(split.id.side);
     SplitReader::open(resolved.condition(split.id.side), split, columns, 0, 0, cancelled)?
         .into_prefetched()
 }
@@ -117,15 +120,9 @@ pub fn scan(
     let memory_bytes = context.memory_bytes.min(MEMORY_BYTES_MAX);
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, memory_bytes).excluding_merges();
     let batch_bytes = (memory_bytes / BATCH_DIVISOR).min(2 << 20);
-    let columns = resolved.shipped(split.id.side);
-    let mut reader = SplitReader::open(
-        resolved.condition(split.id.side),
-        split,
-        columns,
-        memory_bytes / PAGES_DIVISOR,
-        batch_bytes,
-        context.cancelled,
-    )?;
+    let page_bytes = memory_bytes / PAGES_DIVISOR;
+    let mut reader =
+        StageReader::open(resolved, split, page_bytes, batch_bytes, context.cancelled)?;
 
     let all = Span::new(0, partitioning.partitions);
     let keep = partitions.intersect(all);
@@ -175,8 +172,7 @@ pub fn scan(
         }
         admit_merges();
     }
-    router.totals.dropped_rows += reader.count.stored - reader.count.passed;
-    drop(reader);
+    reader.finish(&mut router.totals);
     store(&mut builder, router.salt())?;
 
     Ok(Scanned {

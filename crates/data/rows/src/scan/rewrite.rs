@@ -84,6 +84,7 @@ fn open<'a>(
         partition_values: &PartitionValues::default(),
         deletes: &[],
         page_spiller: &page_spiller_in_memory(),
+        test: None,
     };
     let (page_bytes, batch_bytes) = (memory_bytes / PAGES_DIVISOR, memory_bytes / BATCH_DIVISOR);
     SplitReader::open(None, split, columns, page_bytes, batch_bytes, cancelled)

@@ -8,7 +8,9 @@
 use std::collections::HashSet;
 
 use foldhash::fast::RandomState;
-use lazyjoin_model::{Fingerprint, Partitioning, RowChecksum, Side, Span, SplitId, SplitTotals};
+use lazyjoin_model::{
+    Fingerprint, Partitioning, RowChecksum, Side, Span, SplitId, SplitTotals, StageKind, StagePlan,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ResolvedJoin;
@@ -38,10 +40,16 @@ impl Router {
         let name = u64::from(split.index) << 1 | u64::from(split.side == Side::Right);
         let or_all =
             |span: Span| if span.is_empty() { Span::new(0, partitioning.partitions) } else { span };
+        let is_strike = resolved.stage().is_some_and(|stage| stage.kind == StageKind::Strike);
+        let of_vector = StagePlan::vector_partition(split.index, partitioning.partitions);
         Router {
             resolved: resolved.clone(),
             seed: partitioning.seed,
-            shuffled: or_all(partitioning.shuffled()),
+            shuffled: if is_strike {
+                Span::single(of_vector)
+            } else {
+                or_all(partitioning.shuffled())
+            },
             local_hot: or_all(partitioning.local_hot()),
             popular: partitioning.popular.iter().copied().collect(),
             keeps_null_keys: resolved.how().keeps_unmatched(split.side),

@@ -19,7 +19,7 @@ use crate::input::{
 };
 use crate::resolved::{ComputedKey, Condition, Shipped};
 use crate::schema::{Leaf, LeafDefault, Operand, Widening};
-use crate::{Split, partition_values};
+use crate::{KeyTest, Split, partition_values};
 
 /// A run chooses its encodings from its first batch, so that must not be tiny. When few rows pass,
 /// they are collected until there are this many, or until this many batches have been read.
@@ -37,6 +37,8 @@ type Result<T> = std::result::Result<T, FileError>;
 pub(crate) struct SplitReader<'a> {
     reader: Reader,
     condition: Option<&'a Condition>,
+    /// A test of the keys, and how many of the outputs are keys.
+    test: Option<(&'a KeyTest, usize)>,
     cancelled: &'a AtomicBool,
     /// Where each output leaf comes from, and each operand of the predicate.
     outputs: Vec<OutputSource>,
@@ -132,6 +134,7 @@ impl<'a> SplitReader<'a> {
         Ok(SplitReader {
             reader,
             condition,
+            test: None,
             cancelled,
             outputs,
             operands,
@@ -143,10 +146,16 @@ impl<'a> SplitReader<'a> {
         })
     }
 
+    /// Has it yield only the rows whose first `keys` columns pass `test`.
+    pub fn testing(self, test: Option<&'a KeyTest>, keys: usize) -> SplitReader<'a> {
+        SplitReader { test: test.map(|test| (test, keys)), ..self }
+    }
+
     /// Returns a batch, and how many of its leading rows are the next ones that passed. That may be
     /// zero, so that the caller can check for cancellation. Returns `None` at the end of the split.
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {
         if self.condition.is_none()
+            && self.test.is_none()
             && self.outputs.iter().all(|it| matches!(it, OutputSource::Read(LeafSource::Leaf(_))))
         {
             let next = self.reader.next()?;
@@ -166,7 +175,7 @@ impl<'a> SplitReader<'a> {
                 continue;
             }
             let memory_bytes = (EVALUATION_BATCHES - 1) * self.batch_bytes;
-            let mask = match self.condition {
+            let mut mask = match self.condition {
                 Some(condition) => {
                     let operands =
                         operand_arrays(&condition.operands, &self.operands, batch, rows)?;
@@ -178,21 +187,39 @@ impl<'a> SplitReader<'a> {
                 }
                 None => BooleanBuffer::new_set(rows),
             };
-            let passing: Vec<_> = mask.set_indices().collect();
+            let mut passing: Vec<_> = mask.set_indices().collect();
+            let append = |source: &OutputSource,
+                          mask: &BooleanBuffer,
+                          passing: &[usize],
+                          column: &mut Column| match source {
+                OutputSource::Read(source) => {
+                    source.append(batch, passing, column);
+                    Ok(())
+                }
+                OutputSource::Computed(key, sources) => {
+                    let operands = operand_arrays(&key.operands, sources, batch, rows)?;
+                    // `append` reports a row that fails whatever the memory.
+                    let need = key.expression.text_need(&operands, mask, memory_bytes);
+                    let peak_bytes = need.map_or(0, |it| it.peak_bytes);
+                    let needs = || key_needs(&self.outputs, batch, mask);
+                    let _turn = long_texts::admit(peak_bytes, memory_bytes, needs)?;
+                    key.append(&operands, mask, memory_bytes, self.cancelled, column)
+                }
+            };
+            if let Some((test, count)) = self.test {
+                let kinds = self.output.columns[..count].iter().map(|it| it.values.kind);
+                let mut keys = Vec::from_iter(kinds.map(Column::new));
+                for (source, column) in self.outputs.iter().zip(&mut keys) {
+                    append(source, &mask, &passing, column)?;
+                }
+                passing = test.hits(&keys, passing.len()).iter().map(|&it| passing[it]).collect();
+                let mut rest = passing.iter().peekable();
+                mask = BooleanBuffer::collect_bool(rows, |row| rest.next_if_eq(&&row).is_some());
+            }
             let mut sums = [(); 2].map(|()| vec![0; if adds { passing.len() } else { 0 }]);
             let needs = || key_needs(&self.outputs, batch, &mask);
             for (source, column) in self.outputs.iter().zip(&mut self.output.columns) {
-                match source {
-                    OutputSource::Read(source) => source.append(batch, &passing, column),
-                    OutputSource::Computed(key, sources) => {
-                        let operands = operand_arrays(&key.operands, sources, batch, rows)?;
-                        // `append` reports a row that fails whatever the memory.
-                        let need = key.expression.text_need(&operands, &mask, memory_bytes);
-                        let peak_bytes = need.map_or(0, |it| it.peak_bytes);
-                        let _turn = long_texts::admit(peak_bytes, memory_bytes, needs)?;
-                        key.append(&operands, &mask, memory_bytes, self.cancelled, column)?;
-                    }
-                }
+                append(source, &mask, &passing, column)?;
                 // The reader has checked only the row that the file stores. The keys are added up
                 // apart from it, so that one key may copy the longest row.
                 if adds && column.values.kind == Kind::Bytes {

@@ -299,6 +299,16 @@ fn digits(class: Class) -> Result<(i32, i32), Unjoinable> {
     }
 }
 
+/// Whether Delta and Iceberg store a key's values as they are, whatever they call its type.
+pub fn is_same_in_any_table(key: &Field) -> bool {
+    let date = Class::Temporal { scale: Timescale::Date, unit_nanos: DAY_NANOS };
+    let is_plain = |class| {
+        matches!(class, Class::Text | Class::Binary | Class::Integer { signed: true, .. })
+            || class == date
+    };
+    classify(key).is_ok_and(is_plain)
+}
+
 pub fn classify(field: &Field) -> Result<Class, Unjoinable> {
     let (storage, _) = node::storage(&field.node).ok_or(Unjoinable::Nested)?;
     let temporal = |scale, unit_nanos| Class::Temporal { scale, unit_nanos };

@@ -7,6 +7,7 @@ mod keys;
 mod meanings;
 mod null_safe;
 mod pipeline;
+mod refresh;
 mod remote;
 mod reproducible;
 mod types;

@@ -11,8 +11,8 @@ use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use lazyjoin_model::{
-    Cover, Extent, JoinSpec, JoinType, Part, PartitionValues, Partitioning, RowChecksum, Schema,
-    Side, Sides, Span, SplitId,
+    Cover, Deletes, Extent, JoinSpec, JoinType, Part, PartitionValues, Partitioning, RowChecksum,
+    Schema, Side, Sides, Span, SplitId,
 };
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
@@ -75,10 +75,21 @@ pub struct Job {
     pub memory_bytes: usize,
     pub merge_bytes: usize,
     pub page_spiller: PageSpiller,
+    pub tests: Sides<Option<KeyTest>>,
+    pub deletes: BTreeMap<SplitId, Deletes>,
 }
 
 impl Job {
     pub fn new(left: &[Vec<u8>], right: &[Vec<u8>], on: &[&str], how: JoinType) -> Result<Job> {
+        let on = on.iter().map(|&name| Sides::from_fn(|_| name.to_owned())).collect();
+        Job::resolved_by(left, right, |schemas| ResolvedJoin::new(schemas, &JoinSpec::new(on, how)))
+    }
+
+    pub fn resolved_by(
+        left: &[Vec<u8>],
+        right: &[Vec<u8>],
+        resolve: impl FnOnce(&Sides<Schema>) -> Result<ResolvedJoin, AnalysisError>,
+    ) -> Result<Job> {
         let folder = tempfile::tempdir()?;
         let (mut splits, mut files) = (Sides::<Vec<_>>::default(), BTreeMap::new());
         let schemas = Sides::try_from_fn(|side| -> Result<_> {
@@ -95,10 +106,9 @@ impl Job {
             }
             Ok(schema.expect("a table has a file"))
         })?;
-        let on = on.iter().map(|&name| Sides::from_fn(|_| name.to_owned())).collect();
         Ok(Job {
             _folder: folder,
-            resolved: ResolvedJoin::new(&schemas, &JoinSpec::new(on, how))?,
+            resolved: resolve(&schemas)?,
             schemas,
             partitioning: Partitioning::plain(1, 3),
             splits,
@@ -106,6 +116,8 @@ impl Job {
             memory_bytes: MEMORY_BYTES_MIN,
             merge_bytes: 256 << 10,
             page_spiller: page_spiller_in_memory(),
+            tests: Sides::default(),
+            deletes: BTreeMap::new(),
         })
     }
 
@@ -139,7 +151,8 @@ impl Job {
             origin: lazyjoin_rows::Origin::Disk { file: &self.files[path], sums },
             part: *part,
             partition_values: PartitionValues::NONE,
-            deletes: &[],
+            deletes: self.deletes.get(&SplitId { side, index }).map_or(&[], std::slice::from_ref),
+            test: self.tests[side].as_ref(),
             page_spiller: &self.page_spiller,
         }
     }

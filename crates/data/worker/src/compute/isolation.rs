@@ -36,7 +36,7 @@ use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::scan::{SAMPLE_ROWS_MAX, SIZE_ESTIMATE_ROWS_MAX, content_of};
+use super::scan::{SAMPLE_ROWS_MAX, SIZE_ESTIMATE_ROWS_MAX, analyze, content_of};
 use super::scan_file::{Unstored, file_fault, split_of};
 use crate::folder_pool::Threads;
 use crate::node::Node;
@@ -299,7 +299,9 @@ impl Trial {
             }
             (Work::Describe, _) => lazyjoin_rows::describe_remote(&remote).ok().map(drop),
             (Work::Scan(descriptor, pass, scan), _) => {
-                let resolved = ResolvedJoin::new(&descriptor.schemas, &descriptor.spec).ok()?;
+                let resolved =
+                    analyze(&descriptor.schemas, &descriptor.spec, descriptor.stage.as_ref())
+                        .ok()?;
                 let keep = Keep { partitions: *pass, content: content_of(scan) };
                 let (split, discard) = (split_of(scan, origin, &page_spiller), |_, _| Ok(()));
                 lazyjoin_rows::scan(

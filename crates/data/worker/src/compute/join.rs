@@ -62,7 +62,8 @@ impl JoinWork {
             (queued.elapsed(), self.write(&shared, cancelled))
         });
         let (waited, written) = joining.await;
-        let (draft, Joined { stats, sums, pieces, input_checksums, matched_rows }) = written?;
+        let (draft, Joined { stats, sums, pieces, input_checksums, matched_rows, classes }) =
+            written?;
         let (took, syncing) = (queued.elapsed() - waited, Instant::now());
         match destination {
             Some(it) => upload_pieces(&node, &it, segment, draft, pieces, &steps).await?,
@@ -80,7 +81,7 @@ impl JoinWork {
             input_checksums: Sides::from_fn(|side| input_checksums[side] + filtered_out[side]),
             matched_rows,
             block_bytes: block_bytes + filtered_rows * (block_bytes / block_rows.max(1)),
-            classes: Default::default(),
+            classes,
         })
     }
 

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use lazyjoin_model::{Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan, Scanned};
+use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan, Scanned, StageDescriptor};
 use lazyjoin_rows::{
-    Content, ExecContext, FileError, Keep, Origin, Prefetched, ResolvedJoin, ScanError, Split,
-    cancellable,
+    AnalysisError, Content, ExecContext, FileError, Keep, Origin, Prefetched, ResolvedJoin,
+    ScanError, Split, cancellable,
 };
 
 use super::Steps;
@@ -174,11 +174,23 @@ impl ScanWork {
 pub fn resolve(
     schemas: &Sides<Schema>,
     spec: &JoinSpec,
+    stage: Option<&StageDescriptor>,
     layout: Option<&Schema>,
 ) -> Result<ResolvedJoin, Fault> {
     let tables = [&schemas.left, &schemas.right].into_iter().chain(layout);
     lazyjoin_rows::check_columns_fit(tables).map_err(file_fault)?;
-    ResolvedJoin::new(schemas, spec).map_err(|error| Fault::Unreadable(error.to_string()))
+    analyze(schemas, spec, stage).map_err(|error| Fault::Unreadable(error.to_string()))
+}
+
+pub fn analyze(
+    schemas: &Sides<Schema>,
+    spec: &JoinSpec,
+    stage: Option<&StageDescriptor>,
+) -> Result<ResolvedJoin, AnalysisError> {
+    match stage {
+        None => ResolvedJoin::new(schemas, spec),
+        Some(stage) => ResolvedJoin::of_stage(schemas, spec, &stage.plan),
+    }
 }
 
 pub fn content_of(scan: &Scan) -> Content {
@@ -223,8 +235,9 @@ fn read_for_planner<T: Send + 'static>(
 ) -> impl Future<Output = Result<T, Fault>> {
     let shared = node.clone();
     for_question(node, Lane::Urgent(0), watch).run(move |cancelled| {
-        let resolved =
-            lazyjoin_rows::in_turn_if_oversized(|| resolve(&wanted.schemas, &wanted.spec, None))?;
+        let resolved = lazyjoin_rows::in_turn_if_oversized(|| {
+            resolve(&wanted.schemas, &wanted.spec, None, None)
+        })?;
         let (memory_bytes, steps) = (shared.budget.scan_bytes() as usize, Steps::default());
         let context = ExecContext { memory_bytes, cancelled, steps: &steps };
         let scan_file = ScanFile::of(&shared, &wanted.scan, cancelled, &steps)?;

@@ -94,6 +94,7 @@ pub fn split_of<'a>(
         partition_values: &scan.partition_values,
         deletes: &scan.deletes,
         page_spiller,
+        test: None,
     }
 }
 

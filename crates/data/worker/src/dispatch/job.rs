@@ -41,12 +41,12 @@ impl JobInfo {
     /// Parses and binds the join's expressions, which may take long.
     pub fn resolve(descriptor: Arc<JobDescriptor>, node: &Node) -> JobInfo {
         let columns = descriptor.output.as_ref().map(|output| &output.layout.schema);
-        let JobDescriptor { schemas, spec, extent, scans_min, .. } = &*descriptor;
+        let JobDescriptor { schemas, spec, extent, scans_min, stage, .. } = &*descriptor;
         let columns_bytes =
             columns_bytes([&schemas.left, &schemas.right].into_iter().chain(columns));
         let _memory = node.runs.open_joins.charge(columns_bytes + splits(*extent) * SPLIT_BYTES);
         let resolved = split_limit::check(&node.budget, *extent, (*scans_min).into())
-            .and_then(|()| crate::compute::resolve(schemas, spec, columns))
+            .and_then(|()| crate::compute::resolve(schemas, spec, stage.as_ref(), columns))
             .and_then(|it| check_result(&it, descriptor.planned_result.as_ref()).map(|()| it));
         let destination = descriptor.output.as_ref().filter(|_| resolved.is_ok()).map(|output| {
             let layout = ResolvedLayout::with_encodings(&output.layout, descriptor.spec.encodings);

@@ -97,6 +97,7 @@ impl Sender {
                 partition_values: PartitionValues::NONE,
                 deletes: &[],
                 page_spiller: &lazyjoin_rows::page_spiller_in_memory(),
+                test: None,
             };
             let (cancelled, steps) = &Default::default();
             let context = ExecContext { memory_bytes: 256 << 20, cancelled, steps };

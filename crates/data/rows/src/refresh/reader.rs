@@ -1,0 +1,136 @@
+//! Yields what a scan ships. That is the split's own rows, unless a stage makes others of them.
+
+use std::sync::atomic::AtomicBool;
+
+use lazyjoin_model::{Part, PartitionValues, Side, SplitId, SplitTotals, StageKind, StageTotals};
+
+use super::strike::Strike;
+use super::tally::Tally;
+use super::{ClassSet, KeyTest};
+use crate::column::Batch;
+use crate::input::{FileError, Origin, corrupt};
+use crate::resolved::index_columns;
+use crate::scan::{Split, SplitReader};
+use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
+
+pub(crate) struct StageReader<'a> {
+    reader: SplitReader<'a>,
+    test: Option<&'a KeyTest>,
+    summary: Option<Summary<'a>>,
+    /// What the summary has made of the last batch, and how many rows it has made in all.
+    output: Batch,
+    output_rows: u64,
+    is_finished: bool,
+}
+
+enum Summary<'a> {
+    Tally(Tally<'a>),
+    Strike(Strike<'a>),
+}
+
+impl<'a> StageReader<'a> {
+    /// As [`SplitReader::open`].
+    pub fn open(
+        resolved: &'a ResolvedJoin,
+        mut split: Split<'a>,
+        page_bytes: usize,
+        batch_bytes: usize,
+        cancelled: &'a AtomicBool,
+    ) -> Result<StageReader<'a>, FileError> {
+        let (side, test, mut summary) = (split.id.side, split.test, None);
+        if let Some(stage) = resolved.stage() {
+            summary = stage.digests(side).map(|it| Summary::Tally(Tally::new(stage, it)));
+            if stage.kind == StageKind::Strike {
+                summary = Some(Summary::Strike(Strike::new(stage, split)?));
+                (split.deletes, split.test) = (&[], None);
+            }
+        }
+        let (condition, columns) = (resolved.condition(side), resolved.read(side));
+        let reader =
+            SplitReader::open(condition, split, columns, page_bytes, batch_bytes, cancelled)?;
+        let reader = reader.testing(split.test, resolved.keys());
+        let output = Batch::new(resolved.kinds(side, Content::Rows).get(..2).unwrap_or_default());
+        Ok(StageReader { reader, test, summary, output, output_rows: 0, is_finished: false })
+    }
+
+    /// As [`SplitReader::next`].
+    pub fn next(&mut self) -> Result<Option<(&Batch, usize)>, FileError> {
+        let Some(summary) = &mut self.summary else { return self.reader.next() };
+        if self.is_finished {
+            return Ok(None);
+        }
+        let (next, out) = (self.reader.next()?, &mut self.output);
+        out.advance(out.rows(), 0);
+        self.is_finished = next.is_none();
+        match (summary, next) {
+            (Summary::Tally(tally), Some((batch, rows))) => tally.add(batch, rows, out),
+            (Summary::Tally(tally), None) => tally.finish(out),
+            (Summary::Strike(strike), Some((batch, rows))) => strike.add(batch, rows),
+            (Summary::Strike(strike), None) => strike.finish(out)?,
+        }
+        self.output_rows += out.rows() as u64;
+        Ok(Some((out, out.rows())))
+    }
+
+    pub fn release(&mut self) {
+        self.reader.release();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let summary_bytes = match &self.summary {
+            None => 0,
+            Some(Summary::Tally(_)) => Tally::MEMORY_BYTES,
+            Some(Summary::Strike(strike)) => strike.memory_bytes(),
+        };
+        self.reader.memory_bytes() + self.output.memory_bytes() + summary_bytes
+    }
+
+    pub fn transient_bytes(&self) -> usize {
+        self.reader.transient_bytes()
+    }
+
+    /// Adds what the router has not seen.
+    pub fn finish(self, totals: &mut SplitTotals) {
+        let count = self.reader.count;
+        let (yielded_rows, found) = match self.summary {
+            None => (count.passed, self.test.map(|_| StageTotals::default())),
+            Some(Summary::Tally(Tally { digest_sum, .. })) => {
+                (self.output_rows, Some(StageTotals { digest_sum, ..StageTotals::default() }))
+            }
+            // Its one row stands for them all, and tasks are sized by the part that is shipped.
+            Some(Summary::Strike(strike)) => (count.stored, Some(strike.totals)),
+        };
+        let set = self.test.map_or(0, |test| test.dirty.checksum());
+        totals.dropped_rows += count.stored - yielded_rows;
+        totals.stage = found.map(|found| StageTotals { set, ..found });
+    }
+}
+
+impl ClassSet {
+    /// Adds the classes in a segment of a tally, which has so many `rows`.
+    pub fn add_file(
+        &mut self,
+        (origin, rows): (Origin<'_>, u64),
+        page_spiller: &PageSpiller,
+        context: ExecContext<'_>,
+    ) -> Result<(), FileError> {
+        let split = Split {
+            id: SplitId { side: Side::Left, index: 0 },
+            origin,
+            part: Part { index: 0, count: 1 },
+            partition_values: PartitionValues::NONE,
+            deletes: &[],
+            test: None,
+            page_spiller,
+        };
+        let (columns, bytes) = (&index_columns()[..1], context.memory_bytes / 4);
+        let mut reader = SplitReader::open(None, split, columns, bytes, bytes, context.cancelled)?;
+        while let Some((batch, rows)) = reader.next()? {
+            if context.is_cancelled() {
+                return Err(FileError::Cancelled);
+            }
+            batch.columns[0].values.words[..rows].iter().for_each(|&class| self.insert(class));
+        }
+        if reader.count.passed == rows { Ok(()) } else { Err(corrupt("it lacks some classes")) }
+    }
+}

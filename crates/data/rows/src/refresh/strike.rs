@@ -1,0 +1,75 @@
+//! Makes the new deletion vector of one file of a result.
+
+use lazyjoin_model::{RowChecksum, StageTotals};
+use roaring::RoaringTreemap;
+
+use super::KeyTest;
+use crate::column::Batch;
+use crate::input::{FileError, check_row, corrupt, deleted_positions};
+use crate::resolved::ResolvedStage;
+use crate::scan::Split;
+
+/// What precedes the bitmap in a deletion vector.
+pub const VECTOR_MAGIC: [u8; 4] = 1_681_511_377_u32.to_le_bytes();
+
+/// It must be given every row of the file, the dead ones too.
+pub struct Strike<'a> {
+    stage: &'a ResolvedStage,
+    test: Option<&'a KeyTest>,
+    split: u32,
+    position: u64,
+    dead: RoaringTreemap,
+    struck: RoaringTreemap,
+    pub totals: StageTotals,
+}
+
+impl<'a> Strike<'a> {
+    pub fn new(stage: &'a ResolvedStage, split: Split<'a>) -> Result<Strike<'a>, FileError> {
+        assert_eq!(split.part.count, 1, "a strike reads whole files");
+        let (dead, (struck, totals)) = (deleted_positions(split.deletes)?, Default::default());
+        let (test, split) = (split.test, split.id.index);
+        Ok(Strike { stage, test, split, position: 0, dead, struck, totals })
+    }
+
+    pub fn add(&mut self, batch: &Batch, rows: usize) {
+        let mut dead = self.dead.iter();
+        dead.advance_to(self.position);
+        let mut next_dead = dead.next();
+        for (position, class) in (self.position..).zip(self.stage.classes_in_result(batch, rows)) {
+            let row = RowChecksum { rows: 1, hash_sum: class };
+            if next_dead == Some(position) {
+                next_dead = dead.next();
+            } else if self.test.is_some_and(|test| test.admits(class)) {
+                self.struck.insert(position);
+                self.totals.struck += row;
+            } else {
+                self.totals.kept += row;
+            }
+        }
+        self.position += rows as u64;
+    }
+
+    /// Ships one row, with the split's number and its vector, unless no row of the file is dead.
+    pub fn finish(&mut self, out: &mut Batch) -> Result<(), FileError> {
+        let mut dead = std::mem::take(&mut self.dead) | std::mem::take(&mut self.struck);
+        let Some(last) = dead.max() else { return Ok(()) };
+        if last >= self.position {
+            return Err(corrupt("it lacks a row that its table deletes"));
+        }
+        dead.optimize();
+        check_row(dead.serialized_size())?;
+        let mut body = VECTOR_MAGIC.to_vec();
+        dead.serialize_into(&mut body)?;
+        let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+        let vector = [&length.to_be_bytes()[..], &body, &checksum.to_be_bytes()].concat();
+        (self.totals.dead_rows, self.totals.vector_bytes) = (dead.len(), vector.len() as u64);
+        out.columns[0].values.words.push(self.split.into());
+        out.columns[1].values.push_bytes(&vector);
+        out.columns.iter_mut().for_each(|column| column.nulls.push(false));
+        Ok(())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.dead.serialized_size() + self.struck.serialized_size()
+    }
+}

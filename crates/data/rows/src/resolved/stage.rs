@@ -1,0 +1,209 @@
+//! Resolves a stage of a refresh: first the join that is refreshed, and then what the stage changes.
+
+use std::sync::Arc;
+
+use lazyjoin_model::{
+    Classes, Emits, JoinSpec, JoinType, Schema, Side, Sides, StageKind, StagePlan,
+};
+use lazyjoin_predicate::Names;
+use parquet::basic::{Repetition, Type as Storage};
+use parquet::schema::types::Type;
+
+use super::{AnalysisError, Parts, ResolvedJoin, ResultLeaf, Shipped};
+use crate::column::Batch;
+use crate::refresh::classes_of;
+use crate::schema::{self, Field, Leaf, SchemaError};
+
+/// The last column of a refreshed table's files, if its keys cannot be read back from them. The table's
+/// schema does not name it.
+pub const CLASS_COLUMN: &str = "_lazyjoin_class";
+
+#[derive(Debug)]
+pub(crate) struct ResolvedStage {
+    pub kind: StageKind,
+    pub classes: Classes,
+    /// For each key of the join that is refreshed.
+    pub null_safe: Vec<bool>,
+    keeps_small_null_keys: bool,
+    stores_classes: bool,
+    /// The columns that scans decode, if those are not what they ship.
+    read: Option<Sides<Vec<Shipped>>>,
+}
+
+/// What one side of a tally makes of its rows.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Digests {
+    OfRows {
+        keeps_null_keys: bool,
+    },
+    /// They are an index already.
+    Stored,
+    /// Each row counts one, of the big table or of the result.
+    OfKeys,
+    OfResult,
+}
+
+impl ResolvedJoin {
+    /// `tables` are the stage's own inputs, and `spec` is that of the join that is refreshed.
+    pub fn of_stage(
+        tables: &Sides<Schema>,
+        spec: &JoinSpec,
+        stage: &StagePlan,
+    ) -> Result<Self, AnalysisError> {
+        let join = ResolvedJoin::new(&stage.schemas, &JoinSpec { how: stage.how, ..spec.clone() })?;
+        let stores_classes = join.stores_classes(stage.is_conformed);
+        let mut parts = Arc::into_inner(join.0).expect("it has not been shared");
+        if stores_classes && parts.result.iter().any(|it| it.name() == CLASS_COLUMN) {
+            return Err(AnalysisError::Clash { columns: vec![CLASS_COLUMN.into()] });
+        }
+        let (big, small, null_safe) = (stage.big, stage.big.other(), parts.null_safe.clone());
+        let in_result = |side: Side| match stores_classes {
+            true => Ok(vec![Shipped::whole(&class_field())]),
+            false => parts.stored_keys(&tables[side], side),
+        };
+        let (read, condition) = match stage.kind {
+            StageKind::Join(_) => (None, None),
+            StageKind::Tally => {
+                (Some((parts.shipped[small].clone(), index_columns())), Some(small))
+            }
+            StageKind::Strike => (Some((in_result(Side::Left)?, Vec::new())), None),
+            StageKind::Keys => {
+                // A table with no files may have any schema.
+                let right = in_result(Side::Right).unwrap_or_else(|_| index_columns());
+                (Some((parts.shipped[big][..null_safe.len()].to_vec(), right)), Some(big))
+            }
+        };
+        if let StageKind::Join(emits) = stage.kind {
+            if emits == Emits::OnlyLoneRows {
+                parts.shipped[big].truncate(null_safe.len());
+            }
+            if stores_classes {
+                parts.result.push(class_field());
+                parts.result_leaves.push(ResultLeaf::Class);
+            }
+        } else {
+            let left = condition.and_then(|side| parts.conditions[side].take());
+            parts.conditions = Sides { left, right: None };
+            parts.ship_only(match stage.kind {
+                StageKind::Strike => {
+                    columns([("split", Storage::INT64), ("vector", Storage::BYTE_ARRAY)])
+                }
+                _ => index_columns(),
+            });
+        }
+        parts.how = stage.scheduled_as();
+        parts.kinds = super::kinds_of(&parts.shipped);
+        parts.stage = Some(ResolvedStage {
+            kind: stage.kind,
+            classes: stage.classes,
+            null_safe,
+            keeps_small_null_keys: stage.how.keeps_unmatched(small),
+            stores_classes,
+            read: read.map(|(left, right)| Sides { left, right }),
+        });
+        Ok(ResolvedJoin(Arc::new(parts)))
+    }
+
+    /// Whether a refresh of this join needs [`CLASS_COLUMN`]: if a key is computed or not selected, or
+    /// may change when it `is_conformed` to the types of a Delta or Iceberg table.
+    pub fn stores_classes(&self, is_conformed: bool) -> bool {
+        let is_kept = |field: &Field| !is_conformed || schema::is_same_in_any_table(field);
+        !(0..self.keys()).all(|key| self.0.key_in_result(key).is_some_and(is_kept))
+    }
+
+    pub(crate) fn stage(&self) -> Option<&ResolvedStage> {
+        self.0.stage.as_ref()
+    }
+
+    /// The columns that a side's scans decode.
+    pub(crate) fn read(&self, side: Side) -> &[Shipped] {
+        &self.stage().and_then(|stage| stage.read.as_ref()).unwrap_or(&self.0.shipped)[side]
+    }
+
+    /// As [`JoinType::emits_pairs`], but a stage may emit none.
+    pub(crate) fn emits_pairs(&self) -> bool {
+        JoinType::emits_pairs(self.how())
+            && self.stage().is_none_or(|stage| stage.kind != StageKind::Join(Emits::OnlyLoneRows))
+    }
+}
+
+impl Parts {
+    /// The column of the result that holds a key as it is compared.
+    fn key_in_result(&self, key: usize) -> Option<&Field> {
+        let fields = self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len()));
+        let is_it = |leaf: &ResultLeaf| matches!(*leaf, ResultLeaf::Key(at) if at == key);
+        fields.zip(&self.result_leaves).find(|(_, leaf)| is_it(leaf)).map(|(field, _)| field)
+    }
+
+    /// The keys' columns in a table that holds the result. They are read as they were written.
+    fn stored_keys(&self, table: &Schema, side: Side) -> Result<Vec<Shipped>, AnalysisError> {
+        let fields = schema::decode(table)?;
+        let names = Names::from_iter(fields.iter().map(Field::name));
+        let stored = |key| {
+            let column = self.key_in_result(key).expect("no classes are stored").name();
+            let position = names.resolve(column).map_err(|_| AnalysisError::MissingColumn {
+                side,
+                column: column.to_owned(),
+                existing: names.all().to_vec(),
+            })?;
+            let stored = Shipped::whole(&fields[position]);
+            let leaves = vec![Leaf { char_length: None, ..stored.leaves[0].clone() }];
+            Ok(Shipped { leaves, ..stored })
+        };
+        (0..self.null_safe.len()).map(stored).collect()
+    }
+
+    /// Has both sides ship these columns, by the first, and has the result hold them.
+    fn ship_only(&mut self, columns: Vec<Shipped>) {
+        self.null_safe = vec![false];
+        self.result = columns.iter().map(|it| it.source.clone()).collect();
+        self.result_leaves = vec![ResultLeaf::Key(0), ResultLeaf::Payload(Side::Left, 1)];
+        self.result_keys.clear();
+        self.shipped = Sides::from_fn(|_| columns.clone());
+    }
+}
+
+impl ResolvedStage {
+    /// `None` unless the stage sums by class.
+    pub fn digests(&self, side: Side) -> Option<Digests> {
+        let keeps_null_keys = self.keeps_small_null_keys;
+        match (self.kind, side) {
+            (StageKind::Tally, Side::Left) => Some(Digests::OfRows { keeps_null_keys }),
+            (StageKind::Tally, Side::Right) => Some(Digests::Stored),
+            (StageKind::Keys, Side::Left) => Some(Digests::OfKeys),
+            (StageKind::Keys, Side::Right) => Some(Digests::OfResult),
+            (StageKind::Strike | StageKind::Join(_), _) => None,
+        }
+    }
+
+    /// The classes of rows that were read from the result's files.
+    pub fn classes_in_result(&self, batch: &Batch, rows: usize) -> Vec<u64> {
+        match self.stores_classes {
+            true => batch.columns[0].values.words[..rows].to_vec(),
+            false => classes_of(&batch.columns, rows, self.classes),
+        }
+    }
+}
+
+/// The schema of files that hold a table's columns and [`CLASS_COLUMN`].
+pub fn with_class_column(table: &Schema) -> Result<Schema, SchemaError> {
+    let fields = [schema::decode(table)?, vec![class_field()]].concat();
+    schema::encode(&fields).map_err(|_| SchemaError::Malformed)
+}
+
+pub(crate) fn index_columns() -> Vec<Shipped> {
+    columns([("class", Storage::INT64), ("digest", Storage::INT64)])
+}
+
+fn class_field() -> Field {
+    required(CLASS_COLUMN, Storage::INT64).with(CLASS_COLUMN, true)
+}
+
+fn columns(columns: [(&str, Storage); 2]) -> Vec<Shipped> {
+    columns.map(|(name, storage)| Shipped::whole(&required(name, storage))).into()
+}
+
+fn required(name: &str, storage: Storage) -> Field {
+    let node = Type::primitive_type_builder(name, storage).with_repetition(Repetition::REQUIRED);
+    Field::of(Arc::new(node.build().expect("a bare physical type is valid")))
+}
