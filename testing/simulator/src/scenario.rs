@@ -3,7 +3,7 @@
 //! Most clusters are small, since that is where one fault matters most. Sizes and rates are scaled
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
-//! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`],
+//! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`],
 //! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
@@ -26,7 +26,7 @@ use crate::data::{self, Content, KEY, Skew};
 use crate::env::{Milestone, Trigger};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
-use crate::{DEPARTURE_SEEDS, FULL_DISK_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
+use crate::{DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
 
 /// The product's default stall timeout, which is longer than any fault that heals.
 pub const AMPLE_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -82,6 +82,9 @@ struct Generator {
 
 impl Scenario {
     pub fn draw(seed: u64) -> Scenario {
+        if GROUP_SEEDS.contains(&seed) {
+            return Scenario::draw_with_groups(seed);
+        }
         let scenario = Scenario::draw_ordinary(seed);
         match seed {
             _ if DEPARTURE_SEEDS.contains(&seed) => scenario.with_departures(seed),

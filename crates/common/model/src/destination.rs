@@ -129,6 +129,16 @@ pub struct OrphanObjects {
     pub files_digest: Option<u64>,
 }
 
+impl WriteOptions {
+    /// The result's partitioning, as far as the request states it.
+    pub fn partitioning(&self) -> &[PartitionField] {
+        match &self.format {
+            OutputFormat::Files(Some(layout)) => &layout.partition_by,
+            _ => &self.partition_by,
+        }
+    }
+}
+
 impl WriteMode {
     /// Whether it removes every row that the table had.
     pub fn replaces_all(self) -> bool {

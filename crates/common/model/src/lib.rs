@@ -15,6 +15,7 @@ mod estimate;
 mod failure;
 mod folders;
 mod formats;
+mod groups;
 mod ids;
 mod input;
 mod job;
@@ -61,6 +62,7 @@ pub use folders::{
     is_named_parquet, is_parquet, is_table_file,
 };
 pub use formats::{Marks, TableFormat, has_uuid, split_version};
+pub use groups::Groups;
 pub use ids::{
     Address, ClusterId, Incarnation, JobId, Place, Promise, SegmentId, SplitId, WitnessedPosition,
     WorkerId,

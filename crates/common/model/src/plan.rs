@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Estimate, Extent, JobId, Part, Partitioning, Schema, Side, Sides, Span, StagePlan, WorkerId,
+    Estimate, Extent, Groups, JobId, Part, Partitioning, Schema, Side, Sides, Span, StagePlan,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,13 +21,17 @@ pub struct Plan {
     pub stage: Option<StagePlan>,
     /// Present if there are local hot partitions.
     pub local_hot_sets: Option<LocalHotPartitions>,
+    /// Present if the result is cut by groups.
+    #[serde(default)]
+    pub groups: Option<Groups>,
 }
 
 /// Who should scan which splits of the big table, and join their rows in the local hot partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LocalHotPartitions {
     pub side: Side,
-    /// Each owner's range of splits. The ranges are in order, and include every split once.
+    /// Each owner's range of splits. The ranges are in order, and include every split once. With
+    /// [`Groups`], an owner may have one in each group, and a small group has none.
     pub owners: Vec<(WorkerId, Span)>,
 }
 

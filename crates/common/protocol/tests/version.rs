@@ -22,8 +22,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3587142477),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 86042169),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3319549034),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 775531408),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -265,7 +265,7 @@ impl Jobs {
             return Err(Failure::TooManyJobs(self.running.len()));
         }
         let join = plan.map(|plan| Join {
-            ledger: Ledger::new(plan.extent(), job.redundancy),
+            ledger: Ledger::new(plan.extent(), job.redundancy).cut_by(plan.groups.clone()),
             plan: plan.into(),
             writing: None,
         });

@@ -17,8 +17,8 @@ mod vectors;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
-    Cover, Extent, Incarnation, Location, Redundancy, Region, Roster, SegmentId, Sides, SplitId,
-    SplitTotals, TableFile, WorkerId,
+    Cover, Extent, Groups, Incarnation, Location, Redundancy, Region, Roster, SegmentId, Sides,
+    SplitId, SplitTotals, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same, Seq};
@@ -54,6 +54,9 @@ pub struct Ledger {
     /// The revision at which a segment was last accepted. Once none is missing, this is when
     /// coverage became complete.
     covered_at: Revision,
+    /// The edges that no cover may cross, if the result is cut by groups.
+    #[serde(default)]
+    groups: Option<Groups>,
 }
 
 /// A logical clock that advances whenever the ledger accepts a segment or a copy. It tells whether
@@ -107,6 +110,8 @@ pub enum Rejection {
     Unscanned(SplitId),
     #[error(transparent)]
     Mismatch(#[from] Mismatch),
+    #[error("{0:?} crosses the edge of a group")]
+    CrossesGroups(Cover),
 }
 
 impl Ledger {
@@ -121,7 +126,12 @@ impl Ledger {
             serial_min: 0,
             revision: Revision::default(),
             covered_at: Revision::default(),
+            groups: None,
         }
+    }
+
+    pub fn cut_by(self, groups: Option<Groups>) -> Ledger {
+        Ledger { groups, ..self }
     }
 
     /// Makes an entry, or changes nothing if it is rejected.
@@ -143,7 +153,7 @@ impl Ledger {
                 self.retired.insert(id);
             }
             Entry::Redo { serial_min } => {
-                let fresh = Ledger::new(self.extent, self.redundancy);
+                let fresh = Ledger::new(self.extent, self.redundancy).cut_by(self.groups.take());
                 // It must be above zero, because that is how `was_redone` knows.
                 *self = Ledger { serial_min: serial_min.max(1), revision: self.revision, ..fresh };
             }
@@ -179,6 +189,9 @@ impl Ledger {
         }
         if cover.is_empty() || !self.uncovered.encloses(cover) {
             return Err(Rejection::Overlap(cover));
+        }
+        if self.groups.as_ref().is_some_and(|groups| !groups.admits(cover)) {
+            return Err(Rejection::CrossesGroups(cover));
         }
         Ok(())
     }
@@ -235,6 +248,11 @@ impl Ledger {
 
     pub fn extent(&self) -> Extent {
         self.extent
+    }
+
+    /// The group of a segment's rows. It is `None` for lone rows, and if the result is not cut.
+    pub fn group_of(&self, cover: Cover) -> Option<u32> {
+        self.groups.as_ref()?.of(cover)
     }
 
     pub fn redundancy(&self) -> Redundancy {

@@ -119,7 +119,9 @@ impl Assigner {
             };
         }
         let local_hot = join.local_hot.open_covers().into_iter().map(|cover| passes.clip(cover));
-        local_hot.chain([preferred, shuffled]).find_map(carve)
+        let rest = unassigned.shuffled().map(|it| passes.clip(it)).filter(|it| !it.is_empty());
+        (local_hot.chain([preferred]).find_map(carve))
+            .or_else(|| sizes.carve(rest, bytes, f64::INFINITY))
     }
 }
 
@@ -175,7 +177,8 @@ fn has_shuffle_begun(join: &JoinState, view: View) -> bool {
 
 /// These tasks need little of the inbound link, so they do not wait until the worker is ready.
 fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option<Cover> {
-    let (cover, unassigned_bytes) = join.local_hot.left_for(worker)?;
+    let mut sets = join.local_hot.left_for(worker).peekable();
+    sets.peek()?;
     let threads = view.fleet.capacity(worker)?.scans.max(2) as usize;
     let unwritten = join.tasks.of(worker).filter(|open| open.is_local && !open.is_written());
     if !join.takes_work(worker, view)
@@ -189,13 +192,17 @@ fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option
     let least_bytes =
         (PIECE_OVER_OVERHEAD_MIN * forecast.overhead_bytes).min(2.0 * forecast.task_bytes);
     // One of its scans may hang for ever, after another holder has done the split.
-    let within = match join.senders.has_scanned_all(worker) || join.senders.is_scanned() {
-        true => join.passes.clip(cover),
-        false => early_piece(worker, cover, least_bytes, join, view)?,
-    };
-    let within = racks::narrow(worker, within, join, view);
-    let bytes = task_bytes_for(worker, unassigned_bytes, join, view).max(least_bytes);
-    let cover = join.sizes.carve(join.tasks.unassigned().within(within), bytes, f64::INFINITY)?;
+    let is_scanned = join.senders.has_scanned_all(worker) || join.senders.is_scanned();
+    let bytes =
+        task_bytes_for(worker, join.local_hot.kept_bytes(worker), join, view).max(least_bytes);
+    let cover = sets.find_map(|set| {
+        let within = match is_scanned {
+            true => join.passes.clip(set),
+            false => early_piece(worker, set, least_bytes, join, view)?,
+        };
+        let within = racks::narrow(worker, within, join, view);
+        join.sizes.carve(join.tasks.unassigned().within(within), bytes, f64::INFINITY)
+    })?;
     fit(worker, cover, join, view)
 }
 
@@ -216,8 +223,10 @@ fn early_piece(
     let (side, mut scanned) = (join.local_hot.side(), join.passes.clip(cover));
     let splits = view.ledger.extent().splits_read(cover, side);
     scanned.splits[side] = join.senders.scanned_prefix(side, splits);
+    // Groups have cut the worker's rows into pieces already.
+    let pieces_max = if view.ledger.group_of(cover).is_some() { 1 } else { EARLY_PIECES_MAX };
     join.tasks.unassigned().within(scanned).find(|&piece| {
-        piece.splits[side].len() * EARLY_PIECES_MAX >= splits.len()
+        piece.splits[side].len() * pieces_max >= splits.len()
             && join.sizes.cost(piece) >= least_bytes
     })
 }

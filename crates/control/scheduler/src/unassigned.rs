@@ -1,17 +1,19 @@
-//! The cells that no task has, kept apart for the shuffle and for each local hot set.
+//! The cells that no task has, kept apart for the shuffle of each group and for each local hot set.
 //!
-//! Every local hot set is assigned at its own pace. In a single region, the edges of each would cut up
+//! Each of those is assigned at its own pace. In a single region, the edges of each would cut up
 //! all the others, and finding one's next cells would mean passing over those of a thousand workers.
 
 use lazyjoin_model::{Cover, Plan, Region, Side, Span};
 
-use crate::local_hot::{local_hot_covers, local_hot_side};
+use crate::local_hot::{cut_side, local_hot_covers};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Unassigned {
-    /// Together they tile the join: the shuffle, and then the local hot sets in the order of their splits.
+    /// Together they tile the join: those of the shuffle, and then the local hot sets. Each kind is
+    /// in the order of its splits of `side`.
     areas: Vec<Area>,
-    local_hot_side: Side,
+    shuffled_count: usize,
+    side: Side,
 }
 
 #[derive(Clone, Debug)]
@@ -22,23 +24,38 @@ struct Area {
 
 impl Unassigned {
     pub fn new(plan: &Plan, uncovered: &Region) -> Unassigned {
-        let shuffled = Cover { partitions: plan.partitioning.shuffled(), ..plan.extent().whole() };
-        let bounds = [shuffled].into_iter().chain(local_hot_covers(plan).map(|(_, cover)| cover));
+        let (whole, side) = (plan.extent().whole(), cut_side(plan));
+        let sets = Vec::from_iter(local_hot_covers(plan).map(|(_, cover)| cover));
+        let mut shuffled = plan.groups.as_ref().map_or(vec![whole], |it| it.cut(whole).collect());
+        for bounds in &mut shuffled {
+            // In a group that has no local hot sets, all partitions are shuffled.
+            let start = |cover: &Cover| cover.splits[side].start;
+            if sets.binary_search_by_key(&start(bounds), start).is_ok() {
+                bounds.partitions = plan.partitioning.shuffled();
+            }
+        }
+        let area = |bounds| Area { bounds, free: Region::default() };
         let mut unassigned = Unassigned {
-            areas: bounds.map(|bounds| Area { bounds, free: Region::default() }).collect(),
-            local_hot_side: local_hot_side(plan),
+            shuffled_count: shuffled.len(),
+            areas: shuffled.into_iter().chain(sets).map(area).collect(),
+            side,
         };
         uncovered.covers().for_each(|cover| unassigned.insert(cover));
         unassigned
     }
 
-    /// Disjoint covers that make up the free cells of `cover`. Those of the shuffle, and those of
-    /// any one local hot set, come in the order of their partitions.
+    /// Disjoint covers that make up the free cells of `cover`. None crosses the edge of a group.
+    /// Those of one group's shuffle, or of one local hot set, come in the order of their partitions.
     pub fn within(&self, cover: Cover) -> impl Iterator<Item = Cover> {
         (self.areas_near(cover))
             .flat_map(move |at| self.areas[at].free.covers_in(cover.partitions))
             .map(move |free| free.intersect(cover))
             .filter(|free| !free.is_empty())
+    }
+
+    /// The free cells that are in nobody's local hot set.
+    pub fn shuffled(&self) -> impl Iterator<Item = Cover> {
+        self.areas[..self.shuffled_count].iter().flat_map(|area| area.free.covers())
     }
 
     /// The free cells of the first partition that has any, across the edges of local hot sets.
@@ -77,20 +94,15 @@ impl Unassigned {
 
     /// The positions of the areas that may share cells with `cover`.
     fn areas_near(&self, cover: Cover) -> impl Iterator<Item = usize> + use<> {
-        let (local_hot_sets, splits) =
-            (&self.areas[1..], |it: Cover| it.splits[self.local_hot_side]);
-        let near = match local_hot_sets.first() {
-            Some(local_hot) if local_hot.bounds.partitions.overlaps(cover.partitions) => {
-                local_hot_sets.partition_point(|local_hot| {
-                    splits(local_hot.bounds).end <= splits(cover).start
-                })
-                    ..local_hot_sets.partition_point(|local_hot| {
-                        splits(local_hot.bounds).start < splits(cover).end
-                    })
-            }
-            _ => 0..0,
+        let (shuffled, sets) = self.areas.split_at(self.shuffled_count);
+        let near = |areas: &[Area], first: usize| {
+            let (wanted, own) = (cover.splits[self.side], |it: &Area| it.bounds.splits[self.side]);
+            first + areas.partition_point(|it| own(it).end <= wanted.start)
+                ..first + areas.partition_point(|it| own(it).start < wanted.end)
         };
-        [0].into_iter().chain(near.map(|at| at + 1))
+        let has_hot =
+            sets.first().is_some_and(|it| it.bounds.partitions.overlaps(cover.partitions));
+        near(shuffled, 0).chain(if has_hot { near(sets, shuffled.len()) } else { 0..0 })
     }
 }
 
@@ -110,6 +122,7 @@ mod tests {
             partitioning: Partitioning { local_hot_partitions: 2, ..Partitioning::plain(0, 4) },
             splits: Sides { left: vec![split], right: vec![split; 4] },
             estimates: Sides::from_fn(|_| Estimate::whole(&[])),
+            groups: None,
             local_hot_sets: Some(LocalHotPartitions { side: Side::Right, owners: owners.into() }),
             stage: None,
         }

@@ -90,6 +90,7 @@ impl State {
             estimates,
             local_hot_sets: None,
             stage: None,
+            groups: None,
         };
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [

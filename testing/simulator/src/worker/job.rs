@@ -102,6 +102,10 @@ impl Job {
                 if self.tasks.values().any(|open| open.task.cover.overlaps(task.cover)) {
                     env.count("path: a worker was given cells that it already had".into());
                 }
+                let extent = self.descriptor.extent;
+                if extent.splits.left > 0 && extent.splits_read(task.cover, Side::Left).is_empty() {
+                    env.count("path: a task had only lone rows".into());
+                }
                 let (read, block_bytes, is_fetched, written) = Default::default();
                 let open = OpenTask { task, read, block_bytes, is_fetched, written };
                 assert!(self.tasks.insert(task.id, open).is_none(), "a task was given twice");

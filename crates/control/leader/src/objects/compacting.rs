@@ -232,7 +232,7 @@ impl Compacting {
             let why = || "that took too long, or workers were lost meanwhile".into();
             self.unmerged_because = Some(self.last_error.clone().unwrap_or_else(why));
         }
-        let Slice { segments, part } = self.slices[task as usize].clone();
+        let Slice { segments, part, .. } = self.slices[task as usize].clone();
         let request = StorageRequest::Compact(Box::new(CompactionTask {
             job: self.job,
             output: self.output.clone(),

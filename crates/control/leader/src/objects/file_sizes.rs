@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Compaction, GIB, MIB, Part, StoreKind};
+use lazyjoin_model::{Compaction, GIB, Groups, MIB, Part, StoreKind};
 use lazyjoin_rows::SMALL_FILE_BYTES;
 
 /// Spark's `maxPartitionBytes`, so that one of its tasks reads one file.
@@ -54,10 +54,15 @@ impl Conditions {
     }
 
     /// How long the links need to download and then upload what the compaction rewrites, if they set the pace.
-    pub fn merging_time(&self, segments: &[Segment], compaction: &Compaction) -> Option<Duration> {
+    pub fn merging_time(
+        &self,
+        segments: &[Segment],
+        compaction: &Compaction,
+        tasks: u32,
+    ) -> Option<Duration> {
         let rewritten = segments.iter().filter(|it| is_rewritten(it, compaction));
         let bytes = rewritten.map(|it| it.stats.bytes).sum();
-        let busy = self.workers.min(slices(segments, compaction).len() as u64);
+        let busy = self.workers.min(tasks.into());
         let rate = self.limiting_rate(bytes)? * busy;
         Duration::try_from_secs_f64(2.0 * bytes as f64 / rate as f64).ok()
     }
@@ -68,6 +73,8 @@ pub struct Slice {
     /// The serials of the batch's segments.
     pub segments: Arc<[u64]>,
     pub part: Part,
+    /// The group of all those segments. It is `None` for lone rows, and if the result is not cut.
+    pub group: Option<u32>,
 }
 
 /// `asked_bytes` is the user's `--target-file-size`. Returns a warning too, if small files are left
@@ -117,9 +124,20 @@ pub fn choose(
 }
 
 /// The tasks of a compaction. They depend on nothing but the arguments, so every leader finds the
-/// same ones.
-pub fn slices(segments: &[Segment], compaction: &Compaction) -> Vec<Slice> {
-    let segments = Vec::from_iter(segments.iter().filter(|it| it.stats.rows > 0));
+/// same ones. No task mixes groups.
+pub fn slices(
+    segments: &[Segment],
+    groups: Option<&Groups>,
+    compaction: &Compaction,
+) -> Vec<Slice> {
+    let mut by_group = BTreeMap::<_, Vec<_>>::new();
+    for segment in segments.iter().filter(|it| it.stats.rows > 0) {
+        by_group.entry(groups.and_then(|it| it.of(segment.cover))).or_default().push(segment);
+    }
+    by_group.into_iter().flat_map(|(group, own)| slices_of(group, own, compaction)).collect()
+}
+
+fn slices_of(group: Option<u32>, segments: Vec<&Segment>, compaction: &Compaction) -> Vec<Slice> {
     let is_rewritten = |it: &Segment| is_rewritten(it, compaction);
     // The part of a batch that a segment fills.
     let weight = |it: &Segment| match is_rewritten(it) {
@@ -145,7 +163,8 @@ pub fn slices(segments: &[Segment], compaction: &Compaction) -> Vec<Slice> {
         let files = rewritten.map(|it| it.stats.parts_max).max().unwrap_or(1);
         let count = bytes.div_ceil(compaction.task_bytes).min(files.into()).max(1) as u32;
         let segments: Arc<[u64]> = batch.iter().map(|it| it.id.serial).collect();
-        let slice = |index| Slice { segments: segments.clone(), part: Part { index, count } };
+        let slice =
+            |index| Slice { segments: segments.clone(), part: Part { index, count }, group };
         slices.extend((0..count).map(slice));
     }
     slices
@@ -200,7 +219,7 @@ mod tests {
         let conditions =
             Conditions { workers, store, link_bytes_per_second, join_time: Duration::ZERO };
         let (compaction, warning) = choose(&segments, asked_bytes, &conditions, 0);
-        let slices = slices(&segments, &compaction);
+        let slices = slices(&segments, None, &compaction);
         let firsts = slices.iter().filter(|slice| slice.part.index == 0);
         assert!(firsts.flat_map(|slice| slice.segments.iter().copied()).eq(0..count));
         (compaction, slices, warning)

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand, Sealed, Writing};
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Bottleneck, Failure, FileLists, JobId, Summary, Work, WorkerId};
+use lazyjoin_model::{Bottleneck, Compaction, Failure, FileLists, JobId, Summary, Work, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
@@ -18,7 +18,7 @@ use rand::Rng;
 
 use super::cleanup::forgotten_write;
 use super::compacting::Compacting;
-use super::file_sizes::{self, Conditions};
+use super::file_sizes::{self, Conditions, Slice};
 use super::hedged_request::HedgedRequest;
 use super::inspection::running_write;
 use super::turns::PublishTurns;
@@ -60,7 +60,7 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Decider) {
         file_sizes::choose(&segments, request.write.file_bytes, &conditions, run);
     summary.warnings.extend(warning);
     summary.warnings.extend(writing(job, cluster.catalog()).output.warnings.clone());
-    let lists = FileLists { run, count: file_sizes::slices(&segments, &compaction).len() as u32 };
+    let lists = FileLists { run, count: slices(job, &compaction, cluster.catalog()).len() as u32 };
     cluster.log.conclude(
         job,
         ObjectCommand::Seal { job, sealed: Sealed { compaction, lists, summary }.into() },
@@ -84,13 +84,14 @@ impl Finishing {
         let Work::Join(join) = &request.work else { unreachable!("the job is a join") };
         let (Writing { output, lost_races, .. }, now) =
             (writing(job, cluster.catalog()), cluster.fleet.now());
-        let compaction = sealed(job, cluster.catalog()).compaction;
+        let Sealed { compaction, lists, .. } = *sealed(job, cluster.catalog());
         let slices = match lost_races {
-            0 => file_sizes::slices(&segments(job, cluster.catalog()), &compaction),
+            0 => slices(job, &compaction, cluster.catalog()),
             _ => Vec::new(),
         };
         let conditions = conditions(job, &sealed(job, cluster.catalog()).summary, cluster);
-        let merging_time = conditions.merging_time(&segments(job, cluster.catalog()), &compaction);
+        let merging_time =
+            conditions.merging_time(&segments(job, cluster.catalog()), &compaction, lists.count);
         let merging_until = match request.write.file_bytes {
             Some(_) => Duration::MAX,
             None => now + conditions.join_time.max(MERGING_TIME_MIN),
@@ -296,6 +297,12 @@ pub(super) fn publication(job: JobId, catalog: &Catalog) -> Arc<Publication> {
     let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, catalog);
     let output = writing(job, catalog).output.clone();
     Arc::new(Publication { write: running_write(job, catalog), output, lists, matches })
+}
+
+/// The tasks of the job's compaction. Each writes the list of files that has its number.
+pub(super) fn slices(job: JobId, compaction: &Compaction, catalog: &Catalog) -> Vec<Slice> {
+    let plan = &catalog.jobs().join(job).expect("the join is running").plan;
+    file_sizes::slices(&segments(job, catalog), plan.groups.as_ref(), compaction)
 }
 
 fn segments(job: JobId, catalog: &Catalog) -> Vec<Segment> {

@@ -78,7 +78,8 @@ impl Submissions {
         cluster: &mut Decider,
     ) {
         let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
-        let planning = Planning::new(ticket, cluster.random.random());
+        let partition_by = request.write.partitioning().to_vec();
+        let planning = Planning::new(ticket, cluster.random.random(), partition_by);
         self.pending.push(Submission {
             ticket,
             request,

@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    Estimate, Failure, JobId, JoinRequest, KeySample, Plan, Side, Sides, Table, WorkerId,
+    Estimate, Failure, JobId, JoinRequest, KeySample, PartitionField, Plan, Side, Sides, Table,
+    WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
+use lazyjoin_rows::SMALL_FILE_BYTES;
 use lazyjoin_scheduler::Draft;
 
 use super::analysis::{Analysis, Analyzed, Resolution};
@@ -35,6 +37,7 @@ const ROUND_SCHEMA_BYTES_MAX: usize = 64 << 20;
 pub(crate) struct Planning {
     ticket: Ticket,
     seed: u64,
+    partition_by: Vec<PartitionField>,
     analysis: Option<AnalysisState>,
     size_estimates: Sides<Vec<Estimate>>,
     samples: Vec<KeySample>,
@@ -74,9 +77,18 @@ pub(crate) struct Planned<'a> {
 }
 
 impl Planning {
-    pub fn new(ticket: Ticket, seed: u64) -> Planning {
+    pub fn new(ticket: Ticket, seed: u64, partition_by: Vec<PartitionField>) -> Planning {
         let (size_estimates, samples, bad_row, round) = Default::default();
-        Planning { ticket, seed, analysis: None, size_estimates, samples, bad_row, round }
+        Planning {
+            ticket,
+            seed,
+            partition_by,
+            analysis: None,
+            size_estimates,
+            samples,
+            bad_row,
+            round,
+        }
     }
 
     /// Starts the next round if it is due. Returns whether the plan can now be made.
@@ -221,6 +233,7 @@ impl Planning {
             draft.rule_out(side, &resolved.ruled_out[side]);
             draft.note_size_estimates(side, &self.size_estimates[side]);
         }
+        draft.follow_partitions(&self.partition_by, SMALL_FILE_BYTES);
         Ok((draft, resolved))
     }
 }

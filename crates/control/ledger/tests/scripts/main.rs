@@ -128,3 +128,16 @@ fn a_second_scan_must_find_the_same_rows() {
          scan short -> two scans of left split 0 found different rows",
     );
 }
+
+#[test]
+fn no_segment_crosses_the_edge_of_a_group_even_after_a_redo() {
+    play(
+        "cut
+         accept 1 p0..2 r0..2 on 0 2 -> p0..2 l0..3 r0..2 crosses the edge of a group
+         redo 10
+         accept 10 p0..2 r1..3 on 0 2 -> p0..2 l0..3 r1..3 crosses the edge of a group
+         accept 10 p0..2 r0..1 on 0 2
+         accept 11 p0..2 r1..2 on 0 2
+         accept 12 p0..2 r2..3 on 0 2",
+    );
+}

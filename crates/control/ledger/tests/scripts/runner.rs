@@ -3,8 +3,8 @@
 
 use lazyjoin_ledger::{Confirmation, Confirmations, Entry, Ledger, Rejection, Segment};
 use lazyjoin_model::{
-    Address, Extent, FileStats, Incarnation, JobId, Redundancy, Roster, RowChecksum, SegmentId,
-    Side, Sides, Site, Span, SplitId, SplitTotals, WorkerId, WorkerRecord,
+    Address, Extent, FileStats, Groups, Incarnation, JobId, JoinType, Redundancy, Roster,
+    RowChecksum, SegmentId, Side, Sides, Site, Span, SplitId, SplitTotals, WorkerId, WorkerRecord,
 };
 
 const EXTENT: Extent = Extent { partitions: 2, splits: Sides { left: 2, right: 2 } };
@@ -44,6 +44,11 @@ impl Player {
         let id = || SegmentId { job: JOB, serial: number(words[1]).into() };
         let entries = match words[0] {
             "commit" => return self.commit(),
+            "cut" => {
+                let groups = Groups::new(Side::Right, JoinType::Full, &[0, 1]);
+                self.ledger = self.ledger.clone().cut_by(Some(groups));
+                Vec::new()
+            }
             "confirm" | "restart" => {
                 workers().for_each(|worker| self.hear(worker, words[0] == "restart"));
                 Vec::new()

@@ -3,7 +3,8 @@
 //! Popular keys hash into *local hot partitions* of their own. A worker's *local hot set* is those
 //! partitions of its own splits of the big table. When it joins that itself, only the small table's
 //! rows cross the network. This is only a preference: others take the set of a worker that is slow,
-//! gone or behind, as they would any cells.
+//! gone or behind, as they would any cells. In a join that is cut by groups, a worker has a set in each
+//! group of which it scans enough.
 
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,7 @@ pub(crate) struct LocalHotSets {
     /// In the order of their splits.
     sets: Vec<Set>,
     /// Positions in `sets`.
-    by_owner: ByWorker<Option<usize>>,
+    by_owner: ByWorker<Vec<usize>>,
     /// The positions of those from which anyone may take.
     open: Vec<usize>,
 }
@@ -43,9 +44,9 @@ struct Set {
 
 impl LocalHotSets {
     pub fn new(plan: &Plan) -> LocalHotSets {
-        let (mut sets, mut by_owner) = (Vec::new(), ByWorker::default());
+        let (mut sets, mut by_owner) = (Vec::new(), ByWorker::<Vec<_>>::default());
         for (owner, cover) in local_hot_covers(plan) {
-            by_owner[owner] = Some(sets.len());
+            by_owner[owner].push(sets.len());
             let (unassigned_bytes, pulled_bytes) = (0.0, 0.0);
             sets.push(Set {
                 owner,
@@ -56,7 +57,7 @@ impl LocalHotSets {
                 is_kept: true,
             });
         }
-        LocalHotSets { side: local_hot_side(plan), sets, by_owner, open: Vec::new() }
+        LocalHotSets { side: cut_side(plan), sets, by_owner, open: Vec::new() }
     }
 
     /// Works out afresh what is left of each set, and whether its owner is still the one to join it.
@@ -71,8 +72,7 @@ impl LocalHotSets {
             set.pulled_bytes = 0.0;
             let splits = view.ledger.extent().splits_read(set.cover, self.side);
             set.own_part = join.senders.part_assigned(set.owner, self.side, splits);
-            set.is_kept = self.by_owner[set.owner] == Some(at)
-                && join.takes_work(set.owner, view)
+            set.is_kept = join.takes_work(set.owner, view)
                 && !join.receivers[set.owner].is_cut_off
                 && join.shares.speed(view.fleet, set.owner, Direction::Outbound) >= CRAWLING
                 && set.own_part >= OWN_SPLITS_PART_MIN;
@@ -112,11 +112,9 @@ impl LocalHotSets {
         open.into_iter().map(|set| set.cover).collect()
     }
 
-    /// The set that the worker is to join itself, and its unassigned bytes, if any are left.
-    pub fn left_for(&self, worker: WorkerId) -> Option<(Cover, f64)> {
-        self.kept_by(worker)
-            .filter(|it| it.unassigned_bytes > 0.0)
-            .map(|it| (it.cover, it.unassigned_bytes))
+    /// The sets that the worker is to join itself, and of which something may be left.
+    pub fn left_for(&self, worker: WorkerId) -> impl Iterator<Item = Cover> {
+        self.kept_by(worker).filter(|it| it.unassigned_bytes > 0.0).map(|it| it.cover)
     }
 
     /// Keeps the estimates true until the sets are next measured.
@@ -133,7 +131,7 @@ impl LocalHotSets {
 
     /// Whether the worker would take most of these cells from its own runs.
     pub fn is_local(&self, worker: WorkerId, cover: Cover) -> bool {
-        self.kept_by(worker).is_some_and(|set| set.cover.encloses(cover))
+        self.kept_by(worker).any(|set| set.cover.encloses(cover))
     }
 
     pub fn unassigned_bytes(&self) -> f64 {
@@ -142,7 +140,7 @@ impl LocalHotSets {
 
     /// The unassigned bytes that are expected to stay with this worker.
     pub fn kept_bytes(&self, worker: WorkerId) -> f64 {
-        self.kept_by(worker).map_or(0.0, |set| set.unassigned_bytes)
+        self.kept_by(worker).map(|set| set.unassigned_bytes).sum()
     }
 
     pub fn kept_bytes_total(&self) -> f64 {
@@ -151,15 +149,15 @@ impl LocalHotSets {
 
     /// What others must yet pull from this worker of its set.
     pub fn owed_bytes(&self, worker: WorkerId) -> f64 {
-        self.by_owner[worker].map_or(0.0, |at| self.sets[at].owed_bytes())
+        self.by_owner[worker].iter().map(|&at| self.sets[at].owed_bytes()).sum()
     }
 
     pub fn owed_bytes_total(&self) -> f64 {
         self.sets.iter().map(Set::owed_bytes).sum()
     }
 
-    fn kept_by(&self, worker: WorkerId) -> Option<&Set> {
-        Some(&self.sets[self.by_owner[worker]?]).filter(|set| set.is_kept)
+    fn kept_by(&self, worker: WorkerId) -> impl Iterator<Item = &Set> {
+        self.by_owner[worker].iter().map(|&at| &self.sets[at]).filter(|set| set.is_kept)
     }
 
     fn first_overlapping(&mut self, cover: Cover) -> Option<&mut Set> {
@@ -175,14 +173,15 @@ impl Set {
     }
 }
 
-pub(crate) fn local_hot_side(plan: &Plan) -> Side {
-    plan.local_hot_sets.as_ref().map_or(Side::Left, |sets| sets.side)
+/// The side along whose splits the groups and the local hot sets lie.
+pub(crate) fn cut_side(plan: &Plan) -> Side {
+    let of_sets = plan.local_hot_sets.as_ref().map_or(Side::Left, |sets| sets.side);
+    plan.groups.as_ref().map_or(of_sets, |groups| groups.side)
 }
 
 /// Each set with its owner, in the order of their splits. The last one also has the unmatched slot.
 pub(crate) fn local_hot_covers(plan: &Plan) -> impl Iterator<Item = (WorkerId, Cover)> {
-    let (partitions, extent, side) =
-        (plan.partitioning.local_hot(), plan.extent(), local_hot_side(plan));
+    let (partitions, extent, side) = (plan.partitioning.local_hot(), plan.extent(), cut_side(plan));
     plan.local_hot_sets.iter().flat_map(|sets| &sets.owners).map(move |&(owner, splits)| {
         let mut cover = Cover { partitions, ..extent.whole() };
         let unmatched_slot = u32::from(splits.end == extent.splits[side]);

@@ -1,17 +1,19 @@
 //! How finely a join is cut, into splits, partitions and tasks, and which keys are joined where they lie.
 
+mod groups;
 mod size_estimate;
 mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
-    Estimate, Fingerprint, JoinType, KIB, KeySample, LocalHotPartitions, Location, MIB, Part,
-    Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Span, Split, SplitId,
+    Estimate, Fingerprint, Groups, JoinType, KIB, KeySample, LocalHotPartitions, Location, MIB,
+    Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Span, Split, SplitId,
     StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
+use self::groups::Cut;
 use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
 use crate::racks::is_worth_cutting;
 use crate::senders::split_bytes;
@@ -62,6 +64,7 @@ pub struct Draft<'a> {
     policy: Policy,
     fleet: &'a Fleet,
     racks: Racks,
+    cut: Option<Cut>,
 }
 
 impl<'a> Draft<'a> {
@@ -74,8 +77,8 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
         let estimates = tables.map(|table| Estimate::whole(&table.files));
-        let (stage, only_dirty) = Default::default();
-        Draft { tables, files, estimates, how, stage, only_dirty, policy, fleet, racks }
+        let (stage, only_dirty, cut) = Default::default();
+        Draft { tables, files, estimates, how, stage, only_dirty, policy, fleet, racks, cut }
     }
 
     /// The splits whose keys should be sampled first, each by a different worker.
@@ -139,11 +142,23 @@ impl<'a> Draft<'a> {
             splits[side]
                 .sort_by_key(|&split| std::cmp::Reverse(split_bytes(self.tables[side], split)));
         }
-        let local_hot_sets = (local_hot_partitions > 0)
+        let mut local_hot_sets = (local_hot_partitions > 0)
             .then(|| LocalHotPartitions { side, owners: self.share_out(side, &mut splits[side]) });
         if local_hot_sets.is_none() {
             self.group_by_racks(side, &mut splits[side]);
         }
+        let groups = self.cut.as_ref().map(|cut| {
+            let splits = &mut splits[cut.side];
+            match &mut local_hot_sets {
+                Some(sets) => sets.owners = self.regroup(cut, &sets.owners, local_hot_part, splits),
+                None => splits.sort_by_key(|split| cut.group_of(split)),
+            }
+            Groups::new(
+                cut.side,
+                self.how,
+                &Vec::from_iter(splits.iter().map(|it| cut.group_of(it))),
+            )
+        });
         let (partitions, popular) = (shuffled + local_hot_partitions, popular.into());
         Plan {
             inputs: self.tables.map(|table| table.job),
@@ -153,6 +168,7 @@ impl<'a> Draft<'a> {
             estimates: self.estimates,
             stage: self.stage.clone(),
             local_hot_sets,
+            groups,
         }
     }
 
@@ -276,6 +292,7 @@ impl<'a> Draft<'a> {
             self.capacities().map(|it| it.run_bytes_max).fold(0, u64::saturating_add);
         // To tell which of its rows stand alone, one worker would need every key of the big side.
         !self.how.emits_alone(self.big_side().other())
+            && self.cut.as_ref().is_none_or(|cut| cut.side == self.big_side())
             && self.policy == Policy::Lazy
             && self.workers() > 1
             && self.share_bytes() >= LOCAL_HOT_SHARE_BYTES_MIN

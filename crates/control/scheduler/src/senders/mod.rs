@@ -383,8 +383,8 @@ impl Senders {
     pub fn part_assigned(&self, worker: WorkerId, side: Side, splits: Span) -> f64 {
         let states =
             &self.splits[self.first[side] + splits.start as usize..][..splits.len() as usize];
-        states.iter().filter(|state| state.assignee == Some(worker)).count() as f64
-            / states.len() as f64
+        let own = states.iter().filter(|state| state.assignee == Some(worker));
+        own.map(|it| it.bytes).sum::<f64>() / states.iter().map(|it| it.bytes).sum::<f64>()
     }
 
     /// As many of these splits, from the first on, as are scanned.

@@ -44,6 +44,7 @@ impl Script {
         let plan = Plan {
             inputs: tables.map(|table| table.job),
             result: Schema::default(),
+            groups: None,
             local_hot_sets: (partitioning.local_hot_partitions > 0)
                 .then_some(LocalHotPartitions { side: Side::Left, owners }),
             partitioning,

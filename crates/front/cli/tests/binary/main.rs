@@ -31,6 +31,7 @@ mod expressions;
 mod fatal_files;
 mod full_disks;
 mod globs;
+mod groups;
 mod hanging_inputs;
 mod harness;
 mod hive;
