@@ -23,7 +23,7 @@ pub struct Table {
     /// Present if it was attached as the then latest state of a Delta or Iceberg table.
     pub origin: Option<Origin>,
     /// Files that hold none of its rows: a refreshed table's index and deletion vectors. They are
-    /// stored, repaired and deleted like the others.
+    /// stored, repaired and deleted like the others, and are in the order of their locations.
     #[serde(default)]
     pub hidden: Vec<TableFile>,
 }
@@ -81,6 +81,12 @@ impl Table {
         let vectors = self.files.iter().filter_map(TableFile::vector);
         let named = BTreeSet::from_iter(vectors.map(|vector| &vector.file));
         self.hidden.iter().filter(move |file| named.contains(&file.location))
+    }
+
+    /// The hidden file that has this one's deletion vector, if that is in the workers' stores.
+    pub fn vector_file_of(&self, file: &TableFile) -> Option<&TableFile> {
+        let location = &file.vector().filter(|vector| vector.file.segment().is_some())?.file;
+        self.hidden.get(self.hidden.binary_search_by(|it| it.location.cmp(location)).ok()?)
     }
 
     /// The files without which it cannot be read. The loss of any other costs only a full join.

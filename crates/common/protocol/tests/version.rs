@@ -17,7 +17,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 196303412),
         ("HelloReply", digest::<HelloReply>(), 3810298329),
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
-        ("Order", digest::<Order>(), 3152783307),
+        ("Order", digest::<Order>(), 3139971553),
         ("Event", digest::<Event>(), 731034605),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),

@@ -27,6 +27,7 @@ mod disk;
 mod dispatch;
 mod filtering;
 mod folder_pool;
+mod held;
 mod input;
 mod inspection;
 mod members;

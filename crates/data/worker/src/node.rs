@@ -25,7 +25,7 @@ use crate::runs::Runs;
 use crate::spool::Spools;
 use crate::store::Store;
 use crate::sums::SumsCache;
-use crate::transfer::Connections;
+use crate::transfer::{Connections, Peers};
 use crate::usage::Processors;
 use crate::witness::Witness;
 
@@ -55,6 +55,7 @@ pub struct Node {
     pub runs: Arc<Runs>,
     pub spools: Arc<Spools>,
     pub connections: Connections,
+    pub peers: Peers,
     pub objects: Objects,
     pub outflow: Outflow,
     pub metrics: Metrics,
@@ -113,6 +114,7 @@ impl Node {
             runs,
             held_pages: Quota::new(lazyjoin_rows::row_bytes_max() as u64),
             connections,
+            peers: Peers::default(),
             outflow: Outflow::default(),
             metrics: Metrics::default(),
             coordinators: Coordinators::load(disk.clone())?,

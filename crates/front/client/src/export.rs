@@ -51,7 +51,7 @@ impl Client {
         for _ in 0..VERSIONS_MAX {
             let staging = Staging::beside(folder, false)?;
             let (table, roster) = self.table_to_read(name, stall_timeout).await?;
-            let progress = ByteProgress::new(table.bytes());
+            let progress = ByteProgress::new(table.needed_files().map(|it| it.stats.bytes).sum());
             let export = Export {
                 client: self,
                 name,
@@ -100,14 +100,21 @@ impl Export<'_> {
         table: Table,
         mut roster: Vec<WorkerStatus>,
     ) -> Result<Version, Error> {
-        let mut missing: Vec<(usize, TableFile)> = table.files.into_iter().enumerate().collect();
+        let mut missing = Vec::from_iter(table.needed_files().cloned().enumerate());
+        let path = |(index, file): &(usize, TableFile)| match *index < table.files.len() {
+            true => self.staging.partitioned_part(&file.partition_values, *index),
+            false => Ok(self.staging.vector_file(&file.location)),
+        };
+        let paths = missing.iter().map(path).collect::<Result<Vec<_>, _>>()?;
         let last_moves = Vec::from_iter(missing.iter().map(|_| LastMove::default()));
         let (mut progressed, mut is_leaderless) = (Instant::now(), false);
         for rounds_before in 0.. {
             let wanted = missing.len();
             let round = Round::new(&roster, stall_time(rounds_before));
             let failures: Vec<_> = stream::iter(missing)
-                .map(|(index, file)| self.fetch(&round, index, file, &last_moves[index]))
+                .map(|(index, file)| {
+                    self.fetch(&round, index, file, &paths[index], &last_moves[index])
+                })
                 .buffer_unordered(transfers_at_once(roster.len()))
                 .try_filter_map(async |failure| Ok(failure))
                 .try_collect()
@@ -132,7 +139,7 @@ impl Export<'_> {
             let newest = match lookup {
                 TableLookup::Known(newest, newest_roster) => {
                     roster = newest_roster;
-                    newest.files
+                    [newest.files, newest.hidden].concat()
                 }
                 TableLookup::Unknown => Vec::new(),
                 TableLookup::Replaced => return Ok(Version::Replaced),
@@ -157,9 +164,9 @@ impl Export<'_> {
         round: &Round<'_>,
         index: usize,
         file: TableFile,
+        path: &Path,
         last_move: &LastMove,
     ) -> Result<Option<Unfetched>, Error> {
-        let path = self.staging.partitioned_part(&file.partition_values, index)?;
         let mut untried = file.holders.clone();
         let mut reasons = Vec::new();
         while let Some((worker, skip_reason)) = round.take_best(&mut untried) {
@@ -174,7 +181,7 @@ impl Export<'_> {
                 progress: self.progress,
                 last_move,
             };
-            let outcome = transfer.download(&file, &path).await;
+            let outcome = transfer.download(&file, path).await;
             round.release(worker, &outcome);
             match outcome {
                 Ok(()) => return Ok(None),

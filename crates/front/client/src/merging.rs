@@ -5,22 +5,25 @@
 //!
 //! The files of a table whose files differ are first written again in the table's columns and types,
 //! since most readers of a folder go by its first file. So is a loaded file that bears a table format's mark,
-//! since the folder would otherwise not be read as plain Parquet.
+//! since the folder would otherwise not be read as plain Parquet, and a refreshed table's file that has deleted
+//! rows or a hidden column.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Encodings, FileStats, Layout, MIB, Table};
+use lazyjoin_model::{Deletes, DeletionVector, Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
     ExecContext, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
     encodings_of, evolved_column, is_mergeable, merge_files, parse_footer, rewrite_file,
     scratch_in_memory,
 };
+use lazyjoin_storage::decode_deletion_vector;
 
 use crate::{Error, Exported, Part, Staging};
 
@@ -42,9 +45,18 @@ impl Drop for Cancellation {
 }
 
 /// A file that cannot be parsed is left for [`Staging::check`].
-fn is_marked(path: &Path) -> bool {
+fn has_mark_or_hidden_column(path: &Path, table_columns: usize) -> bool {
     let footer = File::open(path).ok().and_then(|file| parse_footer(&file).ok());
-    footer.is_some_and(|it| matches!(Mark::of(it.file_metadata()), Mark::Of(_)))
+    footer.is_some_and(|footer| {
+        let about = footer.file_metadata();
+        matches!(Mark::of(about), Mark::Of(_)) || about.schema().get_fields().len() > table_columns
+    })
+}
+
+fn read_vector((vector, path): (DeletionVector, PathBuf)) -> io::Result<Deletes> {
+    let mut bytes = vec![0; vector.bytes as usize];
+    File::open(path)?.read_exact_at(&mut bytes, vector.offset)?;
+    decode_deletion_vector(&vector, &bytes).map_err(io::Error::other)
 }
 
 impl Staging {
@@ -52,6 +64,9 @@ impl Staging {
     /// The folder must have the files of `table` as its parts, in order. `asked_bytes` is the user's
     /// `--target-file-size`.
     pub async fn finish(&self, table: &Table, asked_bytes: Option<u64>) -> Result<Exported, Error> {
+        if table.files.is_empty() {
+            return self.check(vec![self.write_empty_part(&table.schema)?], 0).await;
+        }
         let parts = table.files.iter().enumerate().map(|(index, file)| {
             Ok(Part::new(self.partitioned_part(&file.partition_values, index)?, file.stats))
         });
@@ -67,18 +82,31 @@ impl Staging {
     async fn rewrite_parts(&self, table: &Table, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
         let cancellation = Cancellation::default();
         let has_evolved = matches!(evolved_column(&table.schema), Ok(Some(_)));
+        let columns = lazyjoin_rows::columns(&table.schema).map_or(usize::MAX, |it| it.len());
         let rewrites = stream::iter(parts.into_iter().zip(&table.files)).map(|(part, file)| {
             let (schema, values) = (table.schema.clone(), file.partition_values.clone());
             let cancelled = cancellation.0.clone();
+            let vector = file.vector().map(|it| (it.clone(), self.vector_file(&it.file)));
             let rewrite = move || {
-                if !has_evolved && !is_marked(&part.path) {
+                if !has_evolved
+                    && vector.is_none()
+                    && !has_mark_or_hidden_column(&part.path, columns)
+                {
                     return Ok(part);
                 }
+                let deleted = vector.map(read_vector).transpose().map_err(JoinError::Read)?;
                 let sums = part.verify(&cancelled).map_err(JoinError::Read)?;
                 let new = part.path.with_extension("rewritten");
                 let written =
                     write_synced(&new, REWRITE_MEMORY_BYTES, &cancelled, |context, out| {
-                        rewrite_file(&schema, &values, (&part.path, &sums), context, out)
+                        rewrite_file(
+                            &schema,
+                            &values,
+                            deleted.as_slice(),
+                            (&part.path, &sums),
+                            context,
+                            out,
+                        )
                     })?;
                 fs::rename(new, &part.path).map_err(JoinError::Write)?;
                 Ok(Part { path: part.path, ..written })

@@ -17,7 +17,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use lazyjoin_model::{Failure, PartitionValues};
+use lazyjoin_model::{Failure, Location, PartitionValues};
 use lazyjoin_rows::{FormatCheck, PathError, PathFault, Roots, is_result_file};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -103,6 +103,12 @@ impl Staging {
     /// A place on the same file system for anything that is not to be published.
     pub fn workspace(&self) -> PathBuf {
         self.root.join("work")
+    }
+
+    /// Where a file of deletion vectors lies until its rows have been removed from the parts.
+    pub(crate) fn vector_file(&self, location: &Location) -> PathBuf {
+        let segment = location.segment().expect("a table on the cluster is made of segments");
+        self.root.join(format!("vectors-{:x}", segment.serial))
     }
 
     /// Moves the parts into place in one step, durably. After any error but

@@ -2,7 +2,7 @@
 
 use lazyjoin_model::{
     Deletes, FileStats, JoinSpec, Location, Part, PartitionValues, Schema, Sides, Span, SplitId,
-    SplitTotals,
+    SplitTotals, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct Scan {
     pub stats: FileStats,
     pub partition_values: PartitionValues,
     pub deletes: Vec<Deletes>,
+    /// The file that has its deletion vector, if that is in the workers' stores.
+    pub vector_file: Option<Box<TableFile>>,
     pub part: Part,
     /// Whether to keep only the rows whose class is in the stage's dirty set.
     pub only_dirty: bool,

@@ -112,6 +112,7 @@ impl<'a> Draft<'a> {
             stats,
             partition_values,
             deletes,
+            vector_file: self.tables[side].vector_file_of(file).cloned().map(Box::new),
             part,
             only_dirty,
             keys_only: false,

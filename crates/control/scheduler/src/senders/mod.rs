@@ -221,7 +221,8 @@ impl Senders {
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
             self.workers[worker].has_begun = true;
-            let deletes = view.tables[state.id.side].deletes_of(state.file(view));
+            let table = view.tables[state.id.side];
+            let deletes = table.deletes_of(state.file(view));
             let TableFile { location, stats, partition_values, .. } = state.file(view).clone();
             let (split, keys_only) = (state.id, self.scope.has_keys_only(state.id));
             let location = replicated.unwrap_or(location);
@@ -231,6 +232,7 @@ impl Senders {
                 stats,
                 partition_values,
                 deletes,
+                vector_file: table.vector_file_of(state.file(view)).cloned().map(Box::new),
                 part: state.split.part,
                 only_dirty: state.split.only_dirty,
                 keys_only,

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
-use lazyjoin_model::{Encodings, FileStats, Part, PartitionValues, Schema, SplitId};
+use lazyjoin_model::{Deletes, Encodings, FileStats, Part, PartitionValues, Schema, SplitId};
 
 use super::{BATCH_DIVISOR, PAGES_DIVISOR, Split, SplitReader};
 use crate::input::{FileError, Input, Origin};
@@ -18,11 +18,12 @@ use crate::{
     scratch_in_memory,
 };
 
-/// The columns that the file's folders give stay out of it. [`JoinError::Unfit`] means that the
-/// table's types cannot hold the file's values.
+/// The columns that the file's folders give stay out of it, and so do the rows in the bitmaps `deletes`.
+/// [`JoinError::Unfit`] means that the table's types cannot hold the file's values.
 pub fn rewrite_file(
     table: &Schema,
     partition_values: &PartitionValues,
+    deletes: &[Deletes],
     (path, sums): (&Path, &ChunkSums),
     context: ExecContext<'_>,
     out: &mut dyn Write,
@@ -42,7 +43,8 @@ pub fn rewrite_file(
     }
 
     let ExecContext { memory_bytes, cancelled, .. } = context;
-    let mut reader = open((path, sums), &columns, memory_bytes, cancelled).map_err(unreadable)?;
+    let mut reader =
+        open((path, sums), deletes, &columns, memory_bytes, cancelled).map_err(unreadable)?;
     let (encodings, encoding_cache) = (Encodings::default(), &EncodingCache::default());
     let format = FileFormat { fields, encodings, encoding_cache };
     let mut writer = SegmentWriter::new(format, memory_bytes / 2, out, &scratch_in_memory)?;
@@ -64,7 +66,7 @@ pub fn check_values_fit(table: &Schema, path: &Path, sums: &ChunkSums) -> Result
     let columns = Vec::from_iter(widened.map(Shipped::whole));
     if !columns.is_empty() {
         let never = AtomicBool::new(false);
-        let mut reader = open((path, sums), &columns, MEMORY_BYTES_MIN, &never)?;
+        let mut reader = open((path, sums), &[], &columns, MEMORY_BYTES_MIN, &never)?;
         while reader.next()?.is_some() {}
     }
     Ok(())
@@ -72,6 +74,7 @@ pub fn check_values_fit(table: &Schema, path: &Path, sums: &ChunkSums) -> Result
 
 fn open<'a>(
     (path, sums): (&Path, &ChunkSums),
+    deletes: &[Deletes],
     columns: &[Shipped],
     memory_bytes: usize,
     cancelled: &'a AtomicBool,
@@ -82,7 +85,7 @@ fn open<'a>(
         origin: Origin::Disk { file: &file, sums },
         part: Part { index: 0, count: 1 },
         partition_values: &PartitionValues::default(),
-        deletes: &[],
+        deletes,
         page_spiller: &page_spiller_in_memory(),
         test: None,
     };

@@ -246,7 +246,8 @@ fn a_type_that_only_the_files_of_a_table_declare_is_not_joined_as_the_stored_one
         // An export must hand the type on, so that its files can be loaded again.
         let ((path, sums, _), mut exported) = (&old.splits.left[0], Vec::new());
         let (schema, context) = (&old.schemas.left, context(old.memory_bytes));
-        rewrite_file(schema, PartitionValues::NONE, (path, sums), context, &mut exported).unwrap();
+        rewrite_file(schema, PartitionValues::NONE, &[], (path, sums), context, &mut exported)
+            .unwrap();
         let schema_of = |file| {
             Job::new(file, &plain, &["key"], JoinType::Left)
                 .map(|it| it.schemas.left)

@@ -141,7 +141,7 @@ impl ScanWork {
         steps.fetch_max(downloaded.steps, Ordering::Relaxed);
         let page_spiller = page_spiller(node, counters.clone());
         let (split, cache) = (scan_file.split(&scan, &page_spiller), &self.delete_cache);
-        scan.deletes = resolve_deletes(node, &scan.location, split, cache, cancelled, &steps)?;
+        scan.deletes = resolve_deletes(node, &scan, split, cache, cancelled, &steps)?;
         if is_suspect {
             let work = Work::Scan(descriptor.clone(), pass, scan.clone());
             try_isolated(node, scan_file.input(), work, cancelled, &steps)?;
@@ -244,7 +244,7 @@ fn read_for_planner<T: Send + 'static>(
         let page_spiller = page_spiller(&shared, Counters::default());
         let (split, cache) = (scan_file.split(&wanted.scan, &page_spiller), DeleteCache::default());
         wanted.scan.deletes =
-            resolve_deletes(&shared, &wanted.scan.location, split, &cache, cancelled, &steps)?;
+            resolve_deletes(&shared, &wanted.scan, split, &cache, cancelled, &steps)?;
         let scan = &wanted.scan;
         if is_suspect {
             try_isolated(

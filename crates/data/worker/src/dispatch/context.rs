@@ -1,6 +1,5 @@
 //! What the parts of the dispatcher have in common: the means to start work and to report on it.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use lazyjoin_model::{Address, JobId, WorkerId};
@@ -20,7 +19,6 @@ pub struct Context {
     pub pulling: Pulling,
     /// Absent until the first session begins.
     pub me: Option<WorkerId>,
-    roster: HashMap<WorkerId, Address>,
     serial: u64,
 }
 
@@ -33,8 +31,8 @@ impl Context {
             local_pulls: node.budget.merges,
             joins: node.budget.workspaces,
         });
-        let (spawner, outbox, roster) = Default::default();
-        Context { node, spawner, outbox, pulling, me: None, roster, serial: 0 }
+        let (spawner, outbox) = Default::default();
+        Context { node, spawner, outbox, pulling, me: None, serial: 0 }
     }
 
     pub fn report(&mut self, job: JobId, event: JobEvent) {
@@ -48,22 +46,16 @@ impl Context {
     }
 
     pub fn cluster_workers(&self) -> usize {
-        self.roster.len()
+        self.node.peers.count()
     }
 
     pub fn set_address(&mut self, peer: WorkerId, address: &Address) {
-        if self.roster.insert(peer, address.clone()).is_some_and(|old| old != *address) {
+        if self.node.peers.insert(peer, address.clone()).is_some_and(|old| old != *address) {
             self.node.connections.forget(peer);
         }
     }
 
     pub fn peer(&self, id: WorkerId) -> Peer {
-        Peer {
-            id,
-            address: self.roster.get(&id).cloned(),
-            failures: self.pulling.failures(id),
-            cluster_workers: self.cluster_workers(),
-            weight: 1.0,
-        }
+        Peer { failures: self.pulling.failures(id), ..self.node.peers.get(id) }
     }
 }

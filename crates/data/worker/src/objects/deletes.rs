@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, Url};
+use lazyjoin_model::{DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, TableFile, Url};
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::Scan;
 use lazyjoin_rows::{DeleteError, DeleteSearch, DiskFile, ExecContext, Split};
 use lazyjoin_storage::decode_deletion_vector;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,24 +18,25 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{DeleteCache, Download, bucket};
 use crate::compute::{Steps, file_fault};
 use crate::disk::read_fault;
+use crate::held;
 use crate::input::OpenFile;
 use crate::node::Node;
 use crate::reader::cancellation;
 use crate::waits::wait;
 
-/// Returns the bitmaps for a split of the file at `location`. It blocks, and uses the memory of the
+/// Returns the bitmaps for the split of a scan. It blocks, and uses the memory of the
 /// scan that will follow.
 pub fn resolve_deletes(
     node: &Arc<Node>,
-    location: &Location,
+    scan: &Scan,
     split: Split<'_>,
     cache: &DeleteCache,
     cancelled: &Arc<AtomicBool>,
     steps: &Steps,
 ) -> Result<Vec<Deletes>, Fault> {
-    let resolve = |deletes: &Deletes| match (deletes, location) {
+    let resolve = |deletes: &Deletes| match (deletes, &scan.location) {
         (Deletes::Bitmap { .. }, _) => Ok(deletes.clone()),
-        (Deletes::Vector(vector), _) => resolve_vector(node, vector),
+        (Deletes::Vector(vector), _) => resolve_vector(node, vector, scan.vector_file.as_deref()),
         (Deletes::Files(files), Location::Object(object)) => {
             resolve_files(node, files, &object.url, split, cache, cancelled, steps)
         }
@@ -43,12 +45,20 @@ pub fn resolve_deletes(
     split.deletes.iter().map(resolve).collect()
 }
 
-fn resolve_vector(node: &Arc<Node>, vector: &DeletionVector) -> Result<Deletes, Fault> {
+fn resolve_vector(
+    node: &Arc<Node>,
+    vector: &DeletionVector,
+    stored_in: Option<&TableFile>,
+) -> Result<Deletes, Fault> {
     let unusable =
         |why| Fault::Unreadable(format!("its deletion vector in `{}` {why}", vector.file));
     // It is held as it was read, and once more when it has been parsed.
     if vector.bytes > lazyjoin_rows::indivisible_bytes_max() as u64 / 2 {
         return Err(unusable("needs more memory than --memory allows"));
+    }
+    if let Some(file) = stored_in {
+        let (range, vector) = (vector.offset..vector.offset + vector.bytes, vector.clone());
+        return held::read(node, file, range, move |it| decode_deletion_vector(&vector, &it).ok());
     }
     let bytes = read(node, vector).map_err(|fault| match fault {
         Fault::Changed | Fault::Missing => unusable("has changed or is gone"),

@@ -34,7 +34,7 @@ const DOWNLOAD_THREADS_MAX: usize = 12;
 /// It costs no thread and no memory until it is used.
 pub struct Objects {
     pub buckets: Buckets,
-    runtime: Handle,
+    pub runtime: Handle,
     /// For the downloads of scans that have no compute thread yet.
     pub download_threads: Pool,
     /// For making the client of a store, which may block for as long as that store is silent.

@@ -7,6 +7,7 @@
 mod connections;
 mod copy;
 mod credit;
+mod peers;
 mod pull;
 mod replicate;
 mod stats;
@@ -15,8 +16,9 @@ use lazyjoin_protocol::Fault;
 
 pub use connections::{Connections, IDLE_MAX, Peer};
 pub use copy::{IncomingFile, copy};
+pub use peers::Peers;
 pub use pull::{Delivery, pull};
-pub use replicate::replicate;
+pub use replicate::{read_range, replicate};
 
 /// Why a transfer failed, by who is to blame.
 #[derive(Debug)]

@@ -117,7 +117,7 @@ async fn fetch_ranges(
     file.commit().await.map_err(TransferError::of_incoming_file)
 }
 
-async fn read_range(
+pub async fn read_range(
     node: &Node,
     holder: &Peer,
     request: &DataRequest,

@@ -1,6 +1,7 @@
 //! Uploads, copies, damage and deletion.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
@@ -43,6 +44,10 @@ impl Sample {
         let request = DataRequest::Read { location, stats: self.stats, credit_bytes: u64::MAX };
         connection.send(&request).await.unwrap();
         answer(connection).await.map(|bytes| assert!(bytes == self.bytes))
+    }
+
+    fn link(&self) -> Link {
+        Link { from: self.id, to: SegmentId { job: JobId(!JOB.0), ..self.id }, stats: self.stats }
     }
 
     async fn copy(&self, session: &mut Session, from: u32) -> Result<(), Fault> {
@@ -152,6 +157,60 @@ async fn a_restarted_worker_confirms_only_what_it_has_read_again() {
     restarted.expect_event(Event::Lost(samples[2].id)).await;
     assert_eq!(samples[1].copy(&mut session, 0).await, Ok(()), "a stale connection is no failure");
     holder.stop().await;
+}
+
+#[tokio::test]
+async fn an_adopted_file_is_not_copied_and_outlives_the_job_that_wrote_it() {
+    let mut harness = Harness::new().await;
+    let ([worker], [mut session]) = harness.workers().await;
+    let [kept, absent] = [1, 2].map(Sample::new);
+    let mut client = dial(&harness.security, &worker).await;
+    kept.write(&mut client).await.unwrap();
+    let (adopt, name) = (Question::Adopt(vec![kept.link(), absent.link()]), kept.link().to);
+    let answer = Answer::MissingCopies(vec![absent.link().to]);
+    let path = |segment| segment_path(&worker.data, segment, &kept.stats);
+    assert_eq!(session.ask(adopt.clone()).await, answer);
+    assert_eq!(path(name).metadata().unwrap().ino(), path(kept.id).metadata().unwrap().ino());
+
+    session.order(Order::DeleteJob(JOB)).await;
+    assert_eq!(kept.write(&mut client).await, Err(Fault::Missing));
+    assert!(!path(kept.id).exists());
+    assert_eq!(session.ask(adopt.clone()).await, answer);
+    kept.read(&mut client, Location::Store(name)).await.unwrap();
+
+    session.order(Order::DeleteJob(name.job)).await;
+    assert_eq!(session.ask(adopt).await, Answer::Failed { file: None, fault: Fault::Missing });
+    assert!(!path(name).exists());
+}
+
+#[tokio::test]
+async fn a_file_that_was_replaced_since_it_was_verified_is_read_before_it_is_adopted() {
+    let mut harness = Harness::new().await;
+    let ([worker], [mut session]) = harness.workers().await;
+    let (sample, other) = (Sample::new(1), worker.data.join("other"));
+    sample.write(&mut dial(&harness.security, &worker).await).await.unwrap();
+    fs::write(&other, Sample::new(2).bytes).unwrap();
+    fs::rename(other, segment_path(&worker.data, sample.id, &sample.stats)).unwrap();
+    let answer = session.ask(Question::Adopt(vec![sample.link()])).await;
+    assert_eq!(answer, Answer::MissingCopies(vec![sample.link().to]));
+}
+
+#[tokio::test]
+async fn damage_that_is_found_under_one_name_of_a_file_counts_for_the_other() {
+    let mut harness = Harness::new().await;
+    let ([worker], [mut session]) = harness.workers().await;
+    let (sample, mut client) = (Sample::new(1), dial(&harness.security, &worker).await);
+    sample.write(&mut client).await.unwrap();
+    let adopt = Question::Adopt(vec![sample.link()]);
+    assert_eq!(session.ask(adopt.clone()).await, Answer::MissingCopies(vec![]));
+
+    let path = segment_path(&worker.data, sample.id, &sample.stats);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    damage(&path);
+    file.set_modified(modified).unwrap();
+    assert!(sample.read(&mut client, Location::Store(sample.id)).await.is_err());
+    assert_eq!(session.ask(adopt).await, Answer::MissingCopies(vec![sample.link().to]));
 }
 
 #[tokio::test]

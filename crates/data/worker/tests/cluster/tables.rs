@@ -54,6 +54,7 @@ impl Job {
                     stats,
                     partition_values: Default::default(),
                     deletes: Vec::new(),
+                    vector_file: None,
                     part: Part { index: 0, count: 1 },
                     only_dirty: false,
                 },

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::batches::Batches;
 use super::chunks::ChunkedFile;
+use super::vectors::DeletedRows;
 use crate::Error;
 
 const BATCH_BYTES: u64 = 4 * MIB;
@@ -28,10 +29,11 @@ pub(super) fn table(name: &str, schema: &Schema, columns: &[String]) -> Result<A
     })
 }
 
-/// Sends exactly the first `rows` of a file, unless the receiver leaves. It blocks.
+/// Sends exactly the first `rows` of a file that are not deleted, unless the receiver leaves. It blocks.
 pub(super) fn rows(
     file: ChunkedFile,
     stats: FileStats,
+    mut deleted: DeletedRows,
     rows: u64,
     table: &ArrowTable,
     partition_values: &[(String, ArrayRef)],
@@ -54,14 +56,19 @@ pub(super) fn rows(
             groups.flat_map(|group| leaves.iter().map(|&leaf| group.column(leaf).byte_range()));
         file.expect_ranges(chunks.map(|(start, bytes)| start..start.saturating_add(bytes)));
         let projection = ProjectionMask::leaves(stored, leaves);
-        let row_bytes = stats.decoded_bytes.div_ceil(stats.rows).max(1);
-        let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX.min(rows));
+        let row_bytes = stats.decoded_bytes.div_ceil(stats.rows + deleted.count()).max(1);
+        let batch_rows =
+            (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX.min(rows + deleted.count()));
         let levels =
             parquet_to_arrow_field_levels(stored, projection, Some(described.schema().fields()))?;
         let reader = Batches::new(file, described.metadata().clone(), levels, batch_rows as usize);
 
         let mut rows_left = rows as usize;
         reader.read(|batch| {
+            let batch = deleted.remove_from(batch)?;
+            if batch.num_rows() == 0 {
+                return Ok(true);
+            }
             let batch = batch.slice(0, batch.num_rows().min(rows_left));
             rows_left -= batch.num_rows();
             if batches.blocking_send(conform(&batch, table, &opened, partition_values)?).is_err() {

@@ -77,7 +77,12 @@ impl<'a> Holders<'a> {
     fn learn(&self, table: Table, roster: Vec<WorkerStatus>) {
         let mut known = self.known.lock().expect("not poisoned");
         known.roster = roster.into_iter().map(|worker| (worker.id, worker)).collect();
-        known.holders = table.files.into_iter().map(|file| (file.location, file.holders)).collect();
+        known.holders = table
+            .files
+            .into_iter()
+            .chain(table.hidden)
+            .map(|file| (file.location, file.holders))
+            .collect();
     }
 
     /// Returns whether a leader has answered.

@@ -13,6 +13,7 @@ mod batches;
 mod chunks;
 mod decode;
 mod holders;
+mod vectors;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
@@ -29,6 +30,7 @@ use tokio::task::spawn_blocking;
 use crate::{Client, Error};
 use chunks::ChunkedFile;
 use holders::{Holders, Source};
+use vectors::Vectors;
 
 /// Enough to keep a link busy while some files are being decoded.
 const FILES_AT_ONCE: usize = 4;
@@ -65,6 +67,7 @@ pub struct TableReader<'a> {
     stored_schema: Schema,
     /// Each file that is needed, and how many of its rows are.
     files: Vec<(TableFile, u64)>,
+    vector_files: Vec<TableFile>,
     files_at_once: usize,
     has_chosen_columns: bool,
     table_rows: u64,
@@ -108,6 +111,7 @@ impl Client {
             table: columns,
             stored_schema: table.schema.clone(),
             files: chosen.filter_map(needed).collect(),
+            vector_files: table.vector_files().cloned().collect(),
             files_at_once: if is_in_order { 1 } else { FILES_AT_ONCE },
             has_chosen_columns: !excerpt.columns.is_empty(),
             table_rows: table.rows(),
@@ -156,8 +160,9 @@ impl TableReader<'_> {
     /// row only if the receiver was dropped.
     pub async fn read(&self, batches: mpsc::Sender<RecordBatch>) -> Result<(), Error> {
         let files = stream::iter(self.files.iter().take_while(|_| !batches.is_closed()).map(Ok));
+        let vectors = Vectors::new(&self.holders, &self.vector_files);
         let reading = files.try_for_each_concurrent(self.files_at_once, |(file, rows)| {
-            self.read_file(file, *rows, batches.clone())
+            self.read_file(file, *rows, &vectors, batches.clone())
         });
         reading.await
     }
@@ -167,6 +172,7 @@ impl TableReader<'_> {
         &self,
         file: &TableFile,
         rows: u64,
+        vectors: &Vectors<'_>,
         batches: mpsc::Sender<RecordBatch>,
     ) -> Result<(), Error> {
         let undecodable =
@@ -174,10 +180,11 @@ impl TableReader<'_> {
         let partition_values = partition_value_arrays(&self.stored_schema, &file.partition_values);
         let partition_values = partition_values
             .ok_or_else(|| undecodable("its partition values do not fit its table".into()))?;
+        let deleted = vectors.deleted_from(file).await?;
         let (chunked, mut wanted) = ChunkedFile::new(file.stats.bytes, self.has_chosen_columns);
         let (stats, table) = (file.stats, self.table.clone());
         let decoding = spawn_blocking(move || {
-            decode::rows(chunked, stats, rows, &table, &partition_values, &batches)
+            decode::rows(chunked, stats, deleted, rows, &table, &partition_values, &batches)
         });
         let mut source = Source::new(&self.holders, file);
         while let Some((parts, reply)) = wanted.recv().await {
