@@ -31,6 +31,12 @@ impl DeletedRows {
         if last < end { Ok(deleted) } else { Err(corrupt("it lacks a row that its table deletes")) }
     }
 
+    pub fn contains(&self, group: usize, row: usize) -> bool {
+        self.group_starts
+            .get(group)
+            .is_some_and(|start| self.positions.contains(start + row as u64))
+    }
+
     pub fn count_in(&self, group: usize) -> u64 {
         let Some(&[start, end]) = self.group_starts.get(group..group + 2) else { return 0 };
         let before =

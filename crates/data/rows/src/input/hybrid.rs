@@ -8,7 +8,7 @@
 
 use super::source::PageSource;
 use super::{Result, corrupt};
-use crate::bits::{load, mask};
+use crate::bits::{bits_at, load, mask};
 
 /// Bit-packed values are copied from the page this many at a time, which bounds the buffer.
 const GROUP: usize = 512;
@@ -58,15 +58,50 @@ impl HybridDecoder {
             } else if self.packed_left > 0 {
                 self.take_group(source)?;
             } else {
-                let header = source.varint()?;
-                let length = (header >> 1).min(u32::MAX.into()) as usize;
-                if header & 1 == 1 {
-                    self.packed_left = 8 * length;
-                } else {
-                    self.repeated = load(source.take(width.div_ceil(8) as usize)?, 0) as u32;
-                    self.repeats_left = length;
-                }
+                self.next_run(source)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Passes over `count` numbers. If they are one bit wide, it returns how many were ones.
+    pub fn skip(&mut self, source: &mut PageSource, mut count: usize) -> Result<usize> {
+        let (width, mut ones) = (self.width as usize, 0);
+        while count > 0 {
+            if self.repeats_left > 0 {
+                let step = count.min(self.repeats_left);
+                ones += step * usize::from(self.repeated == 1);
+                (self.repeats_left, count) = (self.repeats_left - step, count - step);
+            } else if !self.unread.is_empty() {
+                let step = self.unread.start..self.unread.end.min(self.unread.start + count);
+                (self.unread.start, count) = (step.end, count - step.len());
+                if width == 1 {
+                    let word =
+                        |at: usize| bits_at(&self.packed, at, (step.end - at).min(56) as u32);
+                    ones += step
+                        .clone()
+                        .step_by(56)
+                        .map(|at| word(at).count_ones() as usize)
+                        .sum::<usize>();
+                }
+            } else if self.packed_left > 0 {
+                self.take_group(source)?;
+            } else {
+                self.next_run(source)?;
+            }
+        }
+        Ok(ones)
+    }
+
+    #[inline]
+    fn next_run(&mut self, source: &mut PageSource) -> Result<()> {
+        let header = source.varint()?;
+        let length = (header >> 1).min(u32::MAX.into()) as usize;
+        if header & 1 == 1 {
+            self.packed_left = 8 * length;
+        } else {
+            self.repeated = load(source.take(self.width.div_ceil(8) as usize)?, 0) as u32;
+            self.repeats_left = length;
         }
         Ok(())
     }

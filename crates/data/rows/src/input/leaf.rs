@@ -126,6 +126,19 @@ impl LeafReader {
         Ok(())
     }
 
+    /// Passes over up to `rows` rows, and returns how many. A nested leaf passes over none, since
+    /// its pages do not say how many rows they have.
+    pub fn skip(&mut self, rows: usize, decompressor: &mut Decompressor) -> Result<usize> {
+        if rows == 0 || self.plan.stored.is_nested() {
+            return Ok(0);
+        }
+        let levels = &self.levels[DEFINITION][self.next..];
+        let levels = &levels[..levels.len().min(rows)];
+        self.pages.skip_values(levels.iter().filter(|&&level| level == self.defined).count())?;
+        self.next += levels.len();
+        Ok(levels.len() + self.pages.skip_rows(rows - levels.len(), decompressor)?)
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.pages.is_exhausted() && self.next == self.levels[REPETITION].len()
     }

@@ -8,7 +8,7 @@
 //! Each layer reads from the one below it. Its helper modules are on the right.
 //!
 //! ```text
-//! reader     a batch of every leaf, row group by row group   deleted, row_group
+//! reader     a batch of every leaf, row group by row group   deleted, hits, row_group
 //! unshred    a variant's value, from the leaves of its parts  variant_encoding
 //! leaf       one leaf's column, from its levels and values     convert, calendar
 //! page       the pages of one column chunk                     header, plain_pages
@@ -29,6 +29,7 @@ mod describe;
 mod dictionary;
 mod disk_file;
 mod header;
+mod hits;
 mod hybrid;
 mod leaf;
 mod limits;

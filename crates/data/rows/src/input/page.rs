@@ -108,7 +108,7 @@ impl Pages {
         levels.iter_mut().for_each(Vec::clear);
         while self.page_entries_left == 0 && self.entries_left > 0 {
             self.page = None;
-            self.load_next_page(decompressor)?;
+            self.load_next_page(0, decompressor)?;
         }
         let Some(page) = &mut self.page else { return Ok(()) };
         let count = count.min(self.page_entries_left);
@@ -137,6 +137,35 @@ impl Pages {
         page.values.read(self.dictionary.as_mut(), count, bytes_max, out)
     }
 
+    /// Passes over the values of entries whose levels have been read.
+    pub fn skip_values(&mut self, count: usize) -> Result<()> {
+        self.page.as_mut().map_or(Ok(()), |page| page.values.skip(count))
+    }
+
+    /// Passes over up to `rows` entries of a flat leaf with their values, and returns how many. A page
+    /// that it passes whole is not read.
+    pub fn skip_rows(&mut self, rows: usize, decompressor: &mut Decompressor) -> Result<usize> {
+        let rows = rows.min(self.entries_left);
+        let entries_after = self.entries_left - rows;
+        while let wanted @ 1.. = self.entries_left - entries_after {
+            let Some(page) = self.page.as_mut().filter(|_| self.page_entries_left > 0) else {
+                self.page = None;
+                self.load_next_page(wanted, decompressor)?;
+                continue;
+            };
+            let count = wanted.min(self.page_entries_left);
+            if count < self.page_entries_left {
+                page.values.skip(match &mut page.levels[1] {
+                    Some((hybrid, source)) => hybrid.skip(source, count)?,
+                    None => count,
+                })?;
+            }
+            self.page_entries_left -= count;
+            self.entries_left -= count;
+        }
+        Ok(rows)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let page = self.page.as_ref().map_or(0, |page| {
             let levels = page.levels.iter().flatten().map(|(_, source)| source.memory_bytes());
@@ -150,8 +179,12 @@ impl Pages {
     }
 
     /// Reads the next page header, and opens that page as the dictionary or as the current data
-    /// page.
-    fn load_next_page(&mut self, decompressor: &mut Decompressor) -> Result<()> {
+    /// page. A data page of at most `skipped_max` entries is passed over instead.
+    fn load_next_page(
+        &mut self,
+        skipped_max: usize,
+        decompressor: &mut Decompressor,
+    ) -> Result<()> {
         limits::begin_page();
         let mut input = RangeReader::new(&self.file, self.next_page..self.file.len(), 1);
         let header = header::read(&mut input).map_err(unwrap_error)?;
@@ -160,6 +193,12 @@ impl Pages {
         }
         let range = input.position()..input.position() + header.compressed_bytes as u64;
         self.next_page = range.end;
+        if let PageKind::Data { entries, .. } | PageKind::DataV2 { entries, .. } = header.page
+            && (1..=skipped_max).contains(&entries)
+        {
+            self.entries_left -= entries;
+            return Ok(());
+        }
         let mut stored = StoredPage {
             file: self.file.clone(),
             range,

@@ -4,16 +4,21 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use super::codec::Decompressor;
+use super::hits::Hits;
 use super::leaf::{LeafPlan, LeafReader};
 use super::limits::{Holding, check_held};
 use super::page_spill::{PageSpill, PageSpiller};
 use super::unshred::ColumnReader;
 use super::verified::VerifiedFile;
-use super::{DeletedRows, Input, Prefetched, Result, check_row, corrupt};
-use crate::column::{Batch, Kind, SLOT_BYTES, length_of};
+use super::{DeletedRows, FileError, Input, Prefetched, Result, check_row, corrupt};
+use crate::KeyTest;
+use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::resolved::Shipped;
 
 pub(crate) const BATCH_ROWS_MAX: usize = 2048;
+
+/// Keys are tested until a batch of them has passed, or so many batches have been decoded.
+const TESTED_BATCHES_MAX: usize = 64;
 
 /// If a whole row group takes less than this multiple of the memory for pages, it is given what it
 /// needs.
@@ -39,6 +44,7 @@ pub(crate) struct Reader {
     /// beyond those that were returned.
     batch: Batch,
     deleted: DeletedRows,
+    hits: Option<Hits>,
     group: usize,
     /// The rows of the current row group that were decoded last, and how many of them were not
     /// deleted, and so were returned.
@@ -93,6 +99,7 @@ impl Reader {
             page_spill: PageSpill::new(page_spiller.clone(), page_bytes.max(RESERVE_BYTES_MIN)),
             batch: Batch::new(&kinds),
             deleted: DeletedRows::default(),
+            hits: None,
             group: 0,
             given: 0..0,
             given_rows: 0,
@@ -111,6 +118,12 @@ impl Reader {
         Reader { deleted, ..self }
     }
 
+    /// Has it yield only the rows whose first `keys` leaves pass `test`.
+    pub fn testing(self, test: KeyTest, keys: usize) -> Reader {
+        let kinds = Vec::from_iter(self.batch.columns.iter().map(|it| it.values.kind));
+        Reader { hits: Some(Hits::new(test, keys, &kinds)), ..self }
+    }
+
     /// For a caller that adds to each row. A batch then has at most `rows_max` rows, and its strings
     /// get only one of so many `shares` of their memory.
     pub fn leaving_room(self, rows_max: usize, shares: usize) -> Reader {
@@ -120,19 +133,24 @@ impl Reader {
     }
 
     /// Returns a batch, and how many of its leading rows are the next rows of the file, which is
-    /// zero if they were all deleted. Returns `None` after the last row group.
+    /// zero if none was wanted. Returns `None` after the last row group.
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {
         self.release();
         self.is_released = false;
         self.given.start = self.given.end;
-        if self.given.end == self.group_rows && !self.open_next_group()? {
+        let has_hits = self.hits.as_ref().is_some_and(|hits| !hits.rows.is_empty());
+        if !has_hits && self.given.end == self.group_rows && !self.open_next_group()? {
             return Ok(None);
         }
-        let wanted = self.rows_wanted.min(self.group_rows - self.given.end);
+        let unread = self.find_hits()?.unwrap_or(self.group_rows - self.given.end);
+        if unread == 0 && self.hits.is_some() {
+            return Ok(Some((&self.batch, 0)));
+        }
+        let wanted = self.rows_wanted.min(unread);
         let (data_bytes, held_bytes) = self.fill(wanted)?;
         let rows = if self.plans.is_empty() { wanted } else { self.batch.rows() };
         if rows == 0 {
-            return Err(corrupt("a column has fewer rows than its row group"));
+            return Err(too_few_rows());
         }
         if data_bytes > self.long_batch_bytes {
             let row_bytes = (0..rows).map(|row| self.batch.row_bytes(row)).max().unwrap_or(0);
@@ -141,9 +159,45 @@ impl Reader {
             check_held("a row, with its file's footer and pages,", held_bytes + 2 * row_bytes)?;
         }
         self.rows_wanted = (2 * rows).max(self.rows_wanted / 2).min(self.rows_max);
-        self.given.end += rows;
-        self.given_rows = self.deleted.remove(self.group, self.given.clone(), &mut self.batch);
+        if let Some(hits) = &mut self.hits {
+            self.given_rows = hits.rows.drain(..rows).len();
+        } else {
+            self.given.end += rows;
+            self.given_rows = self.deleted.remove(self.group, self.given.clone(), &mut self.batch);
+        }
         Ok(Some((&self.batch, self.given_rows)))
+    }
+
+    /// Unless some hits are still to be returned, tests more keys, and puts those that pass in the
+    /// batch. Returns how many hits there are, or `None` if the reader tests nothing.
+    fn find_hits(&mut self) -> Result<Option<usize>> {
+        let Some(mut hits) = self.hits.take() else { return Ok(None) };
+        for _ in 0..if hits.rows.is_empty() { TESTED_BATCHES_MAX } else { 0 } {
+            let (start, unread) = (self.given.end, self.group_rows - self.given.end);
+            let is_full = |key: &Column| key.values.data.len() >= self.column_bytes / 2;
+            if unread == 0
+                || 2 * hits.rows.len() >= self.rows_max
+                || (!hits.rows.is_empty() && self.batch.columns.iter().any(is_full))
+            {
+                break;
+            }
+            std::mem::swap(&mut self.batch, &mut hits.keys);
+            self.fill(self.rows_max.min(unread))?;
+            std::mem::swap(&mut self.batch, &mut hits.keys);
+            let (keys, rows) = (&hits.keys.columns, hits.keys.rows());
+            if rows == 0 {
+                return Err(too_few_rows());
+            }
+            let mut passing = hits.test.hits(keys, rows);
+            passing.retain(|row| !self.deleted.contains(self.group, start + row));
+            for (key, column) in keys.iter().zip(&mut self.batch.columns) {
+                passing.iter().for_each(|&row| column.push_from(key, row));
+            }
+            hits.rows.extend(passing.iter().map(|row| start + row));
+            hits.keys.advance(rows, 2 * self.column_bytes);
+            self.given.end += rows;
+        }
+        Ok(Some(self.hits.insert(hits).rows.len()))
     }
 
     /// Frees the rows that were returned last.
@@ -164,14 +218,21 @@ impl Reader {
             self.input.footer_bytes + data_bytes + page_bytes.saturating_sub(self.page_bytes_max)
         };
         let (holding, mut first_row_bytes) = (Holding, 0);
-        for (leaf, column) in self.leaves.iter_mut().zip(&mut self.batch.columns) {
+        for (at, (leaf, column)) in self.leaves.iter_mut().zip(&mut self.batch.columns).enumerate()
+        {
             // While one long value waits for its turn, no other column may run ahead to another.
             let has_strings = column.values.kind == Kind::Bytes;
             let wanted = if has_strings && data_bytes > self.long_batch_bytes { 1 } else { wanted };
             holding.set(held(data_bytes, page_bytes));
             data_bytes -= column.values.data.len();
             page_bytes -= leaf.memory_bytes();
-            leaf.fill(column, wanted, self.column_bytes, &mut self.decompressor)?;
+            let (most, decompressor) = ((self.rows_max, self.column_bytes), &mut self.decompressor);
+            match &mut self.hits {
+                None => leaf.fill(column, wanted, self.column_bytes, decompressor)?,
+                Some(it) => {
+                    it.cursors[at].fill(leaf, &it.rows[..wanted], column, most, decompressor)?
+                }
+            }
             data_bytes += column.values.data.len();
             page_bytes += leaf.memory_bytes();
             let first = column.values.words.first().filter(|_| has_strings);
@@ -187,7 +248,8 @@ impl Reader {
         let leaves: usize = self.leaves.iter().map(ColumnReader::memory_bytes).sum();
         let file =
             self.input.footer_bytes + self.input.file.memory_bytes() + self.deleted.memory_bytes();
-        file + leaves + Decompressor::MEMORY_BYTES + self.batch.memory_bytes()
+        let hits = self.hits.as_ref().map_or(0, Hits::memory_bytes);
+        file + leaves + hits + Decompressor::MEMORY_BYTES + self.batch.memory_bytes()
     }
 
     /// The memory that it needs briefly on top of that, while it loads a page.
@@ -206,6 +268,11 @@ impl Reader {
     }
 
     fn open_next_group(&mut self) -> Result<bool> {
+        if let Some(hits) = &mut self.hits {
+            // The others have stopped at their last hit.
+            self.leaves.truncate(hits.keys.columns.len());
+            hits.cursors.iter_mut().for_each(|cursor| cursor.position = 0);
+        }
         if !self.leaves.drain(..).all(|leaf| leaf.is_exhausted()) {
             return Err(corrupt("a column has more rows than its row group"));
         }
@@ -248,6 +315,10 @@ impl Reader {
         let groups = [&group].into_iter().chain(self.groups.as_slice());
         file.prefetch(groups.map(|&group| chunk_ranges(&self.input, &self.plans, group)))
     }
+}
+
+fn too_few_rows() -> FileError {
+    corrupt("a column has fewer rows than its row group")
 }
 
 /// The byte ranges of the column chunks that `plans` read in one row group.

@@ -79,6 +79,14 @@ impl ColumnReader {
         }
     }
 
+    /// See [`LeafReader::skip`].
+    pub fn skip(&mut self, rows: usize, decompressor: &mut Decompressor) -> Result<usize> {
+        match self {
+            ColumnReader::Stored(leaf) => leaf.skip(rows, decompressor),
+            ColumnReader::Shredded(_) => Ok(0),
+        }
+    }
+
     pub fn is_exhausted(&self) -> bool {
         let (readers, pending) = self.contents();
         readers.iter().all(LeafReader::is_exhausted) && pending.iter().all(|it| it.len() == 0)

@@ -15,7 +15,7 @@ use super::delta::{DeltaDecoder, Lengths};
 use super::dictionary::Dictionary;
 use super::hybrid::HybridDecoder;
 use super::source::PageSource;
-use super::{Result, check_size, corrupt};
+use super::{BATCH_ROWS_MAX, Result, check_size, corrupt};
 use crate::bits::{bits_at, unpack};
 use crate::column::{Values, place};
 use crate::schema::Physical;
@@ -158,6 +158,39 @@ impl ValueReader {
             }
         }
         Ok(count)
+    }
+
+    /// Passes over `count` values.
+    pub fn skip(&mut self, mut count: usize) -> Result<()> {
+        let source = &mut self.source;
+        match (&mut self.decoder, self.physical.plain_bytes()) {
+            _ if count == 0 => {}
+            (&mut Decoder::Unopened { encoding, values_max }, _) => {
+                self.decoder = self.open(encoding, values_max)?;
+                self.skip(count)?;
+            }
+            (Decoder::Plain, Some(width)) => source.pass(count.saturating_mul(width), |_| ())?,
+            (Decoder::Plain, None) => {
+                for _ in 0..count {
+                    let length = source.length()?;
+                    source.pass(length, |_| ())?;
+                }
+            }
+            (Decoder::Indexes { hybrid, ready, given }, _) => {
+                let step = count.min(ready.len() - *given);
+                *given += step;
+                hybrid.skip(source, count - step)?;
+            }
+            _ => {
+                let mut unwanted = Values::new(self.physical.kind());
+                while count > 0 {
+                    count -=
+                        self.read(None, count.min(BATCH_ROWS_MAX), LONG_BYTES, &mut unwanted)?;
+                    unwanted.clear(usize::MAX);
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -37,7 +37,7 @@ type Result<T> = std::result::Result<T, FileError>;
 pub(crate) struct SplitReader<'a> {
     reader: Reader,
     condition: Option<&'a Condition>,
-    /// A test of the keys, and how many of the outputs are keys.
+    /// A test of keys that the reader cannot make, and how many of the outputs are keys.
     test: Option<(&'a KeyTest, usize)>,
     cancelled: &'a AtomicBool,
     /// Where each output leaf comes from, and each operand of the predicate.
@@ -148,7 +148,13 @@ impl<'a> SplitReader<'a> {
 
     /// Has it yield only the rows whose first `keys` columns pass `test`.
     pub fn testing(self, test: Option<&'a KeyTest>, keys: usize) -> SplitReader<'a> {
-        SplitReader { test: test.map(|test| (test, keys)), ..self }
+        let Some(test) = test else { return self };
+        let is_stored = |at| matches!(self.outputs[at], OutputSource::Read(LeafSource::Leaf(leaf)) if leaf == at);
+        match (0..keys).all(is_stored) {
+            true => SplitReader { reader: self.reader.testing(test.clone(), keys), ..self },
+            // A computed key may fail on the rows that the predicate drops.
+            false => SplitReader { test: Some((test, keys)), ..self },
+        }
     }
 
     /// Returns a batch, and how many of its leading rows are the next ones that passed. That may be

@@ -3,13 +3,16 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray};
+use arrow_array::types::Int64Type;
+use arrow_array::{ArrayRef, BooleanArray, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow_schema::{DataType, TimeUnit};
 use lazyjoin_model::{
     Classes, Cover, Deletes, Emits, JoinSpec, JoinType, RowChecksum, Side, Sides, Span, SplitId,
     StageKind, StagePlan, StageTotals,
 };
 use lazyjoin_rows::*;
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::prelude::*;
 use roaring::RoaringTreemap;
 
@@ -218,4 +221,59 @@ fn a_tally_adds_up_however_it_is_cut_and_beyond_its_memory() {
     };
     let index = [index, piece(Span::new(0, 1)), piece(Span::new(1, 3))];
     assert_eq!(read(it.run(StageKind::Tally, &after, &index)).num_rows(), 0);
+}
+
+#[test]
+fn hits_are_decoded_alike_in_every_encoding_and_at_any_density() {
+    const ROWS: usize = 20_000;
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut values = |distinct: i64| {
+        let mut value = |row| {
+            (row < 9000 || random.random_ratio(3, 4)).then(|| random.random_range(0..distinct))
+        };
+        Int64Array::from_iter((0..ROWS).map(&mut value))
+    };
+    let cast = |values: Int64Array, to| arrow_cast::cast(&values, &to).unwrap();
+    let long = |row| "y".repeat(if row % 997 == 0 { 100_000 } else { row % 50 });
+    let lengths = values(4);
+    let lists = lengths.iter().map(|it| it.map(|length| (0..length).map(Some)));
+    let keys = cast(Int64Array::from_iter_values(0..ROWS as i64), DataType::Utf8);
+    let rows = batch([
+        ("few", cast(values(5), DataType::Utf8)),
+        ("key", keys.clone()),
+        ("number", Arc::new(values(1 << 40))),
+        ("text", cast(values(1 << 40), DataType::Utf8)),
+        ("long", Arc::new(StringArray::from_iter_values((0..ROWS).map(long)))),
+        ("float", cast(values(1000), DataType::Float32)),
+        ("flag", cast(values(2), DataType::Boolean)),
+        ("decimal", cast(values(1000), DataType::Decimal128(30, 2))),
+        ("list", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(lists))),
+    ]);
+    let paged = || {
+        let properties = WriterProperties::builder().set_max_row_group_row_count(Some(7000));
+        properties.set_write_batch_size(100).set_data_page_row_count_limit(700)
+    };
+    let second =
+        || paged().set_writer_version(WriterVersion::PARQUET_2_0).set_dictionary_enabled(false);
+    let files = [
+        paged().set_dictionary_page_size_limit(10_000).set_compression(Compression::SNAPPY),
+        paged().set_dictionary_enabled(false),
+        second().set_column_encoding("float".into(), Encoding::BYTE_STREAM_SPLIT),
+    ];
+    for file in files.map(|properties| parquet_with(&rows, properties.build())) {
+        for one_in in [1, 3, 40, 3000] {
+            let is_hit = (0..ROWS).map(|_| Some(random.random_ratio(1, one_in)));
+            let hits =
+                arrow_select::filter::filter(&keys, &BooleanArray::from_iter(is_hit)).unwrap();
+            let tables =
+                Sides { left: file.clone(), right: parquet(&batch([("key", hits.clone())])) };
+            let (spec, files) = (spec("key", JoinType::Semi), tables.map(|it| vec![it.clone()]));
+            let it = Refresh::new(&tables, spec.clone(), Side::Left, 60);
+            let mut job = plain_job(&files, &spec);
+            let expected = lines(&read(job.segment().unwrap()));
+            job.tests.left = Some(it.set(&[&it.run(StageKind::Tally, &files.right, &[])]));
+            assert!(job.shipped().unwrap().left.rows < hits.len() as u64 + 20);
+            assert!(lines(&read(job.segment().unwrap())) == expected, "one in {one_in}");
+        }
+    }
 }
