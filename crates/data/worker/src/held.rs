@@ -25,7 +25,6 @@ use crate::waits::wait;
 /// Each further holder is asked this much later, so that a paused or slow one costs little.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 
-#[allow(dead_code)]
 pub fn read_whole(node: &Arc<Node>, file: &TableFile) -> Result<Vec<u8>, Fault> {
     let checksum = file.stats.checksum;
     read(node, file, 0..file.stats.bytes, move |bytes| {

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::authorization::Authorizer;
 use crate::budget::Budget;
+use crate::compute::ClassSets;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
@@ -52,6 +53,7 @@ pub struct Node {
     pub members: Members,
     pub authorizer: Authorizer,
     pub sums: SumsCache,
+    pub class_sets: ClassSets,
     pub runs: Arc<Runs>,
     pub spools: Arc<Spools>,
     pub connections: Connections,
@@ -109,6 +111,7 @@ impl Node {
             authorizer: Authorizer::default(),
             witness: Witness::load(disk.clone())?,
             members: Members::new(disk.clone()),
+            class_sets: ClassSets::default(),
             sums: SumsCache::new(budget.sums_bytes),
             spools: Arc::new(Spools::new(budget.blocks, runs.clone(), disk.clone())),
             runs,

@@ -1,6 +1,7 @@
 //! Scans and joins, which run on the compute pool. Each has one workspace of memory while it runs.
 //! It waits for nothing but the disk, or for its input, and gives way if that hangs ([`crate::waits`]).
 
+mod class_sets;
 pub mod isolation;
 mod join;
 mod scan;
@@ -9,6 +10,7 @@ mod scan_file;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+pub use class_sets::{ClassSets, StageSets};
 pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 pub use scan::{ScanOutcome, ScanWork, for_question, resolve, sample, size_estimate};

@@ -6,17 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use lazyjoin_model::{Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan, Scanned, StageDescriptor};
 use lazyjoin_rows::{
-    AnalysisError, Content, ExecContext, FileError, Keep, Origin, Prefetched, ResolvedJoin,
-    ScanError, Split, cancellable,
+    AnalysisError, Content, ExecContext, FileError, Keep, KeyTest, Origin, Prefetched,
+    ResolvedJoin, ScanError, Split, cancellable,
 };
 
-use super::Steps;
 use super::isolation::{Work, try_isolated};
 use super::scan_file::{ScanFile, file_fault, page_spiller};
+use super::{StageSets, Steps};
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::objects::{DeleteCache, resolve_deletes};
@@ -50,6 +51,8 @@ pub struct ScanWork {
     pub pass: Span,
     pub counters: Counters,
     pub delete_cache: Arc<DeleteCache>,
+    /// Present if the scan tests its keys.
+    pub sets: Option<StageSets>,
     pub steps: Steps,
     pub watch: InputWatch,
 }
@@ -57,10 +60,11 @@ pub struct ScanWork {
 /// The report for the leader, and the runs to serve.
 pub type ScanOutcome = Result<(Scanned, Vec<Arc<RunSlot>>), Fault>;
 
-/// What a scan of an object has done before it gets a compute thread.
+/// What a scan has fetched before it gets a compute thread.
 #[derive(Default)]
 struct Downloaded {
     prefetched: Option<Prefetched>,
+    test: Option<KeyTest>,
     steps: u64,
 }
 
@@ -71,11 +75,22 @@ impl ScanWork {
     pub fn queue(self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
         let sink = self.sink(node);
         // Even the footer of a suspect must first be read in a child process.
-        if self.is_suspect || !matches!(self.scan.location, Location::Object(_)) {
+        let downloads = !self.is_suspect && matches!(self.scan.location, Location::Object(_));
+        if !downloads && self.sets.is_none() {
             return self.decode(node, sink, Downloaded::default()).left_future();
         }
-        let (downloading, node) = (self.clone().download(node), node.clone());
-        async move { self.decode(&node, sink, downloading.await?).await }.right_future()
+        let (downloading, node) = (downloads.then(|| self.clone().download(node)), node.clone());
+        let fetch_and_decode = async move {
+            let mut downloaded =
+                OptionFuture::from(downloading).await.transpose()?.unwrap_or_default();
+            if let Some(sets) = &self.sets {
+                let (side, terms) = (self.scan.split.side, self.yielding(&node.compute));
+                downloaded.test = Some(sets.test(side, &node, terms, &self.steps).await?);
+                downloaded.steps += self.steps.swap(0, Ordering::Relaxed);
+            }
+            self.decode(&node, sink, downloaded).await
+        };
+        fetch_and_decode.right_future()
     }
 
     fn sink(&self, node: &Node) -> RunSink {
@@ -99,7 +114,7 @@ impl ScanWork {
                 lazyjoin_rows::prefetch(&self.resolved, split, cancelled).map_err(file_fault)?;
             // Work that waits for a thread reports no steps, or the leader would take it for hung.
             let steps = self.steps.swap(0, Ordering::Relaxed);
-            Ok(Downloaded { prefetched, steps })
+            Ok(Downloaded { prefetched, test: None, steps })
         })
     }
 
@@ -147,6 +162,7 @@ impl ScanWork {
             try_isolated(node, scan_file.input(), work, cancelled, &steps)?;
         }
         let mut split = scan_file.split(&scan, &page_spiller);
+        split.test = downloaded.test.as_ref();
         if let (Origin::Remote(remote), Some(prefetched)) = (split.origin, &downloaded.prefetched) {
             split.origin = Origin::Prefetched(remote, prefetched);
         }

@@ -15,6 +15,7 @@ use super::scans::Scans;
 use super::spawner::JobDone;
 use super::split_limit::{self, splits};
 use super::tasks::Tasks;
+use crate::compute::StageSets;
 use crate::node::Node;
 use crate::objects::{DeleteCache, Destination};
 use crate::quota::Reservation;
@@ -34,6 +35,7 @@ pub struct JobInfo {
     pub destination: Option<Destination>,
     pub counters: Counters,
     pub delete_cache: Arc<DeleteCache>,
+    pub sets: Option<StageSets>,
     _memory: Reservation,
 }
 
@@ -58,7 +60,8 @@ impl JobInfo {
             Err(fault) => (Err(fault), None),
         };
         let (counters, delete_cache) = Default::default();
-        JobInfo { descriptor, resolved, destination, counters, delete_cache, _memory }
+        let sets = stage.as_ref().map(|stage| node.class_sets.of(stage));
+        JobInfo { descriptor, resolved, destination, counters, delete_cache, sets, _memory }
     }
 }
 

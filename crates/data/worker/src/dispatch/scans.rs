@@ -50,6 +50,7 @@ impl Scans {
             (Ok(resolved), None) => {
                 let (steps, watch) = (Steps::default(), InputWatch::default());
                 let work = ScanWork {
+                    sets: info.sets.clone().filter(|sets| sets.apply_to(&scan)),
                     scan,
                     resolved: resolved.clone(),
                     descriptor: info.descriptor.clone(),

@@ -3,5 +3,6 @@
 mod harness;
 mod joins;
 mod sessions;
+mod stages;
 mod storing;
 mod tables;
