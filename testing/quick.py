@@ -15,6 +15,7 @@ PURE_CRATES = {
     "history",
     "leader",
     "ledger",
+    "refresh",
     "manifest",
     "model",
     "predicate",

@@ -54,6 +54,8 @@ class QueryOptions(JobOptions, total=False):
     placement: Literal["lazy", "weighted", "even"]
     deadline: Duration | datetime
     """Warn if the join will not commit by then. It never cancels. A string may be `06:00`."""
+    refresh: bool
+    """Give the table the rows that `replace` would, joining only what has changed."""
     append: bool
     """Add the rows to a table of files, or create it."""
     replace_partitions: bool

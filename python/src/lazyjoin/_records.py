@@ -34,6 +34,15 @@ class Summary:
             json["job"], json["table"], *sizes, json["seconds"], tuple(json["warnings"]), json
         )
 
+    @property
+    def refresh(self) -> Literal["full", "incremental", "unchanged"] | None:
+        """What a join with `refresh` did."""
+        return self.details.get("refresh")
+
+    @property
+    def refresh_reason(self) -> str | None:
+        return self.details.get("refresh_reason")
+
     def matches(self, side: Literal["left", "right"]) -> MatchCounts | None:
         """The exact counts for one side of a join, or `None` if they are not known."""
         counts = self.details.get("matches", {}).get(side)

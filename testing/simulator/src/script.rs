@@ -160,6 +160,7 @@ impl<'a> Fields<'a> {
         };
         let request = JobRequest {
             is_sole_writer: false,
+            refresh: false,
             is_name_generated: false,
             token: None,
             name: self.get("job")?,

@@ -34,6 +34,9 @@ pub struct JobRequest {
     /// The user's `--sole-writer`. It is not among the arguments that a repeat must share.
     #[serde(default)]
     pub is_sole_writer: bool,
+    /// The user's `--refresh`. Ask [`JobRequest::is_refresh`], since only a join can be one.
+    #[serde(default)]
+    pub refresh: bool,
 }
 
 impl JobRequest {
@@ -53,11 +56,17 @@ impl JobRequest {
             write,
             work,
             is_sole_writer: false,
+            refresh: false,
         }
     }
 
+    pub fn is_refresh(&self) -> bool {
+        self.refresh && matches!(self.work, Work::Join(_))
+    }
+
     pub fn mode(&self) -> WriteMode {
-        self.write.mode.unwrap_or(if self.replace { WriteMode::Replace } else { WriteMode::Create })
+        let replaces = self.replace || self.is_refresh();
+        self.write.mode.unwrap_or(if replaces { WriteMode::Replace } else { WriteMode::Create })
     }
 
     /// The Delta table in object storage that the job makes, if it does not make one of the

@@ -5,7 +5,9 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Redundancy, ResourceUse, Sides, Timestamp, Url};
+use crate::{
+    Address, JobId, Redundancy, RefreshKind, Refreshed, ResourceUse, Sides, Timestamp, Url,
+};
 
 pub const MISSED_DEADLINE: &str = "the join has missed its deadline";
 
@@ -32,9 +34,43 @@ pub struct Summary {
     pub workers: Vec<WorkerShare>,
     pub resources: ResourceUse,
     pub warnings: Vec<String>,
+    #[serde(default)]
+    pub refresh: Option<Refreshed>,
 }
 
 impl Summary {
+    /// The version of its table that a refresh has left as it was.
+    pub fn unchanged_version(&self) -> Option<JobId> {
+        let RefreshKind::Unchanged(version) = self.refresh.as_ref()?.kind else { return None };
+        Some(version)
+    }
+
+    /// Adds the times, the traffic and the warnings of one of the job's stages.
+    pub fn add_stage(&mut self, stage: &Summary) {
+        let (ours, its) = (&mut self.phases, stage.phases);
+        ours.scan_millis = ours.scan_millis.max(its.scan_millis);
+        ours.shuffle_millis = ours.shuffle_millis.max(its.shuffle_millis);
+        ours.join_millis = ours.join_millis.max(its.join_millis);
+        ours.copy_millis = ours.copy_millis.max(its.copy_millis);
+        self.traffic += stage.traffic;
+        self.moves += stage.moves;
+        let mut earlier =
+            BTreeMap::from_iter(self.workers.drain(..).map(|it| (it.address.clone(), it)));
+        for mut share in stage.workers.iter().cloned() {
+            if let Some(earlier) = earlier.remove(&share.address) {
+                share.scanned_bytes += earlier.scanned_bytes;
+                share.traffic += earlier.traffic;
+            }
+            self.workers.push(share);
+        }
+        self.workers.extend(earlier.into_values());
+        for warning in &stage.warnings {
+            if !self.warnings.contains(warning) {
+                self.warnings.push(warning.clone());
+            }
+        }
+    }
+
     /// Notes that the job, so many milliseconds after its submission, has yet to commit or is just doing so.
     pub fn note_time(&mut self, millis: u64, now: Timestamp, deadline: Option<Timestamp>) {
         self.phases.commit_millis = self.phases.commit_millis.max(millis);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Estimate, Schema, Sides};
+use lazyjoin_model::{Estimate, Refreshed, Schema, Sides};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Forecast {
     /// This and `time` are absent until some job has saturated the links.
     pub throughput: Option<ClusterThroughput>,
     pub time: Option<Duration>,
+    /// What a refresh would do. The other fields are those of a full join in any case.
+    pub refresh: Option<Refreshed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

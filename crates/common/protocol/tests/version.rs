@@ -12,8 +12,8 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 1220354427),
-        ("Response", digest::<Response>(), 661350858),
+        ("Request", digest::<Request>(), 3942918173),
+        ("Response", digest::<Response>(), 3089012503),
         ("Hello", digest::<Hello>(), 196303412),
         ("HelloReply", digest::<HelloReply>(), 3810298329),
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
@@ -22,8 +22,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3319549034),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 775531408),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 873755264),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1805294798),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::abridged::{abridged, request_bytes};
 use crate::forgotten::{Forgotten, as_try, state_of};
-use crate::{Denial, Writing};
+use crate::{Denial, Refresh, StageOf, Stages, Writing};
 
 const RUNNING_MAX: usize = 64;
 /// A job's details are kept until this many later jobs have ended, and beyond that for as long as its
@@ -26,7 +26,7 @@ const DETAILED_MAX: usize = 50;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Jobs {
-    /// Oldest first.
+    /// Oldest first, and each followed by its stages.
     running: Vec<Job>,
     /// By name.
     ended: BTreeMap<String, Ended>,
@@ -52,6 +52,14 @@ pub struct Job {
     /// How often the lead has been transferred on purpose while it ran.
     pub handovers: u8,
     pub past: Past,
+    /// Present if it is only a stage of another job.
+    #[serde(default)]
+    pub stage: Option<StageOf>,
+    /// This and `refresh` are emptied when the job ends.
+    #[serde(default)]
+    pub stages: Stages,
+    #[serde(default)]
+    pub refresh: Option<Refresh>,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -73,20 +81,48 @@ pub enum Past {
 impl Job {
     pub fn new(
         id: JobId,
-        request: JobRequest,
+        request: impl Into<Arc<JobRequest>>,
         redundancy: Redundancy,
         input_digests: Option<Sides<Checksum>>,
     ) -> Job {
         let request = request.into();
-        Job { id, request, redundancy, join: None, input_digests, handovers: 0, past: Past::Known }
+        let (join, stage, stages, refresh) = Default::default();
+        let (handovers, past) = (0, Past::Known);
+        Job {
+            id,
+            request,
+            redundancy,
+            join,
+            input_digests,
+            handovers,
+            past,
+            stage,
+            stages,
+            refresh,
+        }
+    }
+
+    /// The job that its user knows: itself, or its parent.
+    pub fn owner(&self) -> JobId {
+        self.stage.map_or(self.id, |of| of.parent)
+    }
+
+    /// The versions and views that must stay for as long as it runs.
+    fn pins(&self) -> impl Iterator<Item = JobId> {
+        let plans = self.join.iter().map(|join| &join.plan);
+        let inputs = plans.clone().flat_map(|plan| [plan.inputs.left, plan.inputs.right]);
+        let sets = plans.flat_map(|plan| &plan.stage).flat_map(|it| [it.dirty, it.wanted]);
+        let base = self.refresh.as_ref().and_then(|refresh| refresh.base?.ok());
+        let results = self.stages.finished.iter().map(|stage| stage.job);
+        inputs.chain(sets.flatten()).chain(base).chain(results)
     }
 
     /// Whether the request has this job's arguments.
     pub fn is_repeated_by(&self, request: &JobRequest) -> bool {
         let known = &self.request;
         let is_same = |it: &JobRequest| {
-            (&known.into, &known.work, known.copies_across, &known.write)
-                == (&it.into, &it.work, it.copies_across, &it.write)
+            (&known.into, &known.work, known.copies_across, &known.write, known.refresh)
+                == (&it.into, &it.work, it.copies_across, &it.write, it.refresh)
         };
         is_same(request) || is_same(&abridged(request))
     }
@@ -101,6 +137,11 @@ pub struct Join {
 }
 
 impl Join {
+    pub(crate) fn new(plan: Plan, redundancy: Redundancy) -> Join {
+        let ledger = Ledger::new(plan.extent(), redundancy).cut_by(plan.groups.clone());
+        Join { plan: plan.into(), ledger, writing: None }
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.writing.as_ref().is_some_and(|writing| writing.sealed.is_some())
     }
@@ -119,8 +160,23 @@ pub struct Ended {
 }
 
 impl Jobs {
+    /// Stages are among them.
     pub fn all_running(&self) -> &[Job] {
         &self.running
+    }
+
+    /// The running jobs that are not stages.
+    pub fn submitted(&self) -> impl DoubleEndedIterator<Item = &Job> {
+        self.running.iter().filter(|job| job.stage.is_none())
+    }
+
+    pub fn stages_of(&self, parent: JobId) -> impl Iterator<Item = &Job> {
+        self.running.iter().filter(move |job| job.stage.is_some_and(|of| of.parent == parent))
+    }
+
+    pub(crate) fn stages_mut(&mut self, parent: JobId) -> &mut Stages {
+        let parent = self.running.iter_mut().find(|job| job.id == parent);
+        &mut parent.expect("the job is running").stages
     }
 
     pub fn running(&self, id: JobId) -> Option<&Job> {
@@ -226,7 +282,7 @@ impl Jobs {
             let is_bound = job.join.as_ref().is_some_and(Join::is_bound);
             job.past = match job.request.destination() {
                 // The write of an intent begins by looking for the job's commit.
-                Some(_) if !is_bound => Past::Unchecked,
+                Some(_) if !is_bound && job.stage.is_none() => Past::Unchecked,
                 _ => Past::CarriedOver,
             };
         }
@@ -252,23 +308,18 @@ impl Jobs {
         }
     }
 
-    /// Whether a running join has this table version as an input.
+    /// Whether a running job needs this version or view.
     pub fn is_reading(&self, version: JobId) -> bool {
-        let mut inputs = self.running.iter().flat_map(|job| &job.join).map(|join| join.plan.inputs);
-        inputs.any(|inputs| inputs.left == version || inputs.right == version)
+        self.running.iter().flat_map(Job::pins).any(|pinned| pinned == version)
     }
 
     /// `plan` is that of a join, and `job` must not have its `join` yet.
     pub(crate) fn start(&mut self, job: Job, plan: Option<Plan>) -> Result<(), Failure> {
         self.check_unused(&job.request)?;
-        if self.running.len() >= RUNNING_MAX {
-            return Err(Failure::TooManyJobs(self.running.len()));
+        if self.submitted().count() >= RUNNING_MAX {
+            return Err(Failure::TooManyJobs(RUNNING_MAX));
         }
-        let join = plan.map(|plan| Join {
-            ledger: Ledger::new(plan.extent(), job.redundancy).cut_by(plan.groups.clone()),
-            plan: plan.into(),
-            writing: None,
-        });
+        let join = plan.map(|plan| Join::new(plan, job.redundancy));
         self.running.push(Job { join, ..job });
         Ok(())
     }
@@ -277,9 +328,18 @@ impl Jobs {
         self.check_unused(&job.request).map(|()| self.remember(job, Outcome::Failed(failure)))
     }
 
-    pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
+    pub(crate) fn start_stage(&mut self, stage: Job) {
+        let last = self.running.iter().rposition(|job| job.owner() == stage.owner());
+        self.running.insert(last.expect("its parent is running") + 1, stage);
+    }
+
+    pub(crate) fn remove(&mut self, id: JobId) -> Job {
         let at = self.running.iter().position(|job| job.id == id).expect("the job is running");
-        let mut job = self.running.remove(at);
+        self.running.remove(at)
+    }
+
+    pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
+        let mut job = Job { refresh: None, ..self.remove(id) };
         job.join.take_if(|_| !matches!(outcome, Outcome::Unknown(_)));
         self.remember(job, outcome);
     }

@@ -13,6 +13,7 @@ mod intents;
 mod jobs;
 mod keys;
 mod recovery;
+mod stages;
 mod tables;
 mod unconfirmed;
 
@@ -29,13 +30,14 @@ use serde::{Deserialize, Serialize};
 use commands::Witnessing;
 pub use commands::{
     Batch, Command, Denial, JobCommand, KeyCommand, ObjectCommand, QuorumCommand, RecoveryCommand,
-    Suspect, TableCommand, WorkerCommand,
+    StageCommand, Suspect, TableCommand, WorkerCommand,
 };
 pub use drops::Drops;
 pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
 pub use recovery::{Recovery, is_recoverable};
+pub use stages::{FinishedStage, Refresh, StageOf, Stages};
 pub use tables::{Tables, Version};
 pub use unconfirmed::Visible;
 use unconfirmed::{Change, Unconfirmed};
@@ -108,6 +110,7 @@ impl Catalog {
             Command::Object(it) => self.apply_to_objects(it)?,
             Command::Recovery(it) => self.apply_to_recovery(it),
             Command::Key(it) => self.apply_to_keys(it),
+            Command::Stage(it) => self.apply_to_stages(it)?,
         }
         if witnessing >= Witnessing::Decision {
             self.unwitnessed_decision = Some(self.sequence);
@@ -132,7 +135,7 @@ impl Catalog {
         self.unconfirmed.note(Change { sequence: self.sequence, table, job });
     }
 
-    fn note_failure(&mut self, job: JobId) {
+    fn note_end(&mut self, job: JobId) {
         self.unconfirmed.note(Change { sequence: self.sequence, table: None, job: Some(job) });
     }
 
@@ -142,9 +145,11 @@ impl Catalog {
         self.unwitnessed_decision.and(self.unconfirmed.undone_in(&self.tables))
     }
 
-    /// Fails if the job's table exists and the job has not asked to replace it.
+    /// Fails if the job's table exists and the job has not asked to replace it. A refresh may replace
+    /// what a refresh has made.
     pub fn check_target(&self, request: &JobRequest) -> Result<(), Failure> {
         match self.tables.named(&request.into) {
+            Some(version) if request.is_refresh() && version.record.is_some() => Ok(()),
             Some(_) if !request.replace => Err(Failure::TableExists(request.into.clone())),
             _ => Ok(()),
         }
@@ -165,6 +170,7 @@ impl Catalog {
         }
         self.orphans.extend(orphans);
         self.orphans.drain(..self.orphans.len().saturating_sub(ORPHANS_MAX));
+        self.discard_stages(job);
         self.jobs.end(job, outcome);
         self.tombstone_unused();
     }

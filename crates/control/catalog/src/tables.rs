@@ -34,6 +34,9 @@ pub struct Tables {
     /// The jobs that failed after they were [carried over](crate::Past), and those whose files an
     /// operator has discarded, oldest first.
     doubtful: VecDeque<JobId>,
+    /// Lists of some versions' files, each of which lasts as long as the stage that reads it.
+    #[serde(default)]
+    views: BTreeMap<JobId, Table>,
 }
 
 /// The immutable result of one job. Only the holders of its files change.
@@ -148,6 +151,20 @@ impl Tables {
         self.versions.get(&job)
     }
 
+    /// The table of a version, or a view.
+    pub fn table(&self, id: JobId) -> Option<&Table> {
+        self.version(id).map(|version| &version.table).or_else(|| self.views.get(&id))
+    }
+
+    pub(crate) fn add_view(&mut self, view: Table) {
+        self.views.insert(view.job, view);
+    }
+
+    /// It gets no manifest, and lasts only while a job pins it.
+    pub(crate) fn add_unnamed(&mut self, version: Version) {
+        self.versions.insert(version.table.job, version);
+    }
+
     pub fn versions(&self) -> impl Iterator<Item = &Version> {
         self.versions.values()
     }
@@ -243,6 +260,7 @@ impl Tables {
     }
 
     pub(crate) fn tombstone_unnamed(&mut self, is_read: impl Fn(JobId) -> bool) {
+        self.views.retain(|&view, _| is_read(view));
         let mut unused: Vec<_> = self.versions.keys().copied().collect();
         let mut named: Vec<_> = self.names.values().copied().collect();
         named.sort_unstable();
@@ -254,15 +272,18 @@ impl Tables {
     }
 
     pub(crate) fn remove_holder(&mut self, worker: WorkerId) {
-        for file in self.versions.values_mut().flat_map(|version| version.table.all_files_mut()) {
+        let tables = self.versions.values_mut().map(|version| &mut version.table);
+        for file in tables.chain(self.views.values_mut()).flat_map(Table::all_files_mut) {
             file.holders.retain(|&holder| holder != worker);
         }
     }
 
     pub(crate) fn set_holder(&mut self, segment: SegmentId, worker: WorkerId, holds: bool) {
-        let Some(version) = self.versions.get_mut(&segment.job) else { return };
-        let Some(TableFile { holders, .. }) = version.stored_mut(segment) else { return };
-        holders.retain(|&holder| holder != worker);
-        holders.extend(holds.then_some(worker));
+        let own = self.versions.get_mut(&segment.job).and_then(|it| it.stored_mut(segment));
+        let viewed = self.views.values_mut().flat_map(Table::all_files_mut);
+        for file in viewed.filter(|file| file.location.segment() == Some(segment)).chain(own) {
+            file.holders.retain(|&holder| holder != worker);
+            file.holders.extend(holds.then_some(worker));
+        }
     }
 }

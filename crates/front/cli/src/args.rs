@@ -45,7 +45,7 @@ const JOIN_EXAMPLES: &str = "\
 Examples:
   lazyjoin join scans parcels --on parcel_id --into enriched
   lazyjoin join scans parcels --on depot,parcel=id --how left --into enriched --replace
-  lazyjoin join scans parcels --on parcel_id --into enriched --job-id nightly-0101 --json
+  lazyjoin join scans parcels --on parcel_id --into enriched --refresh --job-id nightly-0101 --json
   lazyjoin join scans parcels --on 'CAST(ref AS BIGINT)=id' --select 'id AS parcel,depot' --into few
   lazyjoin join s3://lake/scans/ parcels --on parcel_id --into s3://lake/enriched/
   lazyjoin join scans parcels --on parcel_id --into s3://lake/daily/ --partition-by day --append
@@ -448,6 +448,9 @@ pub struct JoinArgs {
     /// `all` adds BYTE_STREAM_SPLIT, which makes floats smaller, but which Spark cannot read by default
     #[arg(long, default_value = "portable", value_parser = PossibleValuesParser::new(Encodings::ALL.map(Encodings::name)).try_map(|name| name.parse::<Encodings>()))]
     pub encodings: Encodings,
+    /// Give the table the rows that --replace would, joining only what has changed since the last refresh
+    #[arg(long, conflicts_with_all = ["append", "replace_partitions", "layout"])]
+    pub refresh: bool,
     /// Check the join, and print its plan, sizes and expected time. Nothing is run or published
     #[arg(long)]
     pub dry_run: bool,

@@ -1,12 +1,12 @@
 //! Formats the plan and the estimates of `join --dry-run`, as text and as JSON.
 
-use lazyjoin_model::{JobRequest, JoinSpec, Side, Work};
+use lazyjoin_model::{JobRequest, JoinSpec, RefreshKind, Side, Work};
 use lazyjoin_protocol::forecast::{Forecast, InputForecast};
 use serde_json::{Value, json};
 
 use crate::console::table;
 use crate::outcome::{CliError, CliResult, Report};
-use crate::summary::{extend, job_json};
+use crate::summary::{extend, job_json, refresh_json, refresh_line};
 use crate::units::{count, rate, size, time};
 
 pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
@@ -25,6 +25,10 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
     }
     let rows = columns.iter().map(|(name, kind)| [name.clone(), kind.clone()]);
     text += &format!("\n{}\n", table(["column", "type"], 2, rows));
+    text.extend(refresh_line(&forecast.refresh));
+    if forecast.refresh.as_ref().is_some_and(|it| it.kind != RefreshKind::Full) {
+        text += "         the other figures are those of a full join\n";
+    }
     text += &plan_text(forecast);
 
     let mut json = job_json(request, "planned");
@@ -44,6 +48,7 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
         "links_bytes_per_second": forecast.throughput.as_ref().map(|throughput| throughput.bytes_per_second),
     });
     extend(&mut json, details);
+    extend(&mut json, refresh_json(&forecast.refresh));
     Ok(Report { text, json })
 }
 

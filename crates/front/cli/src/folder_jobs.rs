@@ -1,7 +1,7 @@
 //! Lets a `--job-id` commit only once to a plain local folder, where no cluster and no log remembers it.
 //!
 //! The record is a hidden file among the result's, so the one rename publishes both. A replacement
-//! carries the names over. A folder that no job with a chosen name has written has no record.
+//! carries the names over. A folder has no record unless a refresh or a job with a chosen name has written it.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -24,6 +24,9 @@ pub struct FolderJobs {
     names: Vec<String>,
     /// Present if the last of those made the files that are here now.
     current: Option<Receipt>,
+    /// Whether a refresh made the files that are here now.
+    #[serde(default)]
+    is_refreshed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +80,11 @@ impl FolderJobs {
         self.names.contains(&request.name)
     }
 
+    /// Whether the request may replace the folder.
+    pub fn yields_to(&self, request: &JobRequest) -> bool {
+        request.replace || (request.refresh && self.is_refreshed)
+    }
+
     /// The summary of the earlier job of this name. It fails unless that job had the same arguments
     /// and inputs, and the folder still holds its result.
     pub fn repeated_by(&self, request: &JobRequest, fingerprint: u64) -> CliResult<Summary> {
@@ -110,13 +118,13 @@ impl FolderJobs {
         matches: Sides<Option<MatchCounts>>,
         staged: &Path,
     ) -> io::Result<()> {
-        self.current = None;
+        (self.current, self.is_refreshed) = (None, request.refresh);
         if !request.is_name_generated {
             self.names.push(request.name.clone());
             self.current =
                 Some(Receipt { fingerprint, rows, files_and_bytes: measure(staged)?, matches });
         }
-        if self.names.is_empty() {
+        if self.names.is_empty() && !self.is_refreshed {
             return Ok(());
         }
         let mut file = File::create(staged.join(JOBS_RECORD))?;

@@ -43,8 +43,13 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
     let join = JoinRequest { tables: args.tables(), spec: args.spec(), policy: args.placement };
     let request = request(&args.job, &args.into, Work::Join(join));
     let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
-    let mut request =
-        JobRequest { copies_across, write, is_sole_writer: args.sole_writer, ..request };
+    let mut request = JobRequest {
+        copies_across,
+        write,
+        is_sole_writer: args.sole_writer,
+        refresh: args.refresh,
+        ..request
+    };
     let (lists, marks) = (FileLists::take_from(&mut request)?, args.input.marks());
     if args.dry_run {
         let ask = async |client: &Client| {

@@ -16,7 +16,8 @@ use lazyjoin_client::{Client, Error, Part, Staging};
 use lazyjoin_coordinator::Coordinator;
 use lazyjoin_model::{
     AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, Marks, PartitionValues,
-    Side, Sides, StoreKind, Summary, Table, Url, Work, WriteOptions, is_hidden,
+    Reason, RefreshKind, Refreshed, Side, Sides, StoreKind, Summary, Table, Url, Work,
+    WriteOptions, is_hidden,
 };
 use lazyjoin_rows::{FormatCheck, Glob, GlobMatch, Roots};
 use lazyjoin_storage::{ListedFile, find_local_delta, find_local_iceberg};
@@ -47,16 +48,20 @@ pub fn join(args: &JoinArgs) -> CliResult {
     let paths = args.tables();
     let inputs = Sides::try_from_fn(|side| Input::find(&paths[side]))?;
     let out = Path::new(&args.into);
-    let output = args.write.with_no_cluster(&args.into)?;
-    if args.job.replace && matches!(output, LocalOutput::Folder(_)) {
+    let output = args.write.with_no_cluster(&args.into, args.refresh)?;
+    if (args.job.replace || args.refresh) && matches!(output, LocalOutput::Folder(_)) {
         refuse_to_replace_inputs(out, &inputs)?;
     }
     process::start_logging(Level::ERROR, process::LogFormat::Text)?;
     let resources = WorkerResources::of(args.resources, 1);
     let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
-    let request =
-        JobRequest { deadline: args.deadline, is_sole_writer: args.sole_writer, ..request };
+    let request = JobRequest {
+        deadline: args.deadline,
+        is_sole_writer: args.sole_writer,
+        refresh: args.refresh,
+        ..request
+    };
 
     let (is_dry_run, fingerprint) = (args.dry_run, Cell::default());
     let standalone = Standalone {
@@ -100,7 +105,7 @@ impl Standalone {
         self.resources.run(async |signal| {
             let earlier = FolderJobs::read(out)?;
             let is_repeat = earlier.has(&self.request);
-            let staging = Staging::beside(out, self.request.replace || is_repeat)
+            let staging = Staging::beside(out, earlier.yields_to(&self.request) || is_repeat)
                 .map(|it| &*staging.insert(it));
             let staging = staging.map_err(explain_output)?;
             let staged = async {
@@ -114,8 +119,12 @@ impl Standalone {
                     false => self.stage_partitions(staging, write).await,
                 }
             };
-            let report =
+            let mut report =
                 signal.run_until_cancelled(staged).await.ok_or_else(CliError::interrupted)??;
+            let (kind, reason) = (RefreshKind::Full, Reason::PlainFolder.to_string());
+            let refresh = self.request.refresh.then_some(Refreshed { kind, reason });
+            report.text.extend(summary::refresh_line(&refresh));
+            summary::extend(&mut report.json, summary::refresh_json(&refresh));
             if self.is_dry_run || is_repeat {
                 return Ok(report);
             }
@@ -135,10 +144,11 @@ impl Standalone {
             if earlier.has(&self.request) {
                 return self.report_repeat(&earlier);
             }
+            let replaces = lock.is_some() && earlier.yields_to(&self.request);
             earlier
                 .pass_on(&self.request, self.fingerprint.get(), rows, matches, &staging.contents())
                 .map_err(|cause| self.unwritable(cause))?;
-            match if lock.is_some() { staging.publish() } else { staging.publish_as_new() } {
+            match if replaces { staging.publish() } else { staging.publish_as_new() } {
                 // Another job has made the folder just now, so its record has yet to be read.
                 Err(Error::OutputExists(_)) if lock.is_none() && out.is_dir() => {}
                 outcome => return outcome.map(|()| report).map_err(explain_output),
@@ -317,7 +327,7 @@ impl Standalone {
 
     fn inner_job(&self, table: &str, work: Work) -> JobRequest {
         let name = format!("{table}-{:016x}", rand::random::<u64>());
-        JobRequest { name, into: table.into(), work, ..self.request.clone() }
+        JobRequest { name, into: table.into(), work, refresh: false, ..self.request.clone() }
     }
 }
 

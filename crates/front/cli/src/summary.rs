@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, JobRequest, Phases, Redundancy, Side, Summary, Traffic, Work, WorkerShare,
+    Bottleneck, JobRequest, Phases, Redundancy, Refreshed, Side, Summary, Traffic, Work,
+    WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -92,7 +93,18 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         json["file_list"] = json!(list);
     }
     extend(&mut json, json!(summary.traffic));
+    extend(&mut json, refresh_json(&summary.refresh));
     json
+}
+
+pub fn refresh_json(refresh: &Option<Refreshed>) -> Value {
+    let fields =
+        |it: &Refreshed| json!({ "refresh": it.kind.to_string(), "refresh_reason": it.reason });
+    refresh.as_ref().map_or(json!({}), fields)
+}
+
+pub fn refresh_line(refresh: &Option<Refreshed>) -> Option<String> {
+    refresh.as_ref().map(|it| format!("refresh: {}: {}\n", it.kind, it.reason))
 }
 
 fn written_version(request: &JobRequest, summary: &Summary) -> Option<u64> {
@@ -109,6 +121,7 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         count(summary.files, "file"),
         describe_copies(summary.redundancy),
     );
+    text.extend(refresh_line(&summary.refresh));
     text.extend(written_version(request, summary).map(|version| format!("version: {version}\n")));
     text.extend(summary.file_list.as_ref().map(|list| format!("listed:  in {list}\n")));
     if !summary.files_by_copies.is_empty() {

@@ -79,7 +79,7 @@ impl WriteArgs {
         Ok(WriteOptions { format: OutputFormat::Iceberg, ..self.options()? })
     }
 
-    pub fn with_no_cluster(&self, into: &str) -> CliResult<LocalOutput> {
+    pub fn with_no_cluster(&self, into: &str, is_refresh: bool) -> CliResult<LocalOutput> {
         if Url::is_meant_by(into) {
             let url = Url::parse(into).map_err(lazyjoin_client::Error::from)?;
             return Ok(LocalOutput::Table(url, self.on_cluster(into)?));
@@ -87,12 +87,12 @@ impl WriteArgs {
         let changes_part = self.append || self.replace_partitions;
         if self.format.is_none() && find_local_iceberg(into).is_some() {
             let iceberg = WriteArgs { format: Some(Format::Iceberg), ..self.clone() };
-            return iceberg.with_no_cluster(into);
+            return iceberg.with_no_cluster(into, is_refresh);
         }
         let is_delta = Path::new(into).join(DELTA_LOG_FOLDER).is_dir();
         let is_table = match self.format {
             Some(format) => format != Format::Parquet,
-            None => self.layout.is_some() || (changes_part && is_delta),
+            None => self.layout.is_some() || ((changes_part || is_refresh) && is_delta),
         };
         if is_table {
             return Ok(LocalOutput::Table(local_url(Path::new(into))?, self.options()?));

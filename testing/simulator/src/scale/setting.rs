@@ -237,6 +237,7 @@ impl Setting {
         let place = |table: &str| if self.s3 { format!("{BUCKET}/{table}") } else { table.into() };
         let request = |name: &str, into: String, work| JobRequest {
             is_sole_writer: false,
+            refresh: false,
             is_name_generated: false,
             token: None,
             name: format!("{name}-{scenario}"),

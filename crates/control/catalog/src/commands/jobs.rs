@@ -12,7 +12,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
-use crate::{Catalog, Denial, Job, Version, intents, is_recoverable, with_totals};
+use crate::{Catalog, Denial, Job, Refresh, Version, intents, is_recoverable, with_totals};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobCommand {
@@ -26,7 +26,7 @@ pub enum JobCommand {
     Commit { job: JobId, confirmations: Confirmations, summary: Box<Summary> },
     /// Publishes the files of a load or an attach.
     Publish { table: Table, summary: Box<Summary> },
-    /// Ends a job. If its past is known, this is also the tombstone of whatever it has stored.
+    /// Ends a job or a stage. If its past is known, this is also the tombstone of whatever it has stored.
     Fail(JobId, Failure),
     /// The history of a join so far, for the next leader and for people.
     JobHistory { job: JobId, name: String, job_history: Arc<JobHistory> },
@@ -86,7 +86,7 @@ impl Catalog {
                 self.jobs
                     .refuse(Job::new(job, *request, Redundancy::TwoMachines, None), failure)?;
                 self.tombstone_unused();
-                self.note_failure(job);
+                self.note_end(job);
             }
             Enter(job, entry) => self.enter(job, entry)?,
             Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
@@ -94,11 +94,7 @@ impl Catalog {
             Adopt { table, record, confirmations, summary } => {
                 self.publish(self.as_confirmed(table, &confirmations), Some(record), *summary)?
             }
-            Fail(job, failure) => {
-                self.jobs.revocable(job)?;
-                self.end(job, intents::failed(self.jobs.writing(job), failure));
-                self.note_failure(job);
-            }
+            Fail(job, failure) => self.fail(job, failure)?,
             JobHistory { job, name, job_history } => {
                 self.history_store.write(job, name, job_history)
             }
@@ -121,8 +117,22 @@ impl Catalog {
         let digests =
             plan.as_ref().map(|plan| Sides::try_from_fn(|side| digest(plan.inputs[side])));
         let input_digests = digests.transpose()?;
-        let job = Job::new(job, request, redundancy, input_digests);
+        let base = request.destination().is_none().then(|| self.base_named(&request.into));
+        let base = base.map(|base| base.map(|version| version.table.job));
+        let refresh = request.is_refresh().then_some(Refresh { base, course: None });
+        let job = Job { refresh, ..Job::new(job, request, redundancy, input_digests) };
         Ok(self.jobs.start(job, plan)?)
+    }
+
+    fn fail(&mut self, job: JobId, failure: Failure) -> Result<(), Denial> {
+        if let Some(of) = self.jobs.revocable(job)?.stage {
+            self.discard_stage(job);
+            self.jobs.stages_mut(of.parent).failure.get_or_insert((of.purpose, failure.into()));
+        } else {
+            self.end(job, intents::failed(self.jobs.writing(job), failure));
+            self.note_end(job);
+        }
+        Ok(())
     }
 
     fn enter(&mut self, job: JobId, entry: Entry) -> Result<(), Denial> {

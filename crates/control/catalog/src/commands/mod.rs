@@ -6,6 +6,7 @@ mod keys;
 mod objects;
 mod quorum;
 mod recovery;
+mod stages;
 mod tables;
 mod workers;
 
@@ -20,6 +21,7 @@ pub use keys::KeyCommand;
 pub use objects::ObjectCommand;
 pub use quorum::QuorumCommand;
 pub use recovery::RecoveryCommand;
+pub use stages::StageCommand;
 pub use tables::TableCommand;
 pub use workers::{Suspect, WorkerCommand};
 
@@ -47,6 +49,7 @@ pub enum Command {
     Object(ObjectCommand),
     Recovery(RecoveryCommand),
     Key(KeyCommand),
+    Stage(StageCommand),
 }
 
 /// Whether workers must witness a command before anything is done because of it. Each case includes
@@ -114,6 +117,7 @@ impl Command {
             Command::Object(it) => it,
             Command::Recovery(it) => it,
             Command::Key(it) => it,
+            Command::Stage(it) => it,
         }
     }
 }

@@ -73,7 +73,7 @@ impl Catalog {
             Abandon { job, reason } => {
                 self.jobs.is_irrevocable(job).then_some(()).ok_or(Denial::WrongStage)?;
                 self.end(job, Outcome::Unknown(reason));
-                self.note_failure(job);
+                self.note_end(job);
             }
             Settle { job, commit } => match self.jobs.running(job) {
                 Some(running) => {

@@ -26,7 +26,7 @@ impl Reporter<'_> {
     /// those of a late join if there is one, and otherwise of the first.
     pub fn overview(&self, name: Option<String>) -> Result<Overview, Failure> {
         let catalog = self.cluster.catalog();
-        let running = catalog.jobs().all_running().iter();
+        let running = catalog.jobs().submitted();
         let running = running.filter_map(|job| self.summary(job, None, self.history(job)));
         let ended = catalog.history_store().iter().filter_map(|stored| {
             let (job, outcome) =
@@ -52,7 +52,7 @@ impl Reporter<'_> {
     /// Lists jobs of every kind: the running ones, and then the ended ones, each the latest first.
     pub fn list(&self, count: u32) -> Vec<ListedJob> {
         let jobs = self.cluster.catalog().jobs();
-        let running = jobs.all_running().iter().rev().map(|job| (job, None));
+        let running = jobs.submitted().rev().map(|job| (job, None));
         let ended = jobs.all_ended().map(|ended| (&ended.job, Some(&ended.outcome)));
         let listed = |(job, outcome): (&Job, Option<&Outcome>)| {
             let history = self.history(job);
@@ -88,7 +88,10 @@ impl Reporter<'_> {
             job_history: history.map(JobHistory::compact),
             resources: Default::default(),
         };
-        match (outcome, self.jobs.join(job.id).zip(self.cluster.view(job.id))) {
+        match (
+            outcome,
+            self.jobs.shown(job.id).and_then(|it| Some((it, self.cluster.view(it.job)?))),
+        ) {
             (Some(Outcome::Committed(summary)), _) => {
                 (details.warnings, details.resources) =
                     (summary.warnings.clone(), summary.resources.clone());
@@ -120,7 +123,7 @@ impl Reporter<'_> {
     ) -> Option<JoinSummary> {
         let Work::Join(request) = &job.request.work else { return None };
         let outcome = self.visible(job, outcome);
-        let (state, summary) = match (outcome, self.jobs.join(job.id)) {
+        let (state, summary) = match (outcome, self.jobs.shown(job.id)) {
             (Some(Outcome::Committed(summary)), _) => (JoinState::Committed, Some(summary)),
             (Some(Outcome::Failed(Failure::Cancelled)), _) => (JoinState::Cancelled, None),
             (Some(Outcome::Failed(_)), _) => (JoinState::Failed, None),
@@ -159,7 +162,7 @@ impl Reporter<'_> {
 
     /// A running join's own history is newer than the one in the catalog.
     fn history(&self, job: &Job) -> Option<&JobHistory> {
-        let live = self.jobs.join(job.id).map(|join| join.history.recorder.job_history());
+        let live = self.jobs.shown(job.id).map(|join| join.history.recorder.job_history());
         live.or_else(|| self.cluster.catalog().history_store().get(job.id))
     }
 }

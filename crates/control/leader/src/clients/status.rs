@@ -24,7 +24,7 @@ pub fn status(
     builds: &BTreeMap<WorkerId, Build>,
     cluster: Observer,
 ) -> Status {
-    let running = cluster.catalog().jobs().all_running().iter();
+    let running = cluster.catalog().jobs().submitted();
     let Observer { log, fleet, .. } = cluster;
     let mut short = table_statuses(maintenance, cluster);
     short.retain(|table| table.files_short + table.files_unavailable > 0);

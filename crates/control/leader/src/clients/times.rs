@@ -6,14 +6,20 @@ use std::time::Duration;
 use lazyjoin_catalog::Job;
 use lazyjoin_history::JobHistory;
 use lazyjoin_model::{MISSED_DEADLINE, Summary, Timestamp};
-use lazyjoin_protocol::client::Progress;
+use lazyjoin_protocol::client::{Phase, Progress};
 
 use crate::cluster::views::Observer;
 use crate::jobs::{Jobs, Runner};
 
 pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
     let mut progress = match jobs.get(job.id) {
-        Some(Runner::Join(join)) => join.history.progress(&join.schedule, cluster),
+        _ if let Some(join) = jobs.shown(job.id) => join.history.progress(&join.schedule, cluster),
+        Some(Runner::Staging) if job.stages.finished.iter().all(|it| !it.purpose.makes_rows()) => {
+            Progress { phase: Phase::Scanning, ..Progress::default() }
+        }
+        Some(Runner::Staging | Runner::Adoption(_)) => {
+            Progress { phase: Phase::Committing, fraction: 1.0, ..Progress::default() }
+        }
         Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),
         Some(Runner::Publishing(it)) => it.progress(cluster),
         Some(Runner::Rechecking(it)) => it.progress(cluster),
@@ -30,7 +36,9 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
 /// When a running job is expected to end. While it joins, that leaves out the merging of its files.
 pub fn expected_at(job: &Job, jobs: &Jobs, cluster: Observer) -> Option<Timestamp> {
     match jobs.get(job.id)? {
-        Runner::Join(join) => join.history.recorder.job_history().expected_at(),
+        _ if let Some(join) = jobs.shown(job.id) => {
+            join.history.recorder.job_history().expected_at()
+        }
         Runner::Finishing(it) => {
             Some(cluster.timestamp() + it.progress(cluster.fleet.now()).time_left?)
         }
@@ -42,7 +50,7 @@ pub fn expected_at(job: &Job, jobs: &Jobs, cluster: Observer) -> Option<Timestam
 pub fn is_late(job: &Job, jobs: &Jobs, cluster: Observer) -> bool {
     let is_after_deadline = |at| job.request.deadline.is_some_and(|it| it < at);
     is_after_deadline(cluster.timestamp())
-        || match jobs.join(job.id) {
+        || match jobs.shown(job.id) {
             Some(join) => join.history.recorder.is_late(),
             None => expected_at(job, jobs, cluster).is_some_and(is_after_deadline),
         }

@@ -102,7 +102,7 @@ impl<L: Deref<Target = Log>, F: Deref<Target = Fleet>, O: Deref<Target = Outbox>
     pub fn view(&self, job: JobId) -> Option<View<'_>> {
         let catalog = self.catalog();
         let join = catalog.jobs().join(job)?;
-        let table = |&input| &catalog.tables().version(input).expect("inputs are kept").table;
+        let table = |&input| catalog.tables().table(input).expect("inputs are kept");
         Some(View {
             fleet: &self.fleet,
             roster: catalog.roster(),

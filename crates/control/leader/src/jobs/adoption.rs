@@ -74,7 +74,6 @@ impl Holder {
 
 impl Adoption {
     /// `record` names files of the versions that `job` pins.
-    #[allow(dead_code)]
     pub fn new(
         job: JobId,
         schema: Schema,

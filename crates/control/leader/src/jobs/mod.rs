@@ -3,6 +3,7 @@
 //! ```text
 //! Unlogged --> Attach, Listing or Load
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
+//!    |-------> Staging --> Adoption                (a refresh, whose stages are Joins of their own)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
 //!
@@ -15,8 +16,10 @@ pub mod attach;
 mod heavy;
 mod load;
 mod recopying;
+pub mod refresh;
+mod stage_plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Catalog, Job, Past};
 use lazyjoin_model::{JobId, SegmentId, Url, Work, WorkerId};
@@ -28,6 +31,7 @@ use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
 use self::load::Load;
+use self::refresh::Step;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
@@ -36,7 +40,8 @@ use crate::progress::history::note_end;
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
 
-/// More joins at once would only divide the same links and memory further. The rest wait.
+/// More joins at once would only divide the same links and memory further. The rest wait. The stages
+/// of one job count as one.
 const JOINS_MAX: usize = 4;
 
 /// A runner for each running job.
@@ -66,8 +71,9 @@ pub(crate) enum Runner {
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
+    /// A parent that waits for one of its stages to end, and is then `Queued` again.
+    Staging,
     /// A refresh on the cluster whose stages have ended.
-    #[allow(dead_code)]
     Adoption(Box<Adoption>),
     /// An attach of a folder in object storage.
     Listing(Listing),
@@ -128,7 +134,7 @@ impl Runner {
     fn question_timer(&mut self) -> Option<&mut StallTimer> {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
-            Runner::Adoption(_) => None,
+            Runner::Staging | Runner::Adoption(_) => None,
             Runner::Attach(it) => Some(&mut it.timer),
             Runner::Listing(it) => Some(&mut it.timer),
             Runner::Preflight(it) => Some(&mut it.timer),
@@ -140,7 +146,7 @@ impl Runner {
 
     fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
         match self {
-            Runner::Unlogged { .. } | Runner::Queued => {}
+            Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(&mut cluster.decider()),
             Runner::Load(load) => load.review(cluster),
@@ -171,6 +177,12 @@ impl Jobs {
 
     pub fn join(&self, job: JobId) -> Option<&Join> {
         if let Runner::Join(join) = self.get(job)? { Some(join) } else { None }
+    }
+
+    /// The join whose progress and history are shown as this job's.
+    pub fn shown(&self, job: JobId) -> Option<&Join> {
+        let mut joins = self.runners.keys().filter_map(|&it| self.join(it));
+        joins.find(|join| join.history.shown_as == Some(job))
     }
 
     pub fn load_named(&mut self, name: &str, catalog: &Catalog) -> Option<&mut Load> {
@@ -306,6 +318,9 @@ impl Jobs {
                 rival.schedule.note_rival_ended();
             }
         }
+        for parent in self.runners.values_mut().filter(|it| matches!(it, Runner::Staging)) {
+            *parent = Runner::Queued;
+        }
         note_end(job, &mut cluster.proposer());
     }
 
@@ -356,9 +371,7 @@ impl Jobs {
 
     /// Returns the runner for the stage at which the catalog has the job, or `None` if it must wait.
     fn start(&mut self, job: JobId, cluster: &mut Director) -> Option<Runner> {
-        let joins =
-            self.runners.values().filter(|runner| matches!(runner, Runner::Join(_))).count();
-        let Job { request, past, .. } = cluster.catalog().jobs().running(job)?;
+        let Job { request, past, refresh, .. } = cluster.catalog().jobs().running(job)?;
         let timer = StallTimer::new(job, request.stall_timeout, cluster.fleet.now());
         match cluster.catalog().jobs().writing(job) {
             _ if *past == Past::Unchecked => {
@@ -380,7 +393,11 @@ impl Jobs {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer))
             }
-            Work::Join(_) if joins >= JOINS_MAX || self.lacks_memory(job, cluster.observer()) => {
+            Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
+            Work::Join(_)
+                if self.lacks_turn(job, cluster.catalog())
+                    || self.lacks_memory(job, cluster.observer()) =>
+            {
                 return None;
             }
             Work::Join(join) => Runner::Join(
@@ -391,6 +408,37 @@ impl Jobs {
             }
             Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster.log)),
         })
+    }
+
+    /// It waits for the workers, since stages are planned for those that are there.
+    fn advance_refresh(
+        &mut self,
+        job: JobId,
+        timer: StallTimer,
+        cluster: &mut Director,
+    ) -> Option<Runner> {
+        if cluster.is_awaiting_workers() && !cluster.arrivals.has_ended() {
+            return None;
+        }
+        Some(match refresh::advance(job, &mut cluster.decider()) {
+            Step::Wait(started) => {
+                started.into_iter().for_each(|stage| self.add(stage, cluster.catalog()));
+                Runner::Staging
+            }
+            Step::Commit(change, summary) => {
+                let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();
+                Runner::Adoption(
+                    Adoption::new(job, schema, change.record, *summary, timer, cluster).into(),
+                )
+            }
+        })
+    }
+
+    fn lacks_turn(&self, job: JobId, catalog: &Catalog) -> bool {
+        let owner = |job| catalog.jobs().running(job).map(Job::owner);
+        let joins = self.runners.keys().filter(|&&it| self.join(it).is_some());
+        let owners = BTreeSet::from_iter(joins.map(|&it| owner(it)));
+        owners.len() >= JOINS_MAX && !owners.contains(&owner(job))
     }
 
     /// Workers also resolve a result's columns in order to merge its files.

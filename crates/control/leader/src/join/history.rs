@@ -7,6 +7,7 @@ use lazyjoin_history::{HistoryRecorder, JobHistory, Kind, LinkSnapshot, Snapshot
 use lazyjoin_model::{Direction, JobId, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
+use lazyjoin_refresh::Purpose;
 use lazyjoin_scheduler::{Schedule, View};
 
 use super::metrics::Metrics;
@@ -19,6 +20,8 @@ const RISE_FRESH_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct History {
     job: JobId,
+    /// The job whose history this is. Of a parent's stages, only the main join is shown and logged.
+    pub shown_as: Option<JobId>,
     /// The name that the user gave the job.
     pub name: String,
     pub recorder: HistoryRecorder,
@@ -29,7 +32,7 @@ impl History {
     pub fn new(running: &Job, cluster: Observer) -> History {
         let (job, deadline) = (running.id, running.request.deadline);
         let (catalog, now) = (cluster.catalog(), cluster.timestamp());
-        let saved = catalog.history_store().get(job).cloned();
+        let saved = catalog.history_store().get(running.owner()).cloned();
         let is_new = !saved.as_ref().is_some_and(JobHistory::has_begun);
         let mut recorder = HistoryRecorder::new(job, deadline, saved, now);
         if is_new {
@@ -40,7 +43,9 @@ impl History {
             let detail = format!("{popular} {}", if popular == 1 { "key" } else { "keys" });
             recorder.note(now, Kind::PopularKeys, None, &detail);
         }
-        History { job, name: running.request.name.clone(), recorder }
+        let is_shown = running.stage.is_none_or(|of| of.purpose == Purpose::Join);
+        let shown_as = is_shown.then(|| running.owner());
+        History { job, shown_as, name: running.request.name.clone(), recorder }
     }
 
     /// Adds an incident that concerns one worker.
@@ -78,23 +83,19 @@ impl History {
             };
             self.recorder.snapshot(now, &snapshot);
         }
-        if let Some(job_history) = self.recorder.save(now) {
-            log_history(self.job, self.name.clone(), job_history, cluster.log);
+        if let Some((job, job_history)) = self.shown_as.zip(self.recorder.save(now)) {
+            log_history(job, self.name.clone(), job_history, cluster.log);
         }
     }
 
     /// Takes the last snapshot, once the join has ended or has only its files left to merge and publish.
     pub fn finish(&mut self, schedule: &Schedule, metrics: &Metrics, cluster: &mut Proposer) {
+        let Some(job) = self.shown_as else { return };
         let (now, fraction) = (cluster.timestamp(), self.recorder.job_history().fraction());
         let snapshot =
             Snapshot { fraction, ..snapshot_of_cluster(schedule, metrics, cluster.observer()) };
         self.recorder.snapshot(now, &snapshot);
-        log_history(
-            self.job,
-            self.name.clone(),
-            self.recorder.job_history().compact(),
-            cluster.log,
-        );
+        log_history(job, self.name.clone(), self.recorder.job_history().compact(), cluster.log);
     }
 
     /// The time since the join was submitted.

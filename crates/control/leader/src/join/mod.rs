@@ -18,7 +18,7 @@ mod stall_detector;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Denial, JobCommand, Past};
+use lazyjoin_catalog::{Denial, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
@@ -78,8 +78,7 @@ impl Join {
         let view = cluster.view(job).expect("it is running");
         let how = join.plan.stage.as_ref().map_or(request.spec.how, StagePlan::scheduled_as);
         let set_files = |set: Option<JobId>| {
-            let table =
-                |set| &cluster.catalog().tables().version(set).expect("sets are kept").table;
+            let table = |set| cluster.catalog().tables().table(set).expect("sets are kept");
             set.map_or(Vec::new(), |set| table(set).files.clone())
         };
         let stage = join.plan.stage.clone().map(|plan| StageDescriptor {
@@ -338,6 +337,11 @@ impl Join {
             (Some(Verdict::Complete), None) => {
                 let (confirmations, summary) =
                     (self.committer.confirmations.clone(), self.summary(cluster.observer()));
+                if cluster.catalog().jobs().running(job).is_some_and(|it| it.stage.is_some()) {
+                    let objects = Vec::new();
+                    let end = StageCommand::EndStage { job, confirmations, objects, summary };
+                    return cluster.log.conclude(job, end);
+                }
                 cluster.log.conclude(job, JobCommand::Commit { job, confirmations, summary });
             }
             (Some(Verdict::Mismatch(mismatch)), _) => self.redo(mismatch, progress, cluster),

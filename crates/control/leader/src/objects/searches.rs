@@ -148,6 +148,7 @@ fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> 
         Outcome::Unknown(_) => None,
         _ if request.token.is_some() && request.token == job.request.token => return None,
         Outcome::Failed(_) => None,
+        Outcome::Committed(summary) if summary.unchanged_version().is_some() => return None,
         Outcome::Committed(summary) => summary.table_version,
     };
     let write = forgotten_write(job, job.request.destination()?)?;

@@ -4,13 +4,18 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Direction, Outcome, Plan, Redundancy, Side, Sides};
+use lazyjoin_model::{Direction, Outcome, Plan, Redundancy, Refreshed, Side, Sides};
 use lazyjoin_protocol::forecast::{ClusterThroughput, Forecast, InputForecast};
 
 use super::planning::Planned;
 use crate::cluster::views::Observer;
 
-pub(crate) fn forecast(planned: Planned, redundancy: Redundancy, cluster: Observer) -> Forecast {
+pub(crate) fn forecast(
+    planned: Planned,
+    refresh: Option<Refreshed>,
+    redundancy: Redundancy,
+    cluster: Observer,
+) -> Forecast {
     let Planned { plan, resolved, draft } = planned;
     let inputs = Sides::from_fn(|side| InputForecast {
         files: draft.tables[side].files.len() as u64,
@@ -45,6 +50,7 @@ pub(crate) fn forecast(planned: Planned, redundancy: Redundancy, cluster: Observ
         copied_bytes,
         throughput,
         time,
+        refresh,
     }
 }
 

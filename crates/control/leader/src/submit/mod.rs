@@ -27,7 +27,7 @@ use crate::cluster::arrivals::ARRIVAL_TIME;
 use crate::cluster::outbox::{Inquiry, Outbox, Topic};
 use crate::cluster::views::{Asker, Decider, Observer};
 use crate::interface::Ticket;
-use crate::jobs::Jobs;
+use crate::jobs::{Jobs, refresh};
 use crate::objects::{Preview, Searches};
 use crate::progress::history::note_submission;
 
@@ -78,8 +78,8 @@ impl Submissions {
         cluster: &mut Decider,
     ) {
         let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
-        let partition_by = request.write.partitioning().to_vec();
-        let planning = Planning::new(ticket, cluster.random.random(), partition_by);
+        let planning =
+            Planning::new(ticket, cluster.random.random(), &request, cluster.log.catalog());
         self.pending.push(Submission {
             ticket,
             request,
@@ -257,8 +257,12 @@ impl Submission {
         }
         self.preview.as_ref().map(Preview::verdict).transpose()?;
         self.planning.check_rows()?;
+        let base = cluster.catalog().base_named(&request.into);
+        let verdict = || refresh::forecast(request, &planned.plan, base, cluster.observer());
+        let refresh = request.is_refresh().then(verdict);
         Ok(Response::Forecast(
-            forecast(planned, self.redundancy(cluster.observer())?, cluster.observer()).into(),
+            forecast(planned, refresh, self.redundancy(cluster.observer())?, cluster.observer())
+                .into(),
         ))
     }
 
@@ -333,6 +337,9 @@ fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
 /// a table's name.
 fn check_places(request: &JobRequest) -> Result<(), Failure> {
     match &request.work {
+        Work::Join(_) if request.refresh && Url::is_meant_by(&request.into) => {
+            Err(Failure::BadJoin("--refresh cannot write a Delta or Iceberg table".into()))
+        }
         Work::Join(_) if Url::is_meant_by(&request.into) => match request.into.contains('*') {
             true => Err(Failure::BadUrl),
             false => Url::parse(&request.into).map(drop),

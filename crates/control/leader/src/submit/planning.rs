@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    Estimate, Failure, JobId, JoinRequest, KeySample, PartitionField, Plan, Side, Sides, Table,
-    WorkerId,
+    Estimate, Failure, JobId, JobRequest, JoinRequest, KeySample, PartitionField, Plan, Side,
+    Sides, Table, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
@@ -38,6 +38,7 @@ pub(crate) struct Planning {
     ticket: Ticket,
     seed: u64,
     partition_by: Vec<PartitionField>,
+    wants_samples: bool,
     analysis: Option<AnalysisState>,
     size_estimates: Sides<Vec<Estimate>>,
     samples: Vec<KeySample>,
@@ -77,12 +78,14 @@ pub(crate) struct Planned<'a> {
 }
 
 impl Planning {
-    pub fn new(ticket: Ticket, seed: u64, partition_by: Vec<PartitionField>) -> Planning {
+    pub fn new(ticket: Ticket, seed: u64, request: &JobRequest, catalog: &Catalog) -> Planning {
         let (size_estimates, samples, bad_row, round) = Default::default();
         Planning {
             ticket,
             seed,
-            partition_by,
+            partition_by: request.write.partitioning().to_vec(),
+            // A refresh has use for popular keys only if it is full.
+            wants_samples: !request.is_refresh() || catalog.base_named(&request.into).is_err(),
             analysis: None,
             size_estimates,
             samples,
@@ -105,7 +108,7 @@ impl Planning {
             let now = cluster.fleet.now();
             let (is_sampling, answers_wanted) = match self.round {
                 Some(round) if round.answers_wanted > 0 && now < round.until => return false,
-                Some(round) if round.is_sampling => return true,
+                Some(round) if round.is_sampling || !self.wants_samples => return true,
                 Some(_) => (true, self.ask_for_samples(join, cluster)),
                 None => (false, self.ask_for_size_estimates(join, cluster)),
             };

@@ -36,11 +36,15 @@ pub(super) fn outdated(request: &JobRequest, change: String) -> Failure {
 /// Describes what has happened to the job's result since it committed, if anything.
 fn change_of_result(job: &Job, catalog: &Catalog) -> Option<String> {
     let into = &job.request.into;
+    let version = match catalog.jobs().named(&job.request.name)?.1? {
+        Outcome::Committed(summary) => summary.unchanged_version().unwrap_or(job.id),
+        _ => job.id,
+    };
     match catalog.tables().named(into) {
         // A search asks such a table itself.
         _ if job.request.destination().is_some() => None,
         None => Some(format!("its table `{into}` was dropped")),
-        Some(it) if it.table.job != job.id => Some(format!("its table `{into}` was replaced")),
+        Some(it) if it.table.job != version => Some(format!("its table `{into}` was replaced")),
         Some(_) => None,
     }
 }

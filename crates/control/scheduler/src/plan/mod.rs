@@ -126,9 +126,28 @@ impl<'a> Draft<'a> {
     }
 
     pub fn plan(&self, result: Schema, seed: u64, samples: &[KeySample]) -> Plan {
+        self.plan_with(result, seed, || self.popular_keys(samples))
+    }
+
+    /// With the popular keys that were found for another plan of the same join.
+    pub fn plan_like(&self, other: &Plan) -> Plan {
+        let partitioning = &other.partitioning;
+        let local_hot = f64::from(partitioning.local_hot_partitions) * self.workers() as f64;
+        let part = local_hot / (local_hot + f64::from(partitioning.shuffled().len()));
+        let popular = partitioning.popular.to_vec();
+        let part = if popular.is_empty() { 0.0 } else { part };
+        self.plan_with(other.result.clone(), partitioning.seed, || (popular, part))
+    }
+
+    fn plan_with(
+        &self,
+        result: Schema,
+        seed: u64,
+        popular_keys: impl FnOnce() -> (Vec<Fingerprint>, f64),
+    ) -> Plan {
         let (popular, local_hot_part) = match self.allows_local_hot_sets() {
             true if self.is_small_side_tiny() => (Vec::new(), 1.0),
-            true => self.popular_keys(samples),
+            true => popular_keys(),
             false => (Vec::new(), 0.0),
         };
         // A task over a local hot partition takes only one worker's rows of it.

@@ -27,6 +27,13 @@ impl Draft<'_> {
         chosen.map(|(owner, index)| (owner, self.scan(side, index, &splits))).collect()
     }
 
+    /// Takes the side's files to ship the same share of their rows and columns as in that estimate.
+    pub fn assume(&mut self, side: Side, like: Estimate) {
+        let own = &mut self.estimates[side];
+        own.rows = (own.stored_rows as f64 * like.row_part()).round() as u64;
+        own.column_bytes = (own.stored_bytes as f64 * like.column_part()).round() as u64;
+    }
+
     pub fn note_size_estimates(&mut self, side: Side, size_estimates: &[Estimate]) {
         self.estimates[side] = extrapolate(self.estimates[side], size_estimates);
     }

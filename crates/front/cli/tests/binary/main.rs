@@ -63,6 +63,7 @@ mod random_tables;
 mod reading;
 mod records_of_drops;
 mod recovering;
+mod refreshing;
 mod replacing;
 mod restoring;
 mod result_indexes;

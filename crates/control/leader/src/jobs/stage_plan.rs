@@ -1,0 +1,81 @@
+//! Plans one stage of a refresh. It asks the workers nothing: what they said of the tables is in the
+//! parent's plan.
+
+use lazyjoin_model::{JobId, Plan, Side, Sides, StageKind, StagePlan, Table, TableFile, Work};
+use lazyjoin_refresh::{Purpose, Source, Stage};
+use lazyjoin_scheduler::Draft;
+use rand::Rng;
+
+use crate::cluster::views::Asker;
+
+/// Returns the plan and the views that it names, unless the parent has ended.
+pub(super) fn plan_stage(
+    parent: JobId,
+    stage: Stage,
+    cluster: &mut Asker,
+) -> Option<(Plan, Vec<Table>)> {
+    let catalog = cluster.log.catalog();
+    let job = catalog.jobs().running(parent)?;
+    let Work::Join(request) = &job.request.work else { unreachable!("a refresh is a join") };
+    let (full, course) = (&job.join.as_ref()?.plan, job.refresh.as_ref()?.course.as_ref()?);
+    let inputs = full.inputs.map(|&id| catalog.tables().table(id).expect("inputs are kept"));
+    let base = catalog.base_of(parent)?.ok().map(|(version, _)| &version.table);
+
+    let seed = cluster.random.random();
+    let mut view = |files: &[TableFile]| {
+        let mut view =
+            Table::new(JobId(cluster.random.random()), full.result.clone(), files.into());
+        if let Some(base) = base.filter(|_| course.full.is_none()) {
+            view.schema = base.schema.clone();
+            if files.iter().any(|file| !file.deletes.is_empty()) {
+                (view.hidden, view.delete_files) = (base.hidden.clone(), base.delete_files.clone());
+            }
+        }
+        view
+    };
+    let views =
+        stage.sources.map(|it| if let Source::Base(files) = it { Some(view(files)) } else { None });
+    let [dirty, wanted] =
+        [&stage.dirty, &stage.wanted].map(|it| (!it.is_empty()).then(|| view(it)));
+    let tables = Sides::from_fn(|side| match stage.sources[side] {
+        Source::Input(input, _) => inputs[input],
+        Source::Base(_) => views[side].as_ref().expect("it was just made"),
+    });
+
+    let how = request.spec.how;
+    let mut draft =
+        Draft::new(tables, how, request.policy, cluster.fleet, catalog.roster().racks());
+    let mut sieved = tables.map(|table| vec![false; table.files.len()]);
+    for side in Side::BOTH {
+        let Source::Input(input, files) = &stage.sources[side] else { continue };
+        let mut is_left_out = vec![true; tables[side].files.len()];
+        for &(file, is_sieved) in files {
+            (is_left_out[file as usize], sieved[side][file as usize]) = (false, is_sieved);
+        }
+        draft.rule_out(side, &is_left_out);
+        draft.assume(side, full.estimates[*input]);
+    }
+    draft.for_stage(StagePlan {
+        kind: stage.kind,
+        how,
+        schemas: inputs.map(|table| table.schema.clone()),
+        big: course.record.big,
+        classes: course.record.classes,
+        is_conformed: job.request.destination().is_some(),
+        dirty: dirty.as_ref().map(|view| view.job),
+        wanted: wanted.as_ref().map(|view| view.job),
+    });
+    if matches!(stage.kind, StageKind::Join(_)) {
+        Side::BOTH.into_iter().for_each(|side| draft.only_dirty(side, sieved[side].clone()));
+    }
+    if stage.purpose == Purpose::Join {
+        let mut groups = vec![0; inputs[course.record.big].files.len()];
+        course.members.iter().for_each(|member| groups[member.file as usize] = member.group);
+        draft.cut_by(course.record.big, groups);
+    }
+    let plan = match (stage.purpose, course.full) {
+        (Purpose::Join, Some(_)) => draft.plan_like(full),
+        _ => draft.plan(full.result.clone(), seed, &[]),
+    };
+    Some((plan, [views.left, views.right, dirty, wanted].into_iter().flatten().collect()))
+}

@@ -1,0 +1,129 @@
+//! Puts the stages' files and vectors into the new record, and checks that they fit the old one.
+//!
+//! Each stage's ledger has shown that the stage did what its plan says. These checks are about what lies
+//! between the stages, and between one refresh and the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazyjoin_ledger::StoredVector;
+use lazyjoin_model::{
+    Change, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side, Split, SplitId,
+    StageKind, StageTotals,
+};
+
+use crate::stages::lone_classes;
+use crate::{Course, Finished, Purpose, Stages};
+
+/// All of the course's stages must have ended.
+pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
+    let mut record = course.record.clone();
+    if lone_classes(course, finished).is_none() {
+        record.lone = Files::default();
+    }
+    if let Some(strike) = finished.get(Purpose::Strike) {
+        check_same_set(strike, finished.get(Purpose::Join))?;
+        apply(strike, record.groups.iter_mut().map(|group| &mut group.files))?;
+    }
+    if let Some(strike) = finished.get(Purpose::LoneStrike) {
+        check_same_set(strike, finished.get(Purpose::LoneJoin))?;
+        apply(strike, [&mut record.lone])?;
+    }
+    for join in finished.0.iter().filter(|stage| stage.purpose.makes_rows()) {
+        add_rows(join, &mut record)?;
+    }
+    if let Some(tally) = finished.get(Purpose::Index).or(finished.get(Purpose::Tally)) {
+        if tally.purpose == Purpose::Index {
+            record.index.clear();
+        }
+        record.index.extend(finished.files(&[tally.purpose]).into_iter().map(|it| it.location));
+        record.index_sum = digest_sum(tally, Side::Left);
+    }
+    Ok(Change { record, is_incremental: course.full.is_none() })
+}
+
+/// An index that has lost rows would hide the keys that were deleted.
+pub(crate) fn check_tally(course: &Course, tally: &Finished) -> Result<(), Reason> {
+    require(digest_sum(tally, Side::Right) == course.record.index_sum)
+}
+
+/// Rows would be lost or doubled if any scan had no set, or another than the rest.
+fn check_same_set(strike: &Finished, join: Option<&Finished>) -> Result<(), Reason> {
+    let scans = [strike].into_iter().chain(join).flat_map(|stage| {
+        let is_strike = stage.plan.stage.as_ref().is_some_and(|it| it.kind == StageKind::Strike);
+        let scans = Side::BOTH.into_iter().flat_map(|side| totals(stage, side));
+        scans.filter(move |(split, _)| is_strike || split.only_dirty)
+    });
+    let sets = BTreeSet::from_iter(scans.map(|(_, totals)| totals.set));
+    require(sets.len() == 1 && !sets.contains(&StageTotals::default().set))
+}
+
+/// Gives each file its new vector, and removes those that have no live row left.
+///
+/// A join sums the classes of its input's keys, and a strike those of the stored ones. So a key that did
+/// not survive being written is caught here, before it can leave a stale row.
+fn apply<'a>(
+    strike: &Finished,
+    parts: impl IntoIterator<Item = &'a mut Files>,
+) -> Result<(), Reason> {
+    let found = BTreeMap::from_iter(totals(strike, Side::Left).map(|(split, it)| (split.file, it)));
+    let written = BTreeMap::from_iter(strike.segments.iter().zip(&strike.table.files));
+    let mut vectors = BTreeMap::new();
+    for StoredVector { split, segment, offset, bytes, rows } in strike.ledger.vectors() {
+        let file = written.get(&segment).ok_or(Reason::Mismatch)?;
+        let (file, file_bytes) = (file.location.clone(), file.stats.bytes);
+        let vector = DeletionVector { rows, file, file_bytes, offset, bytes };
+        vectors.insert(strike.plan.splits.left[split as usize].file, vector);
+    }
+    let mut positions = 0..;
+    for part in parts {
+        let (mut kept, mut struck) = <(RowChecksum, RowChecksum)>::default();
+        for (file, position) in std::mem::take(&mut part.files).into_iter().zip(&mut positions) {
+            let (totals, vector) =
+                (found.get(&position).ok_or(Reason::Mismatch)?, vectors.remove(&position));
+            let dead_rows =
+                |vector: &Option<DeletionVector>| vector.as_ref().map_or(0, |it| it.rows);
+            require(dead_rows(&vector) == dead_rows(&file.vector) + totals.struck.rows)?;
+            kept += totals.kept;
+            struck += totals.struck;
+            part.files.extend((totals.kept.rows > 0).then_some(ResultFile { vector, ..file }));
+        }
+        require(kept + struck == part.live)?;
+        part.live = kept;
+    }
+    Ok(())
+}
+
+fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
+    let Record { groups, lone, .. } = record;
+    let mut parts = Vec::from_iter(groups.iter_mut().map(|group| &mut group.files).chain([lone]));
+    let lone = parts.len() - 1;
+    let mut homes = BTreeMap::new();
+    for segment in join.ledger.segments().map(|accepted| &accepted.segment) {
+        require(segment.classes.rows == segment.stats.rows)?;
+        let home = join.ledger.group_of(segment.cover).map_or(lone, |group| group as usize);
+        parts[home].live += segment.classes;
+        homes.insert(segment.id, home);
+    }
+    for (file, segment) in
+        join.table.files.iter().zip(join.segments).filter(|it| it.0.stats.rows > 0)
+    {
+        let home = *homes.get(segment).ok_or(Reason::Mismatch)?;
+        parts[home].files.push(ResultFile { file: file.location.clone(), vector: None });
+    }
+    require(join.table.rows() == join.ledger.segments().map(|it| it.segment.stats.rows).sum())
+}
+
+fn digest_sum(tally: &Finished, side: Side) -> u64 {
+    totals(tally, side).fold(0, |sum, (_, totals)| sum.wrapping_add(totals.digest_sum))
+}
+
+fn totals<'a>(stage: &'a Finished, side: Side) -> impl Iterator<Item = (Split, StageTotals)> + 'a {
+    stage.plan.splits[side].iter().zip(0..).map(move |(&split, index)| {
+        let totals = stage.ledger.totals(SplitId { side, index });
+        (split, totals.and_then(|it| it.stage).unwrap_or_default())
+    })
+}
+
+fn require(holds: bool) -> Result<(), Reason> {
+    holds.then_some(()).ok_or(Reason::Mismatch)
+}

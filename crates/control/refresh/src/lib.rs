@@ -1,0 +1,114 @@
+//! Decides what `join --refresh` does, with no I/O. `journal/refresh.md` has the algebra.
+//!
+//! The leader calls [`next`] whenever a stage has ended, and does what it says. All of its arguments
+//! are in the catalog, so a new leader carries on where the last one stopped.
+//!
+//! ```text
+//! Course --> Tally --> Course --+--> Strike ------------+
+//!    |                          |--> Join --------------+--> Change
+//!    `-----> Keys --------------+--> LoneStrike, LoneJoin'
+//! ```
+//!
+//! A full refresh has only a `Join`, and an `Index` beside it.
+
+mod assembly;
+mod course;
+mod grouping;
+mod inputs;
+mod stages;
+mod waste;
+
+use lazyjoin_model::{Change, Files, Location, Reason, Record, ResultFile, Table, TableFile};
+
+pub use assembly::assemble;
+pub use course::{Course, Member, Part};
+pub use inputs::Inputs;
+pub use stages::{Finished, Purpose, Source, Stage, Stages};
+
+/// Raise the number whenever a hash, a class or the meaning of a query changes within a version.
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/1");
+
+/// The version of the result that a refresh begins from.
+pub struct Base<'a> {
+    pub record: &'a Record,
+    pub table: &'a Table,
+    /// Whether no other job has replaced or dropped it.
+    pub is_current: bool,
+    pub is_reachable: &'a dyn Fn(&TableFile) -> bool,
+    /// The most classes that every worker has the memory to keep as a set.
+    pub set_max: u64,
+}
+
+#[derive(Debug)]
+pub enum Next {
+    /// Log this course. One that is full discards all stages so far.
+    Follow(Box<Course>),
+    /// Start those of these stages that are not running, and wait.
+    Run(Vec<Stage>),
+    Unchanged,
+    Commit(Box<Change>),
+    /// Even the stages of a full refresh do not add up.
+    Mismatch,
+}
+
+pub fn next(
+    base: &Result<Base, Reason>,
+    inputs: &Inputs,
+    course: Option<&Course>,
+    finished: &Stages,
+) -> Next {
+    let Some(course) = course else { return Next::Follow(Course::new(base, inputs).into()) };
+    match follow(course, base.as_ref().ok(), inputs, finished) {
+        Ok(next) => next,
+        Err(Reason::Mismatch) if course.full.is_some() => Next::Mismatch,
+        Err(reason) => Next::Follow(Course::in_full(reason, inputs).into()),
+    }
+}
+
+fn follow(
+    course: &Course,
+    base: Option<&Base>,
+    inputs: &Inputs,
+    finished: &Stages,
+) -> Result<Next, Reason> {
+    if course.record.release != RELEASE {
+        return Err(Reason::OtherRelease);
+    }
+    if let (None, Some(tally), Some(base)) = (course.dirty, finished.get(Purpose::Tally), base) {
+        assembly::check_tally(course, tally)?;
+        return Ok(Next::Follow(course.clone().tallied(tally.table.rows(), base, inputs)?.into()));
+    }
+    if course.is_idle() && base.is_some_and(|it| it.is_current) {
+        return Ok(Next::Unchanged);
+    }
+    let mut due = stages::ready(course, base, inputs, finished);
+    due.retain(|stage| finished.get(stage.purpose).is_none());
+    match due.is_empty() {
+        true => Ok(Next::Commit(assemble(course, finished)?.into())),
+        false => Ok(Next::Run(due)),
+    }
+}
+
+impl Base<'_> {
+    fn file(&self, location: &Location) -> Option<&TableFile> {
+        [&self.table.files, &self.table.hidden].into_iter().find_map(|files| {
+            Some(&files[files.binary_search_by(|file| file.location.cmp(location)).ok()?])
+        })
+    }
+
+    fn has(&self, location: &Location) -> bool {
+        self.file(location).is_some_and(self.is_reachable)
+    }
+
+    fn has_all(&self, files: &Files) -> bool {
+        let vectors = files.files.iter().flat_map(|it| &it.vector).map(|it| &it.file);
+        files.files.iter().map(|it| &it.file).chain(vectors).all(|it| self.has(it))
+    }
+
+    /// The file's rows, live or struck.
+    fn stored_rows(&self, file: &ResultFile) -> u64 {
+        let with_deleted =
+            |it: &TableFile| it.stats.rows + it.deletes.iter().map(|it| it.rows()).sum::<u64>();
+        self.file(&file.file).map_or(0, with_deleted)
+    }
+}

@@ -1,0 +1,109 @@
+//! Which files a refresh joins again, and why it joins in full.
+
+use lazyjoin_model::{
+    Checksum, Deletes, FileStats, JobId, JoinSpec, JoinType, Location, Object, PartitionValues,
+    Reason, Schema, Side, Sides, Table, TableFile, Url,
+};
+use lazyjoin_refresh::{Base, Course, Inputs, Part};
+
+/// Each word is a file: a digit for its day, if it has one, and a letter for its contents.
+fn table(files: &str, file_bytes: u64) -> Table {
+    let file = |(position, word): (usize, &str)| {
+        let (day, contents) = word.split_at(word.len() - 1);
+        let path =
+            if day.is_empty() { format!("{position}") } else { format!("day={day}/{position}") };
+        let checksum = Checksum(contents.as_bytes()[0].into());
+        TableFile {
+            partition_values: PartitionValues::of_path(&path),
+            location: Location::Input(path),
+            stats: FileStats { bytes: file_bytes, rows: 10, checksum, ..FileStats::default() },
+            deletes: Vec::new(),
+            holders: Vec::new(),
+        }
+    };
+    Table::new(
+        JobId(1),
+        Schema::default(),
+        files.split_whitespace().enumerate().map(file).collect(),
+    )
+}
+
+fn scans(files: &str) -> Table {
+    table(files, 1000)
+}
+
+/// The course of a second refresh. Each file is shown by its group, with `+` if it is joined whole.
+fn second(before: &Table, after: &Table) -> Result<String, Reason> {
+    let (spec, small) = (JoinSpec::new(Vec::new(), JoinType::Inner), table("p", 10));
+    let inputs = |left| {
+        let tables: Sides<&Table> = Sides { left, right: &small };
+        let files = tables.map(|table| (0..table.files.len() as u32).collect());
+        Inputs { spec: &spec, tables, files, seed: 1 }
+    };
+    let record = &Course::new(&Err(Reason::NoTable), &inputs(before)).record;
+    let table = &table("", 0);
+    let base = Base { record, table, is_current: true, is_reachable: &|_| true, set_max: u64::MAX };
+    let course = Course::new(&Ok(base), &inputs(after));
+    let mark = |part| if part == Part::Dirty { "" } else { "+" };
+    let files = course.members.iter().map(|it| format!("{}{}", it.group, mark(it.part)));
+    course.full.map_or(Ok(Vec::from_iter(files).join(" ")), Err)
+}
+
+#[test]
+fn only_new_files_and_groups_that_lost_one_are_joined_whole() {
+    for (before, after, expected) in [
+        ("1a 2b 3c", "1a 2b 3c 4d", "0 1 2 3+"),
+        ("1a 2b 3c", "2b 2x 3c", "0 0+ 1"),
+        ("1a 1b 2c 3d", "1b 2c 3d", "2+ 0 1"),
+        // A file is known by its contents and its partition, and equal files count as often as they occur.
+        ("1a 2b 3c", "3c 2b 1a", "2 1 0"),
+        ("1a 2b 3c", "1x 2b 3c", "2+ 0 1"),
+        ("1a 2b 3c", "4a 2b 3c", "2+ 0 1"),
+        ("1a 2b", "1a 1a 2b", "0+ 0 1"),
+        ("1a 1a 2b 3c", "1a 2b 3c", "2+ 0 1"),
+        ("a b c", "b c d", "0 1 2+"),
+        ("a a b", "a b", "0 1"),
+    ] {
+        assert_eq!(
+            second(&scans(before), &scans(after)),
+            Ok(expected.into()),
+            "{before} to {after}"
+        );
+    }
+}
+
+#[test]
+fn as_many_other_deleted_rows_make_another_file() {
+    let with_deleted = |position| {
+        let mut table = scans("1a 2b 3c");
+        table.files[0].deletes.push(Deletes::Bitmap { rows: 1, bytes: vec![position] });
+        table
+    };
+    assert_eq!(second(&with_deleted(1), &with_deleted(1)), Ok("0 1 2".into()));
+    assert_eq!(second(&with_deleted(1), &with_deleted(2)), Ok("2+ 0 1".into()));
+}
+
+#[test]
+fn neighbouring_partitions_share_a_group_if_there_are_many() {
+    let days = |first| scans(&String::from_iter((first..1300).map(|day| format!("{day}a "))));
+    let course = second(&days(1000), &days(1001)).unwrap();
+    assert!(course.starts_with("99+ 99+ 0 0 0 1 ") && course.ends_with(" 98 98 98"), "{course}");
+}
+
+#[test]
+fn what_cannot_be_proved_or_would_not_pay_is_joined_in_full() {
+    let old = scans("1a 2b 3c");
+    assert_eq!(second(&old, &scans("1x 2y 3c")), Err(Reason::MostFiles));
+    let wider = Table { schema: Schema(vec![1]), ..old.clone() };
+    assert_eq!(second(&old, &wider), Err(Reason::SchemaChanged(Side::Left)));
+    assert_eq!(second(&old, &table("1a", 1)), Err(Reason::Outgrown));
+
+    for (url, expected) in
+        [("s3://lake/a", Ok("0".into())), ("file:///a", Err(Reason::Unproved(Side::Left)))]
+    {
+        let mut stored = scans("a");
+        let object = Object { url: Url::parse(url).unwrap(), etag: "1".into() };
+        stored.files[0].location = Location::Object(object.into());
+        assert_eq!(second(&stored, &stored), expected);
+    }
+}

@@ -1,0 +1,239 @@
+//! `join --refresh` into the cluster's own tables and into plain folders.
+
+use std::fs;
+
+use lazyjoin_testbed::Cluster;
+use serde_json::Value;
+
+use crate::harness::{JOIN, Shell, cluster_with_tables, parquet_files, spec, wait_until};
+
+/// A cluster with `scans` by day and `parcels`, which a test changes from night to night. Both have null
+/// keys, repeated keys and keys that the other lacks, and a fifth of the scans have one key.
+struct Nights {
+    cluster: Cluster,
+    shell: Shell,
+    /// The join's tables, kind and flags, and the same as SQL.
+    join: String,
+    sql: String,
+}
+
+impl Nights {
+    fn start(left: &str, how: &str, right: &str) -> Nights {
+        let cluster = Cluster::start(spec(3)).unwrap();
+        let shell = Shell::empty().on(&cluster);
+        let join = format!("{left} {right} --on id --how {how}");
+        let sql = format!("FROM {left} {how} JOIN {right} USING (id)");
+        let nights = Nights { cluster, shell, join, sql };
+        nights.add_scans(&[(0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
+        nights.set_parcels(0);
+        nights
+    }
+
+    /// Adds a file for each day and night of its arrival.
+    fn add_scans(&self, files: &[(u32, u32)]) {
+        let copy = |&(day, night): &(u32, u32)| {
+            fs::create_dir_all(self.shell.path(&format!("scans/day={day}"))).unwrap();
+            format!(
+                "COPY (SELECT CASE WHEN i % 97 = 0 THEN NULL WHEN i % 5 = 0 THEN 7
+                       ELSE 150 * {night} + (i * i + {day}) % 401 END AS id,
+                       md5(concat(i, ' ', {day}, ' ', {night})) AS scan FROM range(2000) t(i))
+                 TO 'scans/day={day}/{night}.parquet';"
+            )
+        };
+        self.shell.sql(&String::from_iter(files.iter().map(copy)));
+        self.shell.ok("load scans scans --replace");
+    }
+
+    fn remove_scans(&self, file: &str) {
+        fs::remove_file(self.shell.path("scans").join(file)).unwrap();
+        self.shell.ok("load scans scans --replace");
+    }
+
+    /// From one version to the next, a few parcels appear, vanish, change and are doubled.
+    fn set_parcels(&self, version: u32) {
+        fs::create_dir_all(self.shell.path("parcels")).unwrap();
+        self.shell.sql(&format!(
+            "COPY (SELECT CASE WHEN i % 100 <> 3 THEN i END AS id,
+                   concat('city ', i % 9, if(i % 100 = {version}, ' moved', '')) AS city
+                   FROM range(2000) t(i), range(2) c(copy)
+                   WHERE i % 100 <> 30 + {version} AND (copy = 0 OR i % 100 = 60 + {version})
+                   ORDER BY random()) TO 'parcels/all.parquet'"
+        ));
+        self.shell.ok("load parcels parcels --replace");
+    }
+
+    fn command(&self) -> String {
+        format!("join {} --into out --refresh", self.join)
+    }
+
+    #[track_caller]
+    fn refresh(&self, expected: &str) -> Value {
+        let summary = self.shell.json(&self.command());
+        assert_eq!(summary["refresh"], expected, "{}: {}", self.join, summary["refresh_reason"]);
+        assert_eq!(summary["rows"].to_string(), self.check());
+        summary
+    }
+
+    /// Returns the number of rows.
+    #[track_caller]
+    fn check(&self) -> String {
+        self.shell.ok("export out exported");
+        let counts = self.shell.sql(&format!(
+            "CREATE VIEW scans AS FROM 'scans/*/*.parquet'; CREATE VIEW parcels AS FROM 'parcels/*.parquet';
+             CREATE VIEW expected AS {}; CREATE VIEW found AS FROM 'exported/*.parquet';
+             SELECT (SELECT count(*) FROM (FROM expected EXCEPT ALL FROM found)),
+                    (SELECT count(*) FROM (FROM found EXCEPT ALL FROM expected)), count(*) FROM found",
+            self.sql
+        ));
+        assert_eq!(counts[0][..2], ["0", "0"], "rows are missing and surplus in {}", self.join);
+        fs::remove_dir_all(self.shell.path("exported")).unwrap();
+        counts[0][2].clone()
+    }
+
+    /// Each kind of change alone, and then all at once.
+    fn run(&self, after_a_loss: &str) {
+        self.refresh("full");
+        self.add_scans(&[(6, 6), (4, 6)]);
+        self.refresh("incremental");
+        self.set_parcels(3);
+        self.refresh("incremental");
+        self.remove_scans("day=0/0.parquet");
+        self.refresh(after_a_loss);
+        self.set_parcels(7);
+        self.add_scans(&[(7, 7), (2, 7)]);
+        self.remove_scans("day=4/4.parquet");
+        self.refresh(after_a_loss);
+    }
+
+    /// Waits until no stage or version has left a file.
+    fn drop_all(&self) {
+        for table in self.shell.tables() {
+            self.shell.ok(&format!("drop {table}"));
+        }
+        let is_empty = |worker| parquet_files(&self.cluster.data_dir(worker)).is_empty();
+        wait_until(|| self.cluster.workers().all(is_empty));
+    }
+}
+
+#[test]
+fn joins_without_lone_rows_follow_every_change() {
+    for how in ["inner", "left", "semi", "anti"] {
+        Nights::start("scans", how, "parcels").run("incremental");
+    }
+    Nights::start("parcels", "right", "scans").run("incremental");
+}
+
+#[test]
+fn outer_joins_that_keep_the_small_table_follow_every_change() {
+    Nights::start("scans", "right", "parcels").run("incremental");
+    Nights::start("scans", "full", "parcels").run("incremental");
+    Nights::start("parcels", "left", "scans").run("incremental");
+}
+
+#[test]
+fn a_semi_or_anti_join_of_the_small_table_is_full_only_when_the_big_one_loses_rows() {
+    Nights::start("parcels", "semi", "scans").run("full");
+    Nights::start("parcels", "anti", "scans").run("full");
+}
+
+#[test]
+fn a_result_without_its_key_follows_every_change() {
+    let mut nights = Nights::start("scans", "full", "parcels");
+    nights.join += " --select scan,city --left-where `day <> 3` --right-where `city <> 'city 1'`";
+    nights.sql = "SELECT scan, city FROM (FROM scans WHERE day <> 3)
+                  FULL JOIN (FROM parcels WHERE city <> 'city 1') USING (id)"
+        .into();
+    nights.run("incremental");
+    (nights.join, nights.sql) =
+        (nights.join.replace("y 1", "y 2"), nights.sql.replace("y 1", "y 2"));
+    nights.refresh("incremental");
+    (nights.join, nights.sql) =
+        (nights.join.replace("> 3", "> 2"), nights.sql.replace("> 3", "> 2"));
+    assert!(nights.refresh("full")["refresh_reason"].to_string().contains("filter"));
+}
+
+#[test]
+fn the_same_rows_in_other_files_leave_the_table_as_it_is() {
+    let nights = Nights::start("scans", "inner", "parcels");
+    let (shell, command) = (&nights.shell, nights.command());
+    let forecast = || shell.json(&format!("{command} --dry-run"))["refresh"].clone();
+    assert_eq!(forecast(), "full");
+    nights.refresh("full");
+    let version = shell.json("describe out")["version"].clone();
+    assert_eq!(forecast(), "unchanged");
+    nights.refresh("unchanged");
+
+    nights.set_parcels(0);
+    assert_eq!(forecast(), "incremental");
+    let named = format!("{command} --job-id night");
+    for _ in 0..2 {
+        assert_eq!(shell.json(&named)["refresh"], "unchanged");
+    }
+    assert_eq!(shell.json("describe out")["version"], version);
+    nights.set_parcels(1);
+    nights.refresh("incremental");
+    shell.fails(&named, 2, &["replaced"]);
+}
+
+#[test]
+fn a_result_with_no_rows_can_be_read_and_can_gain_some() {
+    let mut nights = Nights::start("scans", "inner", "parcels");
+    nights.join += " --left-where `id > 1200`";
+    nights.sql += " WHERE id > 1200";
+    assert_eq!(nights.refresh("full")["rows"], 0);
+    nights.add_scans(&[(9, 9)]);
+    assert_ne!(nights.refresh("incremental")["rows"], 0);
+    nights.remove_scans("day=9/9.parquet");
+    assert_eq!(nights.refresh("incremental")["rows"], 0);
+}
+
+#[test]
+fn a_result_stays_near_the_size_of_a_fresh_one_and_leaves_nothing_when_dropped() {
+    let nights = Nights::start("scans", "inner", "parcels");
+    let fresh_bytes = nights.refresh("full")["bytes"].as_f64().unwrap();
+    for version in 10..20 {
+        nights.set_parcels(version);
+        let summary = nights.shell.json(&nights.command());
+        assert_eq!(summary["refresh"], "incremental");
+        assert!(summary["bytes"].as_f64().unwrap() < 1.25 * fresh_bytes, "{fresh_bytes} {summary}");
+    }
+    nights.check();
+    nights.drop_all();
+}
+
+#[test]
+fn a_refresh_can_be_cancelled_and_outlives_its_leader() {
+    let nights = Nights::start("scans", "full", "parcels");
+    let Nights { cluster, shell, .. } = &nights;
+    nights.refresh("full");
+    nights.set_parcels(1);
+    nights.add_scans(&[(6, 6)]);
+    let command = format!("{} --stall-timeout 10m --json", nights.command());
+
+    cluster.workers().for_each(|worker| cluster.pause(worker));
+    let cancelled = shell.spawn_job(&command, "first");
+    let second = shell.spawn_job(&command, "second");
+    assert_eq!(shell.json("status")["jobs"].as_array().unwrap().len(), 2, "no stage is listed");
+    shell.ok("cancel first");
+    cancelled.exits(1);
+    cluster.restart(cluster.leader().unwrap()).unwrap();
+    cluster.workers().for_each(|worker| cluster.resume(worker));
+    assert_eq!(second.exits(0).json().unwrap()["refresh"], "incremental");
+    nights.check();
+    nights.drop_all();
+}
+
+#[test]
+fn a_table_that_no_refresh_made_is_replaced_only_on_request() {
+    let (_cluster, on_cluster) = cluster_with_tables(2);
+    for (shell, later) in [(on_cluster, "unchanged"), (Shell::new(), "full")] {
+        let refresh = format!("{JOIN} --refresh");
+        shell.ok(JOIN);
+        shell.fails(&refresh, 2, &["exists", "--replace"]);
+        assert_eq!(shell.json(&format!("{refresh} --replace"))["refresh"], "full");
+        assert_eq!(shell.json(&refresh)["refresh"], later);
+        shell.fails(JOIN, 2, &["exists"]);
+        shell.ok(&format!("{JOIN} --replace"));
+        shell.fails(&refresh, 2, &["exists"]);
+    }
+}
