@@ -53,6 +53,14 @@ cluster:
   # Form the quorum at the first install. A tool that renders every sync as an install, as Argo CD
   # does, should switch this off afterwards.
   init: true
+  # More workers, which may vanish at any time, as on spot machines. They keep no table. Any setting of `workers`
+  # can be given here, and is otherwise the same. With no `storage.className`, they use the node's own disk.
+  ephemeralWorkers:
+    enabled: false
+    # Set it to null to leave the number to an autoscaler.
+    count: 0
+    # Keep it below the notice that your machines give.
+    drainSeconds: 25
   coordinators:
     count: 3
     resources:

@@ -58,7 +58,10 @@ impl Plan {
     /// The scenario's name is mixed into the seed, so that two scenarios of one run have different victims.
     pub fn draw(scenario: &Scenario, workers: Workers, calm_seconds: f64, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(xxh3_64_with_seed(scenario.name.as_bytes(), seed));
-        let mut order = Vec::from_iter((0..workers.count).filter(|&it| Some(it) != workers.exempt));
+        let mut order = Vec::from_iter(
+            (scenario.setup.stable_workers.unwrap_or(0)..workers.count)
+                .filter(|&it| Some(it) != workers.exempt),
+        );
         order.shuffle(&mut random);
         let mut candidates = order.iter().copied().cycle();
         let mut lost = vec![false; workers.count];
@@ -66,7 +69,7 @@ impl Plan {
         for event in &scenario.events {
             let kind = event.fault;
             let may_hit = |&worker: &usize| {
-                !matches!(kind, Fault::Crash | Fault::Vanish)
+                !matches!(kind, Fault::Crash | Fault::Vanish | Fault::Replace { .. })
                     || lose_unless_last_holder(worker, &mut lost, workers.holders)
             };
             let count =
@@ -80,12 +83,19 @@ impl Plan {
                 Fault::ShareUplink { rate }
                 | Fault::SlowDisk { rate }
                 | Fault::SlowCpu { rate } => rate,
-                Fault::Crash | Fault::Vanish | Fault::Pause | Fault::KillLeader => 1.0,
+                Fault::Crash
+                | Fault::Vanish
+                | Fault::Replace { .. }
+                | Fault::Pause
+                | Fault::KillLeader => 1.0,
             };
             let rates = victims.iter().map(rate_left).collect();
             let at = event.at.draw(&mut random);
             let from_seconds = at * calm_seconds;
-            let until_seconds = event.lasts.map(|lasts| (at + lasts) * calm_seconds);
+            let until_seconds = match kind {
+                Fault::Replace { after_seconds } => Some(from_seconds + after_seconds),
+                _ => event.lasts.map(|lasts| (at + lasts) * calm_seconds),
+            };
             faults.push(PlannedFault { kind, victims, rates, from_seconds, until_seconds });
         }
         Self { workers: workers.count, faults }
@@ -164,7 +174,7 @@ impl Health {
                 lower(&mut self.inbound);
                 lower(&mut self.outbound);
             }
-            Fault::Crash | Fault::Vanish => self.is_lost = true,
+            Fault::Crash | Fault::Vanish | Fault::Replace { .. } => self.is_lost = true,
             Fault::SlowDisk { .. } => lower(&mut self.disk),
             Fault::SlowCpu { .. } => lower(&mut self.cpu),
             Fault::Pause => self.is_paused = true,
@@ -187,6 +197,7 @@ impl fmt::Display for PlannedFault {
             Fault::ShareUplink { .. } => "shared uplink".into(),
             Fault::SlowDisk { .. } => "slow disk".into(),
             Fault::SlowCpu { .. } => "slow cpu".into(),
+            Fault::Replace { .. } => "replace".into(),
             Fault::KillLeader => "kill the leader".into(),
             Fault::Crash | Fault::Vanish | Fault::Pause => format!("{:?}", self.kind),
         };

@@ -68,6 +68,8 @@ pub struct Setup {
     pub in_s3: bool,
     /// Whether that server has S3's latency, faults and request rates, of which each worker gets a 400th. Only the testbed obeys it.
     pub realistic_store: bool,
+    /// With this, all workers but so many are `--ephemeral`, and only those are victims. Only the testbed obeys it.
+    pub stable_workers: Option<usize>,
     /// The speed of every worker's disk. Without this, the disks are not limited.
     pub disk: Option<DiskSpeed>,
 }
@@ -123,6 +125,8 @@ pub enum Fault {
     Crash,
     /// Like `Crash`, but the machine also stops answering, so its peers' connections are not reset.
     Vanish,
+    /// Like `Crash`, and so many seconds later a new worker starts for each victim, at a new address.
+    Replace { after_seconds: f64 },
     /// The process is frozen, as by SIGSTOP.
     Pause,
     /// The leading coordinator is killed. No worker is a victim.
@@ -264,6 +268,7 @@ impl Default for Setup {
             copies_across_machines: false,
             in_s3: false,
             realistic_store: false,
+            stable_workers: None,
             disk: None,
         }
     }

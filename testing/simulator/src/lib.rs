@@ -37,6 +37,7 @@ mod script;
 mod session;
 mod sweep;
 mod table;
+mod turnover;
 mod worker;
 mod world;
 
@@ -54,6 +55,7 @@ pub use racks::RACK_SEEDS;
 pub use scenario::{ONE_COPY_SEEDS, SLOW_CPU_SEEDS_FROM};
 pub use sweep::{Sweep, in_parallel, sweep};
 pub use table::TABLE_SEEDS;
+pub use turnover::TURNOVER_SEEDS;
 
 use crate::scenario::Scenario;
 use crate::world::World;

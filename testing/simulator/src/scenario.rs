@@ -4,7 +4,7 @@
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
 //! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`],
-//! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`] or, from
+//! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
 
@@ -26,7 +26,10 @@ use crate::data::{self, Content, KEY, Skew};
 use crate::env::{Milestone, Trigger};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
-use crate::{DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
+use crate::{
+    DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS,
+    TURNOVER_SEEDS,
+};
 
 /// The product's default stall timeout, which is longer than any fault that heals.
 pub const AMPLE_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -89,6 +92,7 @@ impl Scenario {
         match seed {
             _ if DEPARTURE_SEEDS.contains(&seed) => scenario.with_departures(seed),
             _ if TABLE_SEEDS.contains(&seed) => scenario.with_table(),
+            _ if TURNOVER_SEEDS.contains(&seed) => scenario.with_turnover(seed),
             _ if RACK_SEEDS.contains(&seed) => scenario.with_racks(seed),
             _ if LIMIT_SEEDS.contains(&seed) => scenario.with_limits(seed),
             _ if FULL_DISK_SEEDS.contains(&seed) => scenario.with_full_disks(seed),
@@ -160,7 +164,7 @@ impl Generator {
             let (scans, speed) = (self.pick(&[1, 2, 4]), self.random.random_range(0.3..1.0));
             HostSpec {
                 number,
-                site: Site { machine: format!("m{machine}"), rack },
+                site: Site { machine: format!("m{machine}"), rack, ..Site::default() },
                 capacity: Capacity {
                     join_memory_bytes,
                     run_bytes_max,

@@ -114,7 +114,11 @@ impl<'a> Fields<'a> {
     fn host(&mut self, number: usize) -> Result<HostSpec> {
         Ok(HostSpec {
             number,
-            site: Site { machine: self.get("machine")?, rack: self.optional("rack")? },
+            site: Site {
+                machine: self.get("machine")?,
+                rack: self.optional("rack")?,
+                ..Site::default()
+            },
             capacity: Capacity {
                 join_memory_bytes: self.get("join_memory")?,
                 run_bytes_max: self.get("run_scratch")?,

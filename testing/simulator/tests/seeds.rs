@@ -2,7 +2,7 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
-    RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, run, sweep,
+    RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, run, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -74,6 +74,12 @@ fn a_job_is_in_its_table_exactly_if_it_has_committed_whatever_other_writers_do()
 fn every_promise_holds_for_joins_that_are_cut_by_groups() {
     let paths = ["a task had only lone rows", "a pass slid", "Join committed"];
     keeps_every_promise(GROUP_SEEDS.start, 600, &paths);
+}
+
+#[test]
+fn every_promise_holds_while_ephemeral_workers_come_and_go() {
+    let paths = ["a surplus copy was trimmed", "Join committed"];
+    keeps_every_promise(TURNOVER_SEEDS.start, 400, &paths);
 }
 
 #[test]

@@ -229,7 +229,9 @@ impl TryFrom<Contents> for Manifest {
         let (files, hidden) = (into_model(files)?, into_model(contents.hidden)?);
         let delete_files = contents.delete_files.into_iter().map(DeleteFileList::into_model);
         let delete_files = delete_files.collect::<Result<_, _>>()?;
-        let worker = |Worker { address, machine, rack }| (Address(address), Site { machine, rack });
+        let worker = |Worker { address, machine, rack }| {
+            (Address(address), Site { machine, rack, ..Site::default() })
+        };
         let input_digests = match input_digests {
             Some([left, right]) => {
                 Some(Sides { left: Checksum(number(&left)?), right: Checksum(number(&right)?) })

@@ -137,5 +137,5 @@ fn damaged(reason: &str) -> ManifestError {
 
 /// For a worker whose `--machine` is not on record. It corrects this when it next calls.
 pub fn default_site(address: &Address) -> Site {
-    Site { machine: address.host().into(), rack: None }
+    Site { machine: address.host().into(), rack: None, ..Site::default() }
 }

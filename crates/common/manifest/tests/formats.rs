@@ -28,7 +28,7 @@ fn sample() -> Manifest {
         stats: FileStats { bytes: 9, rows: 8, decoded_bytes: 7, parts_max: 6, checksum },
         holders: vec![WorkerId(1)],
     };
-    let site = Site { machine: "m".into(), rack: Some("r".into()) };
+    let site = Site { machine: "m".into(), rack: Some("r".into()), ..Site::default() };
     Manifest {
         name: Some("scans".into()),
         cluster: None,

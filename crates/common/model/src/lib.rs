@@ -82,7 +82,7 @@ pub use partners::Partners;
 pub use plan::{LocalHotPartitions, Plan, Split};
 pub use racks::{RackId, Racks};
 pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name};
-pub use redundancy::{FailureDomain, Redundancy, Site};
+pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};
 pub use refresh::{
     Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,
 };

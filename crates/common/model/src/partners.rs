@@ -53,7 +53,8 @@ impl Partners {
         let worker = |(id, address, site): (_, _, &Site)| {
             (id, Worker { address_hash: hash(address), site: site.clone(), partners: [].into() })
         };
-        let mut workers = BTreeMap::from_iter(workers.into_iter().map(worker));
+        let mut workers =
+            BTreeMap::from_iter(workers.into_iter().filter(|it| it.2.keeps_tables()).map(worker));
         let (picks, mut pairs) = ((workers.len() / 2).clamp(PICKS_MIN, PICKS_MAX), Vec::new());
         for (&id, one) in &workers {
             let allowed = workers.iter().filter(|&(&other_id, other)| {
@@ -73,7 +74,7 @@ impl Partners {
         &mut self,
         workers: impl IntoIterator<Item = (WorkerId, &'a Address, &'a Site)>,
     ) {
-        let workers = Vec::from_iter(workers);
+        let workers = Vec::from_iter(workers.into_iter().filter(|it| it.2.keeps_tables()));
         let is_known = |&(id, address, site): &(WorkerId, &Address, &Site)| {
             let known = self.workers.get(&id);
             known.is_some_and(|it| it.address_hash == hash(address) && it.site == *site)
@@ -91,6 +92,9 @@ impl Partners {
     /// `holders`. Partners are preferred. The answer is empty only if `able` is.
     pub fn narrow(&self, holders: &[WorkerId], able: Vec<WorkerId>) -> Vec<WorkerId> {
         let holders = Vec::from_iter(holders.iter().filter_map(|it| self.workers.get(it)));
+        if holders.is_empty() {
+            return able;
+        }
         let (mut chosen, others): (Vec<_>, Vec<_>) =
             able.into_iter().partition(|it| holders.iter().any(|of| of.partners.contains(it)));
         let lacking = CHOICES_MIN.saturating_sub(chosen.len());
@@ -133,7 +137,11 @@ mod tests {
     fn partners(count: u32, rack_of: impl Fn(u32) -> Option<u32>) -> Partners {
         let worker = |id: u32| {
             let rack = rack_of(id).map(|rack| rack.to_string());
-            (WorkerId(id), Address(format!("w{id}:7401")), Site { machine: id.to_string(), rack })
+            (
+                WorkerId(id),
+                Address(format!("w{id}:7401")),
+                Site { machine: id.to_string(), rack, ..Site::default() },
+            )
         };
         let workers = Vec::from_iter((0..count).map(worker));
         let rule = Redundancy::choose(None, &Vec::from_iter(workers.iter().map(|it| &it.2)));

@@ -7,11 +7,35 @@ use serde::{Deserialize, Serialize};
 
 use crate::Failure;
 
-/// A worker's machine and rack: the failure domains that it shares with other workers.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The failure domains that a worker shares with others, and how long it is expected to last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Site {
     pub machine: String,
     pub rack: Option<String>,
+    #[serde(default)]
+    pub tenure: Tenure,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tenure {
+    /// It is expected back until an operator retires it.
+    #[default]
+    Stable,
+    /// It may vanish for good. So it is no witness, its copies do not count, and it is forgotten once gone.
+    Ephemeral,
+    /// The same in a cluster for one job, whose tables need not outlast its workers. Its copies count.
+    Hosted,
+}
+
+impl Site {
+    pub fn is_ephemeral(&self) -> bool {
+        self.tenure != Tenure::Stable
+    }
+
+    pub fn keeps_tables(&self) -> bool {
+        self.tenure != Tenure::Ephemeral
+    }
 }
 
 /// What the user wants a table to survive the loss of: any one rack, or any one machine.
@@ -85,8 +109,9 @@ impl Redundancy {
     /// Whether copies on these distinct workers are enough. If they are, then some two of them are
     /// enough.
     pub fn is_met<'a>(self, holders: impl IntoIterator<Item = &'a Site>) -> bool {
+        let holders = holders.into_iter().filter(|site| site.keeps_tables());
         let counts = |site: &&Site| site.rack.is_some() || !self.is_across_racks();
-        let mut holders = holders.into_iter().filter(counts);
+        let mut holders = holders.filter(counts);
         let Some(first) = holders.next() else { return self == Redundancy::ObjectStore };
         let (mut two_racks, mut two_machines) = (false, false);
         matches!(self, Redundancy::OneCopy | Redundancy::ObjectStore)
@@ -118,7 +143,7 @@ mod tests {
     fn sites(text: &str) -> Vec<Site> {
         let site = |word: &str| {
             let mut names = word.split('/').map(String::from);
-            Site { machine: names.next().unwrap(), rack: names.next() }
+            Site { machine: names.next().unwrap(), rack: names.next(), ..Site::default() }
         };
         text.split_whitespace().map(site).collect()
     }

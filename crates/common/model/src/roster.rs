@@ -35,6 +35,9 @@ pub struct Roster {
     retiring: BTreeMap<WorkerId, DataLoss>,
     /// Retired workers and their last incarnations, oldest first.
     retired: VecDeque<(Address, Incarnation)>,
+    /// The workers whose last process asked to stop, and was told that it may.
+    #[serde(default)]
+    stopped: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +52,8 @@ pub struct WorkerRecord {
 pub enum DataLoss {
     Refused,
     Accepted,
+    /// No file is given up. But the worker has stopped for good, so it need not witness its own retirement.
+    OnlyAsWitness,
 }
 
 impl Roster {
@@ -57,6 +62,7 @@ impl Roster {
         let worker = self.id_for(&record.address);
         self.retired.retain(|(address, _)| *address != record.address);
         self.free.remove(&worker);
+        self.stopped.remove(&worker);
         match self.records.get_mut(worker.0 as usize) {
             Some(earlier) => *earlier = record,
             None => self.records.push(record),
@@ -81,6 +87,23 @@ impl Roster {
     pub fn forget_retirements(&mut self) {
         self.retiring.clear();
         self.retired.clear();
+        self.stopped.clear();
+    }
+
+    pub fn note_stop(&mut self, worker: WorkerId) {
+        self.stopped.insert(worker);
+    }
+
+    pub fn has_stopped(&self, worker: WorkerId) -> bool {
+        self.stopped.contains(&worker)
+    }
+
+    /// Unless it was retiring, the same process may enrol again.
+    pub fn forget(&mut self, worker: WorkerId) {
+        match self.stays(worker) {
+            true => _ = self.free.insert(worker),
+            false => self.remove(worker),
+        }
     }
 
     pub fn remove(&mut self, worker: WorkerId) {
@@ -110,6 +133,18 @@ impl Roster {
     /// The workers that are not retiring.
     pub fn staying(&self) -> impl Iterator<Item = (WorkerId, &WorkerRecord)> {
         self.iter().filter(|(worker, _)| !self.retiring.contains_key(worker))
+    }
+
+    /// The workers that are not ephemeral.
+    pub fn stable(&self) -> impl Iterator<Item = WorkerId> {
+        self.iter().filter(|(_, record)| !record.site.is_ephemeral()).map(|(worker, _)| worker)
+    }
+
+    /// The workers whose records of the catalog count: its manifests, drops and log positions. Those are
+    /// the stable ones that stay, up or not. A cluster that has none makes do with the ephemeral ones.
+    pub fn recorders(&self) -> BTreeSet<WorkerId> {
+        let stable = BTreeSet::from_iter(self.stable().filter(|&it| self.stays(it)));
+        if stable.is_empty() { self.staying().map(|(worker, _)| worker).collect() } else { stable }
     }
 
     pub fn stays(&self, worker: WorkerId) -> bool {
@@ -175,7 +210,8 @@ mod tests {
         let address = |number: usize| Address(format!("host-{number}:7401"));
         let mut roster = Roster::default();
         for number in 0..5 * RETIRED_MAX {
-            let site = Site { machine: address(number).host().into(), rack: None };
+            let site =
+                Site { machine: address(number).host().into(), rack: None, ..Site::default() };
             roster.enrol(WorkerRecord {
                 address: address(number),
                 site,

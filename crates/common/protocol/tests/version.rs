@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3942918173),
-        ("Response", digest::<Response>(), 3089012503),
-        ("Hello", digest::<Hello>(), 196303412),
-        ("HelloReply", digest::<HelloReply>(), 3810298329),
+        ("Request", digest::<Request>(), 223196780),
+        ("Response", digest::<Response>(), 750912534),
+        ("Hello", digest::<Hello>(), 626634393),
+        ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
-        ("Order", digest::<Order>(), 3139971553),
+        ("Order", digest::<Order>(), 3657339353),
         ("Event", digest::<Event>(), 731034605),
         ("DataRequest", digest::<DataRequest>(), 2085292463),
         ("Piece", digest::<Piece>(), 2173735464),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 873755264),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1805294798),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 923732874),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 955054519),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -6,7 +6,8 @@ use lazyjoin_model::*;
 #[test]
 fn a_snapshot_has_its_moves() {
     let enrol = |place| {
-        let (address, site) = (Address("m:1".into()), Site { machine: "m".into(), rack: None });
+        let (address, site) =
+            (Address("m:1".into()), Site { machine: "m".into(), rack: None, ..Site::default() });
         Command::Worker(WorkerCommand::Enrol(WorkerRecord {
             address,
             site,

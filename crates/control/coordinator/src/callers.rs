@@ -55,7 +55,8 @@ impl Node {
             return None;
         }
         let callers = Vec::from_iter(self.callers.recent().values().map(|it| it.0.clone()));
-        let worker = callers.into_iter().find(|it| self.is_newcomer(it))?.address;
+        let worker =
+            callers.into_iter().find(|it| !it.site.is_ephemeral() && self.is_newcomer(it))?.address;
         Some(Refusal::NotReady(format!(
             "the worker {worker} has started and has not yet joined, so its files would be left out"
         )))

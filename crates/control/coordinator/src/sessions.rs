@@ -62,7 +62,10 @@ async fn admit(
     let position = hello.witnessed_position.filter(|_| !node.is_hosted);
     let (place, promise) = (hello.incarnation.place(), hello.promise);
     let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place, promise };
-    node.quorum.witness(hello.address.clone(), report);
+    match hello.site.is_ephemeral() {
+        true => node.quorum.hear_ephemeral(hello.address.clone(), report),
+        false => node.quorum.witness(hello.address.clone(), report),
+    }
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that
     // was deposed before the worker read its witnessed position.

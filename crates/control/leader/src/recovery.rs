@@ -80,7 +80,10 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
         return Err(Refusal::NotReady("the workers have yet to list their manifests".into()));
     }
     let (roster, outbox) = (catalog.roster(), cluster.outbox);
-    let workers = roster.iter().map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
+    let recorders = roster.recorders();
+    let is_of_use = |id| recorders.contains(&id) && outbox.is_in_session(id);
+    let workers = roster.iter().filter(|(id, it)| !it.site.is_ephemeral() || is_of_use(*id));
+    let workers = workers.map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
     let tables = catalog.tables().all_named();
     Ok(Response::RecoveryStatus(RecoveryStatus {
         cluster: cluster.settings.cluster,

@@ -329,7 +329,12 @@ impl<M: StateMachine> Quorum<M> {
     /// Records the newest log position on a worker's disk. The worker must have had no session
     /// since it read that position, or the report could be out of date.
     pub fn witness(&self, worker: Address, report: WorkerReport) {
-        self.supervisor.witness(worker, report);
+        self.supervisor.witness(worker, report, false);
+    }
+
+    /// The same for a worker that may vanish for good, and so is never among the witnesses.
+    pub fn hear_ephemeral(&self, worker: Address, report: WorkerReport) {
+        self.supervisor.witness(worker, report, true);
     }
 
     /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.

@@ -59,6 +59,8 @@ const CLAIM_AGE_MAX: Duration = Duration::from_secs(5);
 const EARLIER_IDS_MAX: usize = 64;
 /// The most workers whose reports are kept.
 const WITNESSES_MAX: usize = 16_384;
+/// So many of those may be ephemeral, so that endless turnover leaves room for the witnesses.
+const EPHEMERAL_MAX: usize = 1024;
 
 pub(crate) struct Supervisor<M: StateMachine> {
     /// The number of members, which no replacement changes.
@@ -107,6 +109,8 @@ struct ProcessMemory {
     earlier_ids: Vec<NodeId>,
     /// What each worker has last reported.
     witnessed: BTreeMap<Address, WorkerReport>,
+    /// The ephemeral ones among them, the last to call last.
+    ephemeral: Vec<Address>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
     /// The workers that have answered this coordinator in their sessions, with the time of the question.
@@ -126,6 +130,7 @@ impl ProcessMemory {
             earlier_ids,
             witnessed,
             called_at,
+            ephemeral: Vec::new(),
             followers,
             applied,
             listened: Duration::ZERO,
@@ -251,6 +256,7 @@ impl<M: StateMachine> Supervisor<M> {
                     was_out_of_touch: memory.back_in_touch_at.is_some(),
                     workers: memory.witnessed.clone(),
                     outdated: memory.outdated_workers(),
+                    ephemeral: memory.ephemeral.clone(),
                     listened: memory.listened,
                     wanted: pending.wanted.map(|(promise, since)| (promise, since.elapsed())),
                 };
@@ -374,8 +380,16 @@ impl<M: StateMachine> Supervisor<M> {
         raft_node.voters(&statuses).filter_map(address).collect()
     }
 
-    pub fn witness(&self, worker: Address, report: WorkerReport) {
+    pub fn witness(&self, worker: Address, report: WorkerReport, is_ephemeral: bool) {
         let memory = &mut *self.memory.lock();
+        memory.ephemeral.retain(|it| *it != worker);
+        memory.ephemeral.extend(is_ephemeral.then(|| worker.clone()));
+        for oldest in memory.ephemeral.drain(..memory.ephemeral.len().saturating_sub(EPHEMERAL_MAX))
+        {
+            memory.witnessed.remove(&oldest);
+            memory.called_at.remove(&oldest);
+            memory.followers.remove(&oldest);
+        }
         if memory.witnessed.len() < WITNESSES_MAX || memory.witnessed.contains_key(&worker) {
             memory.called_at.insert(worker.clone(), clock::now());
             memory.witnessed.entry(worker).or_insert(report).update(report);

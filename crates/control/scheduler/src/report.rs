@@ -149,7 +149,8 @@ pub(crate) fn obstacles(
     list("workers that failed", some_of(faults));
 
     if !view.roster.spreads(view.ledger.redundancy(), fleet.willing()) {
-        let left = some_of(fleet.willing().map(name)).unwrap_or_else(|| "none".into());
+        let keepers = fleet.willing().filter(|&it| view.roster[it].site.keeps_tables());
+        let left = some_of(keepers.map(name)).unwrap_or_else(|| "none".into());
         let rule = view.ledger.redundancy();
         let places = if rule.is_across_racks() { "racks" } else { "machines" };
         obstacles.push(format!("too few {places} are left to keep two copies: {left}"));

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use lazyjoin_model::{Address, Build, MIB};
+use lazyjoin_model::{Address, Build, MIB, Tenure};
 use lazyjoin_wire::WireError;
 
 use crate::{MEMORY_BYTES_MIN, ScrubConfig};
@@ -33,6 +33,7 @@ pub struct Config {
     /// By default, the advertised host.
     pub machine: Option<String>,
     pub rack: Option<String>,
+    pub tenure: Tenure,
     pub scrub: ScrubConfig,
     /// The `lazyjoin` executable, which is run as a child process to try files that may have
     /// crashed a worker. Without it, such files are read like any other.

@@ -81,7 +81,7 @@ impl Worker {
         let machine = config.machine.unwrap_or_else(|| address.host().to_owned());
         let hello = Hello {
             address,
-            site: Site { machine, rack: config.rack },
+            site: Site { machine, rack: config.rack, tenure: config.tenure },
             build: config.build,
             incarnation: Incarnation::at(place_of(&listener), rand::random()),
             // `session` fills this in from the witness for each connection.

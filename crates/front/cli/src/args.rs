@@ -291,6 +291,10 @@ pub struct WorkerArgs {
     /// The only folder in which `attach` finds files. It is never written to
     #[arg(long, value_name = "DIR")]
     pub input: Option<PathBuf>,
+    /// This worker may vanish for good at any time, as on a spot machine. It scans and joins, keeps no
+    /// table, and is forgotten once it is gone
+    #[arg(long)]
+    pub ephemeral: bool,
     /// A folder that every worker has at this same path, such as an NFS mount, in which jobs may
     /// read and write file:// tables. It can be repeated
     #[arg(long, value_name = "DIR")]

@@ -121,7 +121,7 @@ pub async fn segments(client: &Client, name: &str) -> CliResult {
         let addresses = Vec::from_iter(holders().map(|it| it.address.to_string())).join(", ");
         lines.push([index.to_string(), addresses, rows.to_string(), size(bytes)]);
         let holders = Value::from_iter(holders().map(|it| {
-            let Site { machine, rack } = &it.site;
+            let Site { machine, rack, .. } = &it.site;
             json!({ "address": it.address, "machine": machine, "rack": rack, "state": it.state })
         }));
         segments.push(json!({ "index": index, "rows": rows, "bytes": bytes, "decoded_bytes": file.stats.decoded_bytes, "holders": holders }));
@@ -181,6 +181,8 @@ fn worker_row(worker: &WorkerStatus) -> [String; 7] {
     [
         worker.address.to_string(),
         format!("{:?}", worker.state).to_lowercase()
+            + if worker.site.is_ephemeral() { ", ephemeral" } else { "" }
+            + if worker.has_stopped { ", stopped" } else { "" }
             + if worker.is_retiring { ", retiring" } else { "" },
         worker.site.machine.clone(),
         or_dash(worker.site.rack.clone()),
@@ -195,6 +197,8 @@ fn worker_json(worker: &WorkerStatus) -> Value {
         "address": worker.address,
         "state": worker.state,
         "retiring": worker.is_retiring,
+        "ephemeral": worker.site.is_ephemeral(),
+        "stopped": worker.has_stopped,
         "machine": worker.site.machine,
         "rack": worker.site.rack,
         "build": worker.build,

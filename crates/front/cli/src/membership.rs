@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use lazyjoin_client::{Client, Error};
 use lazyjoin_model::{Address, DataLoss};
 use lazyjoin_protocol::client::Retirement;
@@ -18,11 +19,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MESSAGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A retirement that begins to verify its files more often than this is not making progress.
 const RESTARTS_MAX: u32 = 3;
+const REQUESTS_AT_ONCE_MAX: usize = 64;
 
 const RETIRE_EXAMPLES: &str = "\
 Examples:
   lazyjoin retire w7:7401             # returns when w7 is safe to switch off
   lazyjoin retire w7:7401 --force     # w7 is gone for good, with files that nobody else has
+  lazyjoin retire --stopped           # the workers that were shut down have been replaced
   lazyjoin retire w7:7401 --cancel";
 
 const REPLACE_EXAMPLE: &str = "\
@@ -33,9 +36,12 @@ Example, in which d takes over from c, whether c is running or not:
 #[derive(clap::Args)]
 #[command(after_help = RETIRE_EXAMPLES)]
 pub struct RetireArgs {
-    /// The worker, as `lazyjoin status` lists it. It may be running or not
-    #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
-    worker: Address,
+    /// The workers, as `lazyjoin status` lists them. They may be running or not
+    #[arg(value_name = "HOST:PORT", value_parser = parse_address, required_unless_present = "stopped")]
+    workers: Vec<Address>,
+    /// Retire every worker that was shut down cleanly, however many. None may start again with its old --data
+    #[arg(long, conflicts_with = "workers")]
+    stopped: bool,
     /// Go ahead even if files are lost, or left with one copy. Files that can be copied still are
     #[arg(long)]
     force: bool,
@@ -62,12 +68,42 @@ pub struct ReplaceArgs {
 }
 
 pub async fn retire(client: &Client, args: &RetireArgs) -> CliResult {
-    let RetireArgs { worker, stall_timeout, .. } = args;
-    let report =
-        |state, text| Ok(Report { text, json: json!({ "worker": worker, "state": state }) });
-    let losses = if args.force { DataLoss::Accepted } else { DataLoss::Refused };
-    let mut retirement =
-        client.retire(worker, (!args.cancel).then_some(losses), *stall_timeout).await?;
+    let mut workers = args.workers.clone();
+    if args.stopped {
+        let stopped = client.status().await?.workers.into_iter().filter(|it| it.has_stopped);
+        workers.extend(stopped.map(|it| it.address));
+    }
+    let losses = match (args.force, args.stopped) {
+        (true, _) => DataLoss::Accepted,
+        (false, true) => DataLoss::OnlyAsWitness,
+        (false, false) => DataLoss::Refused,
+    };
+    // All begin before any is awaited, since the witnesses may change only once enough are given up.
+    let begin = |it| client.retire(it, (!args.cancel).then_some(losses), args.stall_timeout);
+    let mut begun = Vec::new();
+    for some in workers.chunks(REQUESTS_AT_ONCE_MAX) {
+        begun.extend(try_join_all(some.iter().map(begin)).await?);
+    }
+    let mut lines = Vec::new();
+    for (worker, retirement) in workers.iter().zip(begun) {
+        lines.push(await_retirement(client, worker, retirement, args).await?);
+    }
+    let text = if lines.is_empty() { "no worker is stopped".into() } else { lines.join("\n") };
+    let state = if args.cancel { "staying" } else { "retired" };
+    let json = match &args.workers[..] {
+        [worker] => json!({ "worker": worker, "state": state }),
+        _ => json!({ "workers": workers, "state": state }),
+    };
+    Ok(Report { text, json })
+}
+
+async fn await_retirement(
+    client: &Client,
+    worker: &Address,
+    mut retirement: Retirement,
+    args: &RetireArgs,
+) -> CliResult<String> {
+    let stall_timeout = &args.stall_timeout;
     let (mut furthest, mut advanced_at) = (None, Instant::now());
     let (mut last_steps, mut next_message_at) = (0, Instant::now());
     while let Retirement::UnderWay { files, bytes, steps, restarts, obstacle } = retirement {
@@ -93,8 +129,8 @@ pub async fn retire(client: &Client, args: &RetireArgs) -> CliResult {
         retirement = client.retirement(worker, *stall_timeout).await?;
     }
     match (retirement == Retirement::Done, args.cancel) {
-        (true, false) => report("retired", format!("{worker} is retired, and safe to switch off")),
-        (false, true) => report("staying", format!("{worker} stays")),
+        (true, false) => Ok(format!("{worker} is retired, and safe to switch off")),
+        (false, true) => Ok(format!("{worker} stays")),
         (true, true) => Err(CliError::failed(format!(
             "{worker} has retired already; start it with an empty --data to enrol it again"
         ))),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_client::Client;
 use lazyjoin_coordinator::{Coordinator, StartError};
-use lazyjoin_model::{Address, GIB, MIB};
+use lazyjoin_model::{Address, GIB, MIB, Tenure};
 use lazyjoin_web::{CoordinatorSite, Server, Site, WorkerSite};
 use lazyjoin_wire::Role;
 use lazyjoin_worker::{MEMORY_BYTES_MIN, Worker, WorkerError};
@@ -78,6 +78,30 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
 }
 
 pub fn worker(node: NodeArgs, args: WorkerArgs, cluster: &Cluster) -> CliResult {
+    let tenure = if args.ephemeral { Tenure::Ephemeral } else { Tenure::Stable };
+    check_input(&args, tenure)?;
+    worker_with(tenure, node, args, cluster)
+}
+
+/// A worker that is forgotten unasked could have its files silently left out of an attach.
+pub fn check_input(args: &WorkerArgs, tenure: Tenure) -> CliResult<()> {
+    let kind = match (tenure, &args.input) {
+        (Tenure::Stable, _) | (_, None) => return Ok(()),
+        (Tenure::Ephemeral, _) => "an --ephemeral",
+        (Tenure::Hosted, _) => "a hosted",
+    };
+    Err(CliError::bad_input(format!(
+        "{kind} worker may vanish, so it takes no --input; keep the tables in storage that every \
+         worker can read"
+    )))
+}
+
+pub fn worker_with(
+    tenure: Tenure,
+    node: NodeArgs,
+    args: WorkerArgs,
+    cluster: &Cluster,
+) -> CliResult {
     let (coordinators, security) = (cluster.coordinators()?, cluster.security(Role::Node)?);
     start_logging(&node)?;
     process::keep_files_private();
@@ -105,6 +129,7 @@ pub fn worker(node: NodeArgs, args: WorkerArgs, cluster: &Cluster) -> CliResult 
         bandwidth_bytes_per_second: args.bandwidth,
         machine: args.machine,
         rack: args.rack,
+        tenure,
         scrub: args.scrub.config(),
         program: process::own_program(),
     };

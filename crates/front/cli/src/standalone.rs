@@ -366,6 +366,7 @@ async fn with_nodes<T>(
         program: None,
         machine: None,
         rack: None,
+        tenure: Default::default(),
         scrub: Default::default(),
     };
     let worker = Worker::start(config, security.clone()).await.map_err(CliError::failed)?;

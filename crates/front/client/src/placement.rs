@@ -36,7 +36,7 @@ impl CopyPlacement {
     pub fn update(&mut self, mut roster: Vec<WorkerStatus>) {
         let staying = roster.iter().filter(|worker| !worker.is_retiring);
         self.partners.update(staying.map(|worker| (worker.id, &worker.address, &worker.site)));
-        roster.retain(|worker| worker.state == WorkerState::Up);
+        roster.retain(|worker| worker.state == WorkerState::Up && worker.site.keeps_tables());
         self.up = roster;
     }
 
@@ -93,9 +93,14 @@ pub(crate) mod tests {
             build: None,
             id: WorkerId(id),
             address: Address(format!("host:{id}")),
-            site: Site { machine: format!("m{}", id / 2), rack: Some(format!("r{}", id / 4)) },
+            site: Site {
+                machine: format!("m{}", id / 2),
+                rack: Some(format!("r{}", id / 4)),
+                ..Site::default()
+            },
             state: WorkerState::Up,
             is_retiring: false,
+            has_stopped: false,
             sends_slowly: false,
             inbound_bytes_per_second: None,
             outbound_bytes_per_second: None,

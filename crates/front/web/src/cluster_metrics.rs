@@ -4,12 +4,13 @@ use lazyjoin_model::{Direction, Timestamp, WorkerState};
 use lazyjoin_protocol::client::{JobState, Status};
 use lazyjoin_protocol::overview::{JoinState, JoinSummary, Overview};
 
+use crate::demand::workers_needed;
 use crate::metrics::Scrape;
 
 /// Bounds the series of the join metrics. Tables that are named by date would add one every night.
 const TABLES_MAX: usize = 20;
 
-pub(crate) fn add_cluster(scrape: &mut Scrape, status: &Status) {
+pub(crate) fn add_cluster(scrape: &mut Scrape, status: &Status, overview: &Overview) {
     let in_state = |state| status.workers.iter().filter(|it| it.state == state).count() as f64;
     let states = [
         ("up", WorkerState::Up),
@@ -18,6 +19,9 @@ pub(crate) fn add_cluster(scrape: &mut Scrape, status: &Status) {
         ("down", WorkerState::Down),
     ];
     scrape.gauges("workers", "Workers, by state", "state", states.map(|it| (it.0, in_state(it.1))));
+    // A job that still lists its tables is no join yet.
+    let needed = workers_needed(overview).max(f64::from(!status.jobs.is_empty()));
+    scrape.gauge("workers_needed", "Workers with which every join would meet its deadline", needed);
     scrape.gauge("jobs_running", "Jobs that have not ended", status.jobs.len() as f64);
 
     // Every running join reports the same slow links, so take the maximum and not the sum.

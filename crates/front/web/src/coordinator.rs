@@ -118,7 +118,7 @@ impl CoordinatorSite {
             }
         };
         if let Some((status, overview)) = self.cluster_state.get((), ask).await.as_deref() {
-            cluster_metrics::add_cluster(&mut scrape, status);
+            cluster_metrics::add_cluster(&mut scrape, status, overview);
             if has_token {
                 cluster_metrics::add_joins(&mut scrape, overview);
             }

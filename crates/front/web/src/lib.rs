@@ -8,6 +8,7 @@
 mod cache;
 mod cluster_metrics;
 mod coordinator;
+mod demand;
 mod metrics;
 mod page;
 mod server;

@@ -49,7 +49,7 @@ topologySpreadConstraints:
     labelSelector:
       matchLabels:
         {{- include "lazyjoin.labels" $ | nindent 8 }}
-        app.kubernetes.io/component: worker
+        app.kubernetes.io/component: {{ $.component | default "worker" }}
   {{- end }}
 {{- if .Values.racks.readFromNode }}
 initContainers:
@@ -133,4 +133,16 @@ resources:
 {{- with .className }}
 storageClassName: {{ . }}
 {{- end }}
+{{- end }}
+
+{{- /* The same, for a worker whose data ends with its pod. */ -}}
+{{- define "lazyjoin.scratchVolume" -}}
+- name: data
+  {{- if .className }}
+  ephemeral:
+    volumeClaimTemplate:
+      spec: {{- include "lazyjoin.claim" . | nindent 8 }}
+  {{- else }}
+  emptyDir: {sizeLimit: {{ .size }}}
+  {{- end }}
 {{- end }}

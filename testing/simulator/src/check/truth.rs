@@ -104,8 +104,12 @@ impl Truth {
     pub fn enrolment(&self, worker: u8) -> Command {
         let place = self.places[worker as usize].map(|place| place.to_string());
         let site = match self.left.across_racks {
-            true => Site { machine: worker.to_string(), rack: place },
-            false => Site { machine: place.expect("every worker has a machine"), rack: None },
+            true => Site { machine: worker.to_string(), rack: place, ..Site::default() },
+            false => Site {
+                machine: place.expect("every worker has a machine"),
+                rack: None,
+                ..Site::default()
+            },
         };
         let incarnation = Incarnation(self.workers[worker as usize].incarnation.into());
         Command::Worker(WorkerCommand::Enrol(WorkerRecord {

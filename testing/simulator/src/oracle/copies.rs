@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 
 use lazyjoin_catalog::Catalog;
-use lazyjoin_model::{FailureDomain, JobRequest, Redundancy, SegmentId, Site, Work, WorkerId};
+use lazyjoin_model::{
+    FailureDomain, JobRequest, Redundancy, SegmentId, Site, Tenure, Work, WorkerId,
+};
 
 use super::Promise;
 use crate::env::Environment;
@@ -14,7 +16,9 @@ use crate::world::World;
 /// Whether copies on workers at these sites survive each single loss that the rule is meant for.
 /// It shares no code with [`Redundancy::is_met`], so that a bug there cannot hide itself.
 pub fn survives<'a>(rule: Redundancy, sites: impl Iterator<Item = &'a Site>) -> bool {
-    let sites = Vec::from_iter(sites);
+    let sites = Vec::from_iter(
+        sites.filter(|site| site.tenure == Tenure::Stable || rule == Redundancy::ObjectStore),
+    );
     let racked = || sites.iter().filter(|site| site.rack.is_some());
     let racks = BTreeSet::from_iter(racked().map(|site| &site.rack));
     match rule {
@@ -35,7 +39,7 @@ pub(super) fn check_rule(world: &mut World, request: &JobRequest, rule: Redundan
     if world.quorum.keeps_one_copy || stores_nothing {
         return;
     }
-    let members = world.quorum.catalog.roster().staying();
+    let members = world.quorum.catalog.roster().staying().filter(|it| it.1.site.keeps_tables());
     let racks = BTreeSet::from_iter(members.filter_map(|(_, it)| it.site.rack.as_ref()));
     let is_due = request.copies_across.map_or(racks.len() >= 2, |it| it == FailureDomain::Racks);
     world.env.count(format!("path: a job began under {rule:?}"));

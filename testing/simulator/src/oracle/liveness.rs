@@ -102,12 +102,13 @@ fn has_slow_repair(world: &World, idle: Duration) -> bool {
     idle + 2 * REST_MIN > SETTLING_MAX && catalog.tables().versions().any(is_due)
 }
 
-/// A commit or an intent is logged, and fewer than two sound workers are left to witness it. Clients are told
+/// A commit or an intent is logged, and fewer than two sound, stable workers are left to witness it. Clients are told
 /// so for as long as they ask, and nothing may be deleted.
 pub(super) fn lacks_witnesses(world: &World) -> bool {
     let (catalog, roster) = (&world.quorum.catalog, world.quorum.catalog.roster());
     let stays = |host: &&Host| {
         roster.find(&address(host.hardware.spec.number)).is_some_and(|it| roster.stays(it))
+            && !host.hardware.spec.site.is_ephemeral()
     };
     let (jobs, is_bound) =
         (catalog.jobs().all_running(), |it: &Job| catalog.jobs().intent(it.id).is_some());

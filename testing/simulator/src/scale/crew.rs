@@ -56,6 +56,15 @@ impl Crew {
         }
     }
 
+    /// Puts a new worker with an empty disk in the place of one that is gone.
+    pub fn replace(&mut self, worker: usize) {
+        let mut order = Vec::from_iter(0..self.setting.workers);
+        order.shuffle(&mut self.random);
+        self.stand_ins[worker] =
+            StandIn::new(self.setting, Vec::new(), Transfers::new(worker, order));
+        self.is_gone[worker] = false;
+    }
+
     pub fn begin_session(&mut self, worker: WorkerId) -> RetainedWork {
         self.stand_ins[worker.0 as usize].begin_session(self.job.as_ref())
     }

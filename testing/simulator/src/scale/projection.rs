@@ -195,6 +195,9 @@ impl Cluster {
                 };
                 if health.is_lost && !std::mem::replace(&mut self.crew.is_gone[worker], true) {
                     self.term.inbox.push(Input::SessionEnded(WorkerId(worker as u32)));
+                } else if !health.is_lost && self.crew.is_gone[worker] {
+                    self.crew.replace(worker);
+                    self.term.is_in_session[worker] = false;
                 }
             }
             if self.plan.beginning_at(moment).any(|it| matches!(it.kind, Fault::KillLeader)) {

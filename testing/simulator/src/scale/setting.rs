@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{
     AttachOptions, FailureDomain, FileStats, GIB, JobRequest, JoinRequest, JoinSpec, JoinType, MIB,
-    Policy, Side, Sides, Site, Work,
+    Policy, Side, Sides, Site, Tenure, Work,
 };
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_scenarios::Setup;
@@ -58,6 +58,9 @@ pub struct Setting {
     /// Keep the input and the result in S3, which is reached over the workers' links
     #[arg(long)]
     pub s3: bool,
+    /// Make all workers but so many ephemeral
+    #[arg(long)]
+    pub stable_workers: Option<usize>,
     /// Both tables together
     #[arg(long, default_value_t = 64_000.0)]
     pub gigabytes: f64,
@@ -130,6 +133,7 @@ impl Setting {
                 .copies_across
                 .or(setup.copies_across_machines.then_some(FailureDomain::Machines)),
             s3: self.s3 || setup.in_s3,
+            stable_workers: self.stable_workers.or(setup.stable_workers),
             ..self
         }
     }
@@ -194,7 +198,9 @@ impl Setting {
 
     pub(super) fn site(&self, worker: usize) -> Site {
         let rack = self.rack_of(worker).map(|rack| format!("rack-{rack}"));
-        Site { machine: format!("machine-{worker}"), rack }
+        let is_stable = self.stable_workers.is_none_or(|count| worker < count);
+        let tenure = if is_stable { Tenure::Stable } else { Tenure::Ephemeral };
+        Site { machine: format!("machine-{worker}"), rack, tenure }
     }
 
     /// Each worker has the first copy of as many files as any other. Further copies are scattered

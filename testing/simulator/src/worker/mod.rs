@@ -337,7 +337,7 @@ impl Process {
             Order::InputHistory(_) => {}
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
-            Order::Peers(peers) | Order::Members(peers) => {
+            Order::Peers(peers) | Order::Members(peers) | Order::EphemeralPeers(peers) => {
                 self.roster.extend(peers.iter().map(|(worker, at)| (*worker, host_at(at))));
             }
             Order::Open(descriptor) => {

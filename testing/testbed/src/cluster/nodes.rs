@@ -171,8 +171,11 @@ impl Cluster {
             }
             Node::Worker(index) => command
                 .args(["worker", "--memory", &format!("{}MiB", self.spec.memory_bytes >> 20)])
-                .args(["--threads", &self.spec.threads.to_string(), "--input"])
-                .arg(self.input_dir(index))
+                .args(["--threads", &self.spec.threads.to_string()])
+                .arg(match index < self.spec.stable_workers {
+                    true => format!("--input={}", self.input_dir(index).display()),
+                    false => "--ephemeral".into(),
+                })
                 .args(self.rack(index).map(|rack| format!("--rack={rack}")))
                 .args(&self.spec.worker_args),
         };

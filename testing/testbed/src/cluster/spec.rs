@@ -13,6 +13,8 @@ pub struct ClusterSpec {
     pub workers: usize,
     /// Workers, numbered after the others, that have an address and a link but hold no input and are not started.
     pub spare_workers: usize,
+    /// The workers from this number on, spare ones included, are `--ephemeral`.
+    pub stable_workers: usize,
     pub coordinators: usize,
     /// Each worker's `--memory`.
     pub memory_bytes: u64,
@@ -45,6 +47,7 @@ impl ClusterSpec {
             binary: binary.into(),
             workers,
             spare_workers: 0,
+            stable_workers: usize::MAX,
             coordinators: 3,
             memory_bytes: 64 << 20,
             threads: 2,

@@ -41,6 +41,8 @@ pub struct WorkerStatus {
     /// Absent until it has called this leader.
     pub build: Option<Build>,
     pub is_retiring: bool,
+    /// Whether its last process has drained, and was told that it may stop.
+    pub has_stopped: bool,
     /// Whether its outbound link is rated slow. Readers then use it only for files that have no
     /// other holder.
     pub sends_slowly: bool,

@@ -63,4 +63,7 @@ pub enum HelloReply {
     Superseded { stale: WitnessedPosition, current: WitnessedPosition },
     /// The coordinators are about to bootstrap an epoch. The worker gives the promise, and asks again.
     PromiseWanted(Promise),
+    /// The worker must stop. It is ephemeral, and the files of the stable worker that has its address would
+    /// be forgotten with it.
+    AddressIsStable,
 }

@@ -28,11 +28,13 @@ pub enum Order {
     CancelQuestion(u64),
 
     // Membership and keys
-    /// Additions to the roster. The id of a retired worker can come again, with a new address.
+    /// Stable additions to the roster. The id of a retired worker can come again, with a new address.
     Peers(Arc<[(WorkerId, Address)]>),
-    /// As [`Order::Peers`], but the whole roster. A worker keeps both on its disk for a recovery, and
+    /// As [`Order::Peers`], but all stable workers. A worker keeps both on its disk for a recovery, and
     /// only this takes an address off that list.
     Members(Arc<[(WorkerId, Address)]>),
+    /// As [`Order::Peers`], for workers that no recovery waits for.
+    EphemeralPeers(Arc<[(WorkerId, Address)]>),
     /// The coordinators' addresses, sent once one of them has been replaced.
     Coordinators(Vec<Address>),
     /// All the keys that are revoked. It is the first order of every session.

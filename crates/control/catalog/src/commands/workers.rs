@@ -28,12 +28,17 @@ pub enum WorkerCommand {
     Suspect(Vec<Suspect>),
     /// A worker has read all of this without harm.
     ClearSuspect(Suspect),
+    /// As `Retire`, for an ephemeral worker that is gone. If it returns, it enrols as a new one.
+    Forget(WorkerId),
+    /// A worker that was draining has been told that it may stop.
+    Stopped(WorkerId),
 }
 
 impl Subject for WorkerCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
             Self::SetRetiring(..) | Self::Retire(_) => Witnessing::Needed,
+            Self::Forget(_) | Self::Stopped(_) => Witnessing::NotNeeded,
             Self::Enrol(_) | Self::Input(_) | Self::Suspect(_) | Self::ClearSuspect(_) => {
                 Witnessing::NotNeeded
             }
@@ -50,15 +55,24 @@ impl Catalog {
             SetRetiring(worker, losses) => self.roster.set_retiring(worker, losses),
             Retire(worker) => {
                 self.roster.remove(worker);
-                self.inputs.forget(worker);
-                self.tables.remove_holder(worker);
+                self.forget_files_of(worker);
             }
+            Forget(worker) => {
+                self.roster.forget(worker);
+                self.forget_files_of(worker);
+            }
+            Stopped(worker) => self.roster.note_stop(worker),
             Suspect(suspects) => {
                 self.suspects.extend(suspects);
                 self.suspects.drain(..self.suspects.len().saturating_sub(SUSPECTS_MAX));
             }
             ClearSuspect(suspect) => self.suspects.retain(|&other| other != suspect),
         }
+    }
+
+    fn forget_files_of(&mut self, worker: WorkerId) {
+        self.inputs.forget(worker);
+        self.tables.remove_holder(worker);
     }
 
     fn enrol(&mut self, member: WorkerRecord) {

@@ -50,6 +50,7 @@ pub fn worker_statuses(builds: &BTreeMap<WorkerId, Build>, cluster: Observer) ->
         state: fleet.state(id),
         build: builds.get(&id).cloned(),
         is_retiring: !roster.stays(id),
+        has_stopped: roster.has_stopped(id),
         sends_slowly: fleet.is_slow(id, Direction::Outbound),
         inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),
         outbound_bytes_per_second: fleet.measured_rate(id, Direction::Outbound),

@@ -15,6 +15,8 @@ const TIME_PER_WORKER: Duration = Duration::from_millis(8);
 const ARRIVAL_GAP: Duration = Duration::from_millis(700);
 /// Workers that are started together enrol within this time of each other.
 const ENROLMENT_GAP: Duration = Duration::from_millis(300);
+/// A fleet that keeps growing for longer is turning over, and is not waited for.
+const GROWTH_TIME_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
@@ -26,6 +28,8 @@ pub(crate) struct Arrivals {
     arrived_at: Duration,
     /// When a worker that was not on the roster last connected.
     enrolled_at: Option<Duration>,
+    /// When the first of those connected that have followed each other closely.
+    growing_since: Duration,
     has_ended: bool,
 }
 
@@ -42,12 +46,15 @@ impl Arrivals {
     }
 
     pub fn note_enrolment(&mut self, now: Duration) {
-        self.enrolled_at = Some(now);
+        if self.enrolled_at.replace(now).is_none_or(|at| now >= at + ENROLMENT_GAP) {
+            self.growing_since = now;
+        }
     }
 
     /// Whether a new worker has only just enrolled, so that more may be about to.
     pub fn is_growing(&self, now: Duration) -> bool {
         self.enrolled_at.is_some_and(|at| now < at + ENROLMENT_GAP)
+            && now < self.growing_since + GROWTH_TIME_MAX
     }
 
     pub fn stop_awaiting(&mut self, worker: WorkerId) {
@@ -97,6 +104,15 @@ mod tests {
             arrivals.has_ended()
         });
         ended.next().expect("the wait is bounded").1
+    }
+
+    #[test]
+    fn endless_turnover_is_not_waited_for() {
+        let mut arrivals = Arrivals::default();
+        for now in (0..100).map(|turn| ENROLMENT_GAP / 2 * turn) {
+            arrivals.note_enrolment(now);
+            assert_eq!(arrivals.is_growing(now), now < GROWTH_TIME_MAX);
+        }
     }
 
     #[test]

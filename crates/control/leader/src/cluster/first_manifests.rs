@@ -57,7 +57,7 @@ impl FirstManifests {
         self.unkept.iter().any(|&job| catalog.tables().version(job).is_none())
     }
 
-    /// Asks more workers if that is due. No recovery ever reads the manifests unless `is_lasting`.
+    /// Asks more workers if that is due. A recovery counts on the manifests only if `is_lasting`, and only on stable workers.
     pub fn advance(
         &mut self,
         is_lasting: bool,
@@ -72,11 +72,12 @@ impl FirstManifests {
         if self.unkept.is_empty() || (is_early && self.is_storing(fleet, outbox)) {
             return;
         }
-        let is_able = |&it: &WorkerId| catalog.roster().stays(it) && !fleet.is_disk_stalled(it);
+        let recorders = catalog.roster().recorders();
+        let is_able = |&it: &WorkerId| recorders.contains(&it) && !fleet.is_disk_stalled(it);
         let able = Vec::from_iter(fleet.live().filter(is_able));
         let have_all_refused =
             !able.is_empty() && able.iter().all(|it| self.refusals.contains_key(it));
-        let must_wait = is_lasting || !have_all_refused;
+        let must_wait = is_lasting && catalog.roster().stable().count() > 0 || !have_all_refused;
         self.unkept.retain(|&job| must_wait && catalog.tables().version(job).is_some());
         let have_all_had_turns = able.iter().all(|it| self.had_turns.contains(it));
         if have_all_had_turns && fleet.now() < self.retry_at {

@@ -70,8 +70,8 @@ pub(crate) struct Log {
     round: Option<Round>,
     early_drops: EarlyDrops,
     changes: WitnessChanges,
-    /// A cluster that lives for one job or in one process never restarts from its disks, and has no
-    /// operator to wait for. Its set of witnesses stays empty.
+    /// A cluster that lives in one process never restarts from its disks, and has no operator to wait
+    /// for. Its set of witnesses stays empty.
     is_lasting: bool,
     /// The tables whose manifests have yet to be sent to workers, each after the sequence that must
     /// be logged first.

@@ -31,7 +31,11 @@ pub(crate) fn ask_keepers(
     let version = catalog.tables().version(job)?;
     // A worker whose disk hangs would hold every one that it is sent in memory.
     let is_asked = |&worker: &WorkerId| outbox.is_asking(worker, |it| *it == Topic::Keep(job));
-    let unasked = Vec::from_iter(fleet.live().filter(|worker| !is_asked(worker)));
+    let (roster, recorders) = (catalog.roster(), catalog.roster().recorders());
+    let may_keep =
+        |worker: &WorkerId| recorders.contains(worker) || !roster[*worker].site.is_ephemeral();
+    let unasked =
+        Vec::from_iter(fleet.live().filter(|worker| may_keep(worker) && !is_asked(worker)));
     if unasked.is_empty() {
         return Some(keepers);
     }
@@ -39,7 +43,7 @@ pub(crate) fn ask_keepers(
     if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
         return None;
     }
-    let (pieces, roster) = (pieces_of(&manifest), catalog.roster());
+    let pieces = pieces_of(&manifest);
     let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
     while keepers.len() < KEEPERS {
         let penalty = |worker: &WorkerId| {
@@ -80,14 +84,20 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
     let mut workers = Vec::new();
     for (id, member) in catalog.roster().iter() {
         workers.resize(id.0 as usize, None);
-        workers.push(Some((member.address.clone(), member.site.clone())));
+        workers.push(
+            member.site.keeps_tables().then(|| (member.address.clone(), member.site.clone())),
+        );
+    }
+    let mut table = version.table.clone();
+    for file in &mut table.files {
+        file.holders.retain(|&holder| catalog.roster()[holder].site.keeps_tables());
     }
     Manifest {
         // A version may have been replaced by a command that is not logged yet, and may never be.
         name: Some(version.name.clone()),
         cluster: Some(cluster),
         order: version.order,
-        table: version.table.clone(),
+        table,
         workers,
         redundancy: version.redundancy,
         request: made_by.map(|job| (*job.request).clone()),

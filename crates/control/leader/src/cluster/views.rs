@@ -72,7 +72,8 @@ impl<L: Deref<Target = Log>, F: Deref<Target = Fleet>, O: Deref<Target = Outbox>
     /// Whether workers are still connecting, so that a job that began now would overlook some.
     pub fn is_awaiting_workers(&self) -> bool {
         let (arrivals, one_copy) = (self.arrivals, self.settings.one_copy);
-        let needed = if one_copy || self.settings.is_hosted { 1 } else { 2 };
+        let is_any_ephemeral = self.catalog().roster().iter().any(|it| it.1.site.is_ephemeral());
+        let needed = if one_copy || is_any_ephemeral { 1 } else { 2 };
         let is_short = !arrivals.is_complete() || self.fleet.live().count() < needed;
         (is_short && !arrivals.has_ended()) || (!one_copy && arrivals.is_growing(self.fleet.now()))
     }

@@ -4,7 +4,7 @@
 //! Idle --first entry--> Witnessing --both sets--> Witnessed --> Confirming --second entry--> Idle
 //! ```
 //!
-//! A worker joins the set once it has synced a position. It leaves when it retires or has been
+//! A stable worker joins the set once it has synced a position. It leaves when it retires or has been
 //! lost for a second, or as soon as a status shows it as lost or a decision is confirmed without it.
 //! Each change needs a quorum of the old set, so a cluster can lose its workers a few at a time, but
 //! waits if it loses most of them at once. A change also confirms that members have
@@ -68,11 +68,15 @@ pub(crate) enum Step {
     Retry,
 }
 
-/// Whether an operator has said, with `retire --force`, that this absent worker is gone for good.
+/// Whether an operator has said, with `retire --force` or `--stopped`, that this absent worker is gone for good.
 /// It counts as having witnessed everything, since it will never vouch for a log that lacks it.
 pub(crate) fn is_given_up(worker: WorkerId, roster: &Roster, fleet: &Fleet) -> bool {
-    roster.retiring().get(&worker) == Some(&DataLoss::Accepted)
-        && (!fleet.is_live(worker) || fleet.is_disk_stalled(worker))
+    let is_said = match roster.retiring().get(&worker) {
+        Some(DataLoss::Accepted) => true,
+        Some(DataLoss::OnlyAsWitness) => roster.has_stopped(worker),
+        Some(DataLoss::Refused) | None => false,
+    };
+    is_said && (!fleet.is_live(worker) || fleet.is_disk_stalled(worker))
 }
 
 impl WitnessChanges {
@@ -90,7 +94,8 @@ impl WitnessChanges {
 
     pub fn note_session(&mut self, worker: WorkerId, catalog: &Catalog) {
         self.synced.remove(&worker);
-        if !catalog.witnesses().contains(&worker) {
+        if !(catalog.witnesses().contains(&worker) || catalog.roster()[worker].site.is_ephemeral())
+        {
             self.newcomers.insert(worker);
         }
     }
@@ -122,15 +127,15 @@ impl WitnessChanges {
                     (true, Review::AfterDecision) => is_able(worker),
                     (true, _) => fleet.state(*worker) != WorkerState::Down,
                 };
-                let mut next: BTreeSet<_> =
-                    roster.staying().map(|it| it.0).filter(belongs).collect();
+                let eligible = || roster.stable().filter(|&it| roster.stays(it));
+                let mut next: BTreeSet<_> = eligible().filter(belongs).collect();
                 let is_lost = |&worker: &WorkerId| {
                     fleet.seems_lost(worker)
                         && (review > Review::Routine || fleet.silence(worker) >= LOST_TIME_MIN)
                 };
                 // One worker can run no join, so it becomes the only witness early only if it is one of two.
                 let left = next.iter().filter(|it| !is_lost(it)).count();
-                if awaited == 0 && left >= roster.staying().count().saturating_sub(1).clamp(1, 2) {
+                if awaited == 0 && left >= eligible().count().saturating_sub(1).clamp(1, 2) {
                     next.retain(|it| !is_lost(it));
                 }
                 ((next != sets.current || !catalog.moves().is_empty()) && has_quorum())

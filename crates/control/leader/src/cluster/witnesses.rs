@@ -7,7 +7,7 @@
 //! are gone.
 //!
 //! The leader also waits for the number that [`witnesses_needed`] gives, which is normally a
-//! majority of the roster. For that it gives up on a worker that has been unable to answer for
+//! majority of the roster's [recorders](Roster::recorders). For that it gives up on a worker that has been unable to answer for
 //! [`WITNESS_TIMEOUT`], and on any other after [`MAJORITY_WAIT_MAX`]. A worker whose sync fails is asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,8 +30,9 @@ pub(super) const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
 const MAJORITY_WAIT_MAX: Duration = Duration::from_secs(5);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const WORKERS_NAMED_MAX: usize = 5;
-const ADVICE: &str = "repair or start those workers. If they are gone for good, `lazyjoin retire \
-    --force` goes on without them, and gives up any file or record of a commit that only they have";
+const ADVICE: &str = "repair or start those workers. If they were shut down for good, run `lazyjoin \
+    retire --stopped`. If they are lost, `lazyjoin retire --force` goes on without them, and gives up \
+    any file or record of a commit that only they have";
 
 /// The workers' answers about one position of the log.
 pub(crate) struct Witnesses {
@@ -150,10 +151,11 @@ impl Witnesses {
         self.synced.contains(&worker) || is_given_up(worker, catalog.roster(), fleet)
     }
 
-    /// Whether a majority of the roster has recorded the drops. Until then, every round repeats
+    /// Whether a majority of the recorders has recorded the drops. Until then, every round repeats
     /// them.
     pub fn have_recorded_drops(&self, roster: &Roster) -> bool {
-        !self.drops.is_empty() && 2 * self.count(roster) > roster.iter().len()
+        !self.drops.is_empty()
+            && 2 * self.count(roster) > roster.recorders().len() + roster.retiring().len()
     }
 
     /// Explains to clients why they get no answer, once the wait is longer than a healthy cluster
@@ -163,9 +165,9 @@ impl Witnesses {
         if fleet.now() < self.began_at + WITNESS_TIMEOUT || self.are_enough(context) {
             return None;
         }
-        let shortfall = self.shortfall(context);
+        let (shortfall, recorders) = (self.shortfall(context), roster.recorders());
         let would_help = |worker: WorkerId| match shortfall {
-            0 => roster.stays(worker),
+            0 => recorders.contains(&worker),
             _ => context.catalog.witnesses().contains(&worker),
         };
         let missing = roster.iter().filter(|&(it, _)| would_help(it) && !self.counts(it, context));
@@ -187,7 +189,7 @@ impl Witnesses {
     }
 
     fn count(&self, roster: &Roster) -> usize {
-        self.synced.iter().filter(|&&worker| roster.stays(worker)).count()
+        self.synced.intersection(&roster.recorders()).count()
     }
 
     fn may_answer(&self, worker: WorkerId, Context { fleet, catalog, .. }: Context) -> bool {
@@ -208,11 +210,14 @@ impl Witnesses {
         let (roster, has_commit) = (catalog.roster(), catalog.unwitnessed_commit().is_some());
         let is_worth_waiting = fleet.now() < self.began_at + MAJORITY_WAIT_MAX;
         let may_answer = |worker| is_worth_waiting && self.may_answer(worker, context);
-        let staying = || roster.staying().map(|(worker, _)| worker);
+        let mut recorders = roster.recorders();
+        // An ephemeral worker is not expected back.
+        recorders.retain(|&it| fleet.is_live(it) || !roster[it].site.is_ephemeral());
+        let staying = || recorders.iter().copied();
         let expected = staying().filter(|&it| self.synced.contains(&it) || may_answer(it)).count();
         let present = staying().filter(|&it| fleet.state(it) != WorkerState::Down).count();
         let counts = WitnessCounts {
-            roster: roster.iter().len(),
+            roster: recorders.len() + roster.retiring().len(),
             present,
             expected: (expected + awaited).min(staying().count()),
         };

@@ -28,6 +28,7 @@ use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::workers::departures::Departures;
+use crate::workers::ephemeral::gone_workers;
 use crate::workers::heartbeats::Heartbeats;
 use crate::workers::sessions::Sessions;
 use crate::workers::suspects::ReadsInFlight;
@@ -273,11 +274,21 @@ impl Leader {
         }
     }
 
-    fn review_departures(&mut self) {
-        if self.cluster.settings.is_hosted {
-            self.departures.retire_down_workers(&mut self.cluster.log, &mut self.cluster.fleet);
+    fn forget_gone_workers(&mut self) {
+        for worker in gone_workers(self.cluster.observer()) {
+            if !self.sessions.is_welcomed(worker) {
+                tracing::info!(%worker, address = %self.cluster.observer().address(worker), "an ephemeral worker is gone");
+                self.cluster.arrivals.stop_awaiting(worker);
+                self.maintenance.forget(worker);
+                self.keepers.forget(worker);
+                self.cluster.log.must_apply(WorkerCommand::Forget(worker));
+            }
         }
-        self.departures.review(&self.jobs, &mut self.cluster.asker());
+    }
+
+    fn review_departures(&mut self) {
+        self.forget_gone_workers();
+        self.departures.review(&self.jobs, &mut self.cluster.decider());
         for (worker, losses) in self.cluster.catalog().roster().retiring().clone() {
             if self.departures.advance(
                 worker,

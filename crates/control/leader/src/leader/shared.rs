@@ -25,7 +25,7 @@ impl Cluster {
     pub fn new(catalog: Catalog, settings: Settings) -> Cluster {
         Cluster {
             arrivals: Arrivals::new(catalog.roster().iter().map(|(worker, _)| worker).collect()),
-            log: Log::new(catalog, !settings.is_hosted && !settings.one_copy),
+            log: Log::new(catalog, !settings.one_copy),
             fleet: Fleet::default(),
             outbox: Outbox::default(),
             random: StdRng::seed_from_u64(settings.seed),

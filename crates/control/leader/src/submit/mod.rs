@@ -282,20 +282,24 @@ impl Submission {
             _ if cluster.settings.one_copy => Ok(Redundancy::OneCopy),
             // An attach stores nothing, so the workers' racks must not stand in its way.
             Work::Attach { .. } => roster.redundancy(Some(FailureDomain::Machines)),
-            // A host's workers come and go, so only those that are here now can be counted on.
-            _ if cluster.settings.is_hosted => {
-                let present = cluster
-                    .outbox
-                    .sessions()
-                    .into_iter()
-                    .filter(|&it| !cluster.fleet.is_leaving(it));
-                let sites = Vec::from_iter(present.map(|worker| &roster[worker].site));
+            _ => {
+                // An ephemeral worker can be counted on only while it is here.
+                let is_here =
+                    |it| cluster.outbox.is_in_session(it) && !cluster.fleet.is_leaving(it);
+                let counted =
+                    roster.staying().filter(|(id, it)| !it.site.is_ephemeral() || is_here(*id));
+                let sites = Vec::from_iter(counted.map(|(_, it)| &it.site));
                 match request.copies_across {
-                    None if sites.len() < 2 => Ok(Redundancy::OneCopy),
+                    None if cluster.settings.is_hosted && sites.len() < 2 => Ok(Redundancy::OneCopy),
+                    _ if !sites.is_empty() && !sites.iter().any(|it| it.keeps_tables()) => {
+                        Err(Failure::BadRequest(
+                            "every worker is --ephemeral, so none can keep a table; write to a URL such as \
+                             s3://lake/table/, or start two workers without that flag".into(),
+                        ))
+                    }
                     wanted => Redundancy::choose(wanted, &sites),
                 }
             }
-            _ => roster.redundancy(request.copies_across),
         }
     }
 

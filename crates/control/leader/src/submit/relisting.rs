@@ -185,11 +185,13 @@ impl Relisting {
         }
         let is_stalled =
             cluster.fleet.now() - self.advanced_at > request.stall_timeout.max(STALL_TIMEOUT_MIN);
-        if !is_stalled && cluster.fleet.live().any(|worker| self.is_awaited(worker)) {
+        let roster = cluster.catalog().roster();
+        if !is_stalled && roster.stable().any(|it| cluster.fleet.is_live(it) && self.is_awaited(it))
+        {
             return None;
         }
-        let roster = cluster.catalog().roster().iter().map(|(worker, _)| worker);
-        let gaps = roster.filter(|it| self.is_awaited(*it) || self.faults.contains_key(it));
+        let gaps =
+            roster.stable().filter(|it| self.is_awaited(*it) || self.faults.contains_key(it));
         let mut gaps = BTreeSet::from_iter(gaps);
         // One copy that differs may only be damaged, so all of them must have been looked at.
         for file in table.files.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {

@@ -50,6 +50,13 @@ impl Keepers {
         is_awaiting(cluster, |topic| *topic == Topic::Manifests)
     }
 
+    /// The worker's id may go to another.
+    pub fn forget(&mut self, worker: WorkerId) {
+        for known in [&mut self.kept, &mut self.stored, &mut self.damaged, &mut self.listed] {
+            known.remove(&worker);
+        }
+    }
+
     pub fn ask_for_list(&mut self, worker: WorkerId, outbox: &mut Outbox) {
         self.failing.remove(&worker);
         self.listed.remove(&worker);
@@ -108,7 +115,8 @@ impl Keepers {
             }
         }
         let has_listed = |worker| self.listed.contains_key(&worker);
-        let have_all_listed = log.catalog().roster().iter().all(|(it, _)| has_listed(it));
+        let have_all_listed =
+            log.catalog().roster().iter().all(|(id, it)| has_listed(id) || !it.site.keeps_tables());
         self.listed.values_mut().for_each(|told| told.retain(|job| doubtful.contains(job)));
         for job in doubtful {
             if self.kept.values().chain(self.damaged.values()).any(|jobs| jobs.contains(&job)) {
@@ -151,9 +159,11 @@ impl Keepers {
     /// Workers whose disks refuse them are not waited for, unless the last copy would go unasked.
     pub fn left_on(&self, leaver: WorkerId, losses: DataLoss, cluster: Observer) -> u64 {
         let (catalog, fleet) = (cluster.catalog(), cluster.fleet);
-        let staying = Vec::from_iter(fleet.live().filter(|&it| catalog.roster().stays(it)));
+        let staying = Vec::from_iter(
+            catalog.roster().recorders().into_iter().filter(|&it| fleet.is_live(it)),
+        );
         let is_able = |it: &&WorkerId| !self.failing.contains(it) && !fleet.is_disk_stalled(**it);
-        let fewest = usize::from(losses == DataLoss::Refused && !staying.is_empty());
+        let fewest = usize::from(losses != DataLoss::Accepted && !staying.is_empty());
         let wanted = staying.iter().filter(is_able).count().clamp(fewest, KEEPERS);
         let rivalled = rivalled(catalog);
         let jobs = catalog.tables().all_named().map(|(_, version)| version.table.job);
@@ -187,14 +197,14 @@ impl Keepers {
         for jobs in self.kept.values_mut().chain(self.stored.values_mut()) {
             jobs.retain(|job| !tombstoned.contains(job));
         }
-        let rivalled = rivalled(catalog);
+        let (rivalled, recorders) = (rivalled(catalog), catalog.roster().recorders());
         for (&worker, jobs) in &self.kept {
-            if catalog.roster().stays(worker) && fleet.state(worker) != WorkerState::Down {
+            if recorders.contains(&worker) && fleet.state(worker) != WorkerState::Down {
                 let jobs = jobs.iter().filter(|&&job| self.keeps(worker, job, &rivalled));
                 jobs.for_each(|&job| keepers.entry(job).or_default().push(worker));
             }
         }
-        let wanted = KEEPERS.min(fleet.live().filter(|&it| catalog.roster().stays(it)).count());
+        let wanted = KEEPERS.min(fleet.live().filter(|it| recorders.contains(it)).count());
         let named = catalog.tables().all_named().filter(|(name, _)| is_recoverable(name));
         let jobs = named.map(|(_, version)| version.table.job);
         let short = jobs.filter(|job| {

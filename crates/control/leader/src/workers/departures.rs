@@ -20,10 +20,9 @@ use lazyjoin_protocol::session::{Answer, Heartbeat, Order};
 use lazyjoin_scheduler::Fleet;
 
 use super::remaining_copies::RemainingCopies;
-use crate::cluster::log::Log;
 use crate::cluster::manifests::KEEPERS;
 use crate::cluster::outbox::{Outbox, Topic};
-use crate::cluster::views::{Asker, Director, Observer};
+use crate::cluster::views::{Asker, Decider, Director, Observer};
 use crate::jobs::{Jobs, Runner};
 use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::tables::keepers::Keepers;
@@ -86,9 +85,8 @@ impl Departures {
             // nothing has changed, while the worker went on retiring with nobody to call that off.
             let is_repeated = cluster.catalog().roster().retiring().get(&worker).copied() == losses;
             if !is_repeated
-                && losses == Some(DataLoss::Refused)
-                && let Some(reason) =
-                    self.remainder(worker, DataLoss::Refused, cluster.observer()).stranded
+                && let Some(losses) = losses.filter(|&it| it != DataLoss::Accepted)
+                && let Some(reason) = self.remainder(worker, losses, cluster.observer()).stranded
             {
                 return Err(Failure::CannotRetire { worker: address.clone(), reason }.into());
             }
@@ -125,7 +123,7 @@ impl Departures {
 
     /// Dismisses each draining worker that no join needs. Call it after the joins have been
     /// reviewed, which is when they take note of who is leaving.
-    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Asker) {
+    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Decider) {
         for worker in cluster.outbox.sessions() {
             let is_needed = |runner: &Runner| {
                 is_needed_by(runner, worker, cluster.observer())
@@ -133,6 +131,10 @@ impl Departures {
             };
             if cluster.fleet.is_draining(worker) && !jobs.iter().any(is_needed) {
                 cluster.outbox.order(worker, Order::DrainComplete);
+                let roster = cluster.catalog().roster();
+                if !(roster.has_stopped(worker) || roster[worker].site.is_ephemeral()) {
+                    cluster.log.must_apply(WorkerCommand::Stopped(worker));
+                }
             }
         }
         self.forget_ended(cluster.log.catalog(), cluster.outbox);
@@ -142,17 +144,6 @@ impl Departures {
         let retiring = catalog.roster().retiring();
         for (worker, _) in self.retiring.extract_if(.., |it, _| !retiring.contains_key(it)) {
             outbox.cancel_questions(|topic| *topic == Topic::Retirement(worker));
-        }
-    }
-
-    /// Begins to retire every worker that is down, as a hosted cluster has no operator to do so.
-    /// No file is given up, and the retirement is called off if the worker returns before its end.
-    pub fn retire_down_workers(&self, log: &mut Log, fleet: &mut Fleet) {
-        let staying = log.catalog().roster().staying().map(|(worker, _)| worker);
-        let down = staying.filter(|&worker| fleet.state(worker) == WorkerState::Down);
-        for worker in Vec::from_iter(down) {
-            log.must_apply(WorkerCommand::SetRetiring(worker, Some(DataLoss::Refused)));
-            fleet.set_retiring(worker, true);
         }
     }
 
@@ -176,7 +167,9 @@ impl Departures {
             doubt: None,
         });
         retiring.doubt = match losses {
-            DataLoss::Refused => doubt(worker, maintenance, keepers, cluster.observer()),
+            DataLoss::Refused | DataLoss::OnlyAsWitness => {
+                doubt(worker, maintenance, keepers, cluster.observer())
+            }
             DataLoss::Accepted => None,
         };
         let may_have_more = retiring.doubt.is_some();
@@ -273,7 +266,9 @@ impl Departures {
     ) -> FileSafety {
         let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let copies = self.retiring.get(&leaver).map(|retiring| &retiring.copies);
-        let is_there = |&worker: &WorkerId| fleet.state(worker) != WorkerState::Down;
+        let is_going_too = |worker| losses == DataLoss::OnlyAsWitness && roster.has_stopped(worker);
+        let is_there =
+            |&worker: &WorkerId| fleet.state(worker) != WorkerState::Down && !is_going_too(worker);
         let stays =
             |worker: &WorkerId| *worker != leaver && roster.stays(*worker) && is_there(worker);
         let is_sound = |it| fleet.is_live(it) && copies.is_some_and(|all| all.is_sound(it, file));
@@ -282,7 +277,7 @@ impl Departures {
         let verified = || others().filter(|&it| is_sound(it));
         let Some(rule) = version.redundancy else {
             // Nothing can be done for an attached file, so a forced retirement does not wait for one.
-            let may_be_shown = losses == DataLoss::Refused && !others().all(is_lacking);
+            let may_be_shown = losses != DataLoss::Accepted && !others().all(is_lacking);
             return match verified().next() {
                 Some(_) => FileSafety::Safe,
                 None if may_be_shown => FileSafety::Pending,
@@ -398,7 +393,7 @@ fn witnesses_in_the_way(worker: WorkerId, cluster: Observer) -> Option<String> {
     (sets.contains(&worker) && shortfall > 0).then(|| {
         format!(
             "too few workers are up to witness the retirement; start {shortfall} more, or retire \
-             as many absent ones with --force if they are gone for good"
+             as many absent ones with --stopped or --force if they are gone for good"
         )
     })
 }

@@ -42,8 +42,14 @@ pub(crate) struct Sessions {
 impl Sessions {
     /// Returns the reply to a worker that must not be welcomed, or not yet.
     pub fn turn_away(&mut self, hello: &Hello, cluster: &mut Asker) -> Option<HelloReply> {
-        if hello.is_retired_from(cluster.catalog().roster()) {
+        let roster = cluster.catalog().roster();
+        if hello.is_retired_from(roster) {
             return Some(HelloReply::Retired);
+        }
+        if hello.site.is_ephemeral()
+            && roster.stable().any(|it| roster[it].address == hello.address)
+        {
+            return Some(HelloReply::AddressIsStable);
         }
         self.addresses.check(hello, cluster)
     }
@@ -90,15 +96,16 @@ impl Sessions {
         self.addresses.assign(worker, hello.input_path, log);
     }
 
+    /// Whether the worker's session is about to begin.
+    pub fn is_welcomed(&self, worker: WorkerId) -> bool {
+        self.welcomed.contains_key(&worker)
+    }
+
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
     pub fn begin(&mut self, worker: WorkerId, cluster: &mut Director) -> bool {
         let Some(capacity) = self.welcomed.remove(&worker) else { return false };
         self.announce_newcomers(cluster.log.catalog(), cluster.outbox);
-        // A hosted worker retires because it was down. One that means to leave asks again.
-        if cluster.settings.is_hosted && !cluster.catalog().roster().stays(worker) {
-            cluster.log.must_apply(WorkerCommand::SetRetiring(worker, None));
-        }
         let Director { log, fleet, outbox, .. } = cluster;
         let catalog = log.catalog();
         fleet.connect(
@@ -114,6 +121,10 @@ impl Sessions {
             Order::LeaderHeartbeat { every: fleet.heartbeat_interval(), sent_at: fleet.now() },
         );
         outbox.order(worker, members(catalog));
+        let ephemeral = catalog.roster().iter().filter(|it| it.1.site.is_ephemeral());
+        peers(catalog, ephemeral.map(|it| it.0))
+            .into_iter()
+            .for_each(|it| outbox.order(worker, it));
         if let Some(order) = catalog.membership().map(coordinators) {
             outbox.order(worker, order);
         }
@@ -153,8 +164,6 @@ impl Sessions {
     }
 
     pub fn announce_newcomers(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
-        if !self.newcomers.is_empty() {
-            outbox.broadcast(peers(catalog, self.newcomers.drain(..)));
-        }
+        peers(catalog, self.newcomers.drain(..)).into_iter().for_each(|it| outbox.broadcast(it));
     }
 }

@@ -105,7 +105,7 @@ impl Script {
             build: Default::default(),
             input_path: None,
             address: Address(format!("m{worker}:1")),
-            site: Site { machine: format!("m{worker}"), rack: None },
+            site: Site { machine: format!("m{worker}"), rack: None, ..Site::default() },
             incarnation,
             witnessed_position: None,
             promise: None,

@@ -21,7 +21,7 @@ pub fn play(script: &str) {
     let mut player =
         Player { ledger, roster: Roster::default(), confirmations: Confirmations::new() };
     for (worker, machine) in ["a", "a", "b", "c"].into_iter().enumerate() {
-        let site = Site { machine: machine.into(), rack: None };
+        let site = Site { machine: machine.into(), rack: None, ..Site::default() };
         let address = Address(worker.to_string());
         player.roster.enrol(WorkerRecord { address, site, incarnation: Incarnation(0) });
     }

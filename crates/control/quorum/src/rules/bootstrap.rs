@@ -61,6 +61,8 @@ pub struct LogReport {
     pub workers: BTreeMap<Address, WorkerReport>,
     /// Those that have not reported since it got back in touch. They may object, but do not vouch.
     pub outdated: BTreeSet<Address>,
+    /// Those that may have vanished for good since. They may object, but no recovery waits for them.
+    pub ephemeral: Vec<Address>,
     /// For how long those reports have been collected.
     pub listened: Duration,
     /// The promise that it needs of the workers in order to bootstrap, and for how long it has asked.

@@ -60,7 +60,9 @@ pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
     let (ours, foreign_workers): (Vec<_>, Vec<_>) = evidence
         .witnessed_positions()
         .partition(|(_, witnessed)| witnessed.cluster == history.cluster);
-    let callers = reports.iter().flat_map(|report| report.workers.keys());
+    let callers = reports
+        .iter()
+        .flat_map(|report| report.workers.keys().filter(|it| !report.ephemeral.contains(it)));
     let mut workers: BTreeSet<_> =
         callers.chain(reports[bootstrapper].witnesses.members()).cloned().collect();
     workers.retain(|worker| foreign_workers.iter().all(|(foreign, _)| *foreign != worker));

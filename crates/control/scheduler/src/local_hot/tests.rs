@@ -39,7 +39,7 @@ fn assigns_every_local_hot_set(
     };
     let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
     for worker in WORKERS {
-        let site = Site { machine: worker.to_string(), rack: None };
+        let site = Site { machine: worker.to_string(), rack: None, ..Site::default() };
         roster.enrol(WorkerRecord {
             address: Address(worker.to_string()),
             site,

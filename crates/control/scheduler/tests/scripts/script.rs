@@ -61,7 +61,7 @@ impl Script {
             scans: 4,
         };
         for worker in WORKERS {
-            let site = Site { machine: worker.to_string(), rack: None };
+            let site = Site { machine: worker.to_string(), rack: None, ..Site::default() };
             let address = Address(worker.to_string());
             roster.enrol(WorkerRecord { address, site, incarnation: Incarnation(0) });
             fleet.connect(worker, capacity, None);

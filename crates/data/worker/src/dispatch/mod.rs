@@ -123,13 +123,13 @@ impl Dispatcher {
     ) {
         let mut observed_at = Instant::now();
         let drain = self.context.node.drain.clone();
-        let mut is_draining = false;
-        while !(is_draining && self.has_drained()) {
+        let mut draining_since = None;
+        while !draining_since.is_some_and(|it| self.has_drained(it)) {
             let next_observation = observed_at + self.context.pulling.observation_interval();
             tokio::select! {
-                () = drain.cancelled(), if !is_draining => {
+                () = drain.cancelled(), if draining_since.is_none() => {
                     tracing::info!(joins = self.jobs.len(), "draining");
-                    is_draining = true;
+                    draining_since = Some(Instant::now());
                     self.send_heartbeat();
                 }
                 Some(signal) = signals.recv(), if self.resolving.is_none() => self.handle_signal(signal),
@@ -154,8 +154,12 @@ impl Dispatcher {
 
     /// Readers and repairs are not waited for, since they move on to the other copy.
     /// Coordinators that are all down may be back in a moment, so only `--drain-time` ends that wait.
-    fn has_drained(&self) -> bool {
-        (self.jobs.is_empty() && self.resolving.is_none()) || self.is_drain_complete
+    fn has_drained(&self, since: Instant) -> bool {
+        /// How long an idle worker waits for its leader to note that it has stopped cleanly.
+        const GOODBYE_TIME_MAX: Duration = Duration::from_secs(3);
+        let is_idle = self.jobs.is_empty() && self.resolving.is_none();
+        let is_unheard = !self.context.outbox.is_connected() || since.elapsed() > GOODBYE_TIME_MAX;
+        (is_idle && is_unheard) || self.is_drain_complete
     }
 
     fn handle_signal(&mut self, signal: Signal) {
@@ -211,6 +215,9 @@ impl Dispatcher {
                 peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
                 // The newcomer's entry among the witnesses has this saved.
                 node.members.add(peers.iter().map(|it| it.1.clone()));
+            }
+            Order::EphemeralPeers(peers) => {
+                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
             }
             Order::Members(peers) => {
                 peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));

@@ -209,6 +209,11 @@ impl Search {
                 Reply::Nothing
             }
             HelloReply::Retired => Reply::Final(WorkerError::Retired),
+            HelloReply::AddressIsStable => Reply::Final(WorkerError::Refused(format!(
+                "{0} is a stable worker of this cluster; leave out --ephemeral, or first run \
+                 `lazyjoin retire {0}` and empty its --data",
+                self.hello.address
+            ))),
             HelloReply::AddressInUse => {
                 Reply::Final(WorkerError::AddressInUse(self.hello.address.clone()))
             }

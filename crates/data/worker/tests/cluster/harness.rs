@@ -69,6 +69,7 @@ impl Harness {
             program: None,
             machine: None,
             rack: None,
+            tenure: Default::default(),
             shared: Vec::new(),
             scrub: Default::default(),
         }

@@ -19,7 +19,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lazyjoin_model::Address;
+use lazyjoin_model::{Address, Tenure};
 use lazyjoin_worker::WorkerError;
 use serde::{Deserialize, Serialize};
 
@@ -116,15 +116,9 @@ pub fn run(command: HostedCommand, cluster: &Cluster) -> CliResult {
     let launch = std::env::var(LAUNCH_VARIABLE).ok().and_then(|it| serde_json::from_str(&it).ok());
     match (command, launch) {
         (HostedCommand::Janitor { folder }, _) => janitor::run(&folder),
-        // Lost workers are retired unasked, so an attach would silently leave out their files.
-        (HostedCommand::Worker { worker, .. }, _) if worker.input.is_some() => {
-            Err(CliError::bad_input(
-                "a hosted worker may vanish, so it takes no --input; keep the tables in storage \
-                 that every worker can read",
-            ))
-        }
         (HostedCommand::Coordinator(args), None) => supervisor::supervise_coordinator(&args),
         (HostedCommand::Worker { node, worker }, None) => {
+            node::check_input(&worker, Tenure::Hosted)?;
             supervisor::supervise_worker(&node, worker.drain_time, cluster.coordinators()?)
         }
         (HostedCommand::Coordinator(args), Some(launch)) => {
@@ -134,7 +128,7 @@ pub fn run(command: HostedCommand, cluster: &Cluster) -> CliResult {
         }
         (HostedCommand::Worker { node, worker }, Some(launch)) => {
             let cluster = cluster.with_keys(&launch.keys());
-            match node::worker(node.for_node(&launch), worker, &cluster) {
+            match node::worker_with(Tenure::Hosted, node.for_node(&launch), worker, &cluster) {
                 Err(error) if error.message == WorkerError::Retired.to_string() => {
                     std::process::exit(RETIRED_CODE)
                 }

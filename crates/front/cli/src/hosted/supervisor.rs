@@ -226,7 +226,7 @@ impl Node<'_> {
             let began = Instant::now();
             let status = self.child.wait().await.expect("a child can be waited for");
             tracing::warn!("starting the node again, since it has ended ({status})");
-            // A worker that was retired while it was paused or cut off can return only as a new one.
+            // A worker whose coordinator has been replaced can return only as a new one.
             if status.code() == Some(RETIRED_CODE) {
                 fs::remove_dir_all(self.supervisor.launch.data()).ok();
             }

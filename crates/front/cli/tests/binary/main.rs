@@ -25,6 +25,7 @@ mod descriptors;
 mod disks;
 mod draining;
 mod dry_run;
+mod ephemeral;
 mod evolved_folders;
 mod exit_codes;
 mod expressions;

@@ -92,9 +92,14 @@ pub fn overview(age: Duration) -> Overview {
         build: None,
         id: WorkerId(worker),
         address: address(worker),
-        site: Site { machine: address(worker).0, rack: Some(format!("rack-{}", worker / 20)) },
+        site: Site {
+            machine: address(worker).0,
+            rack: Some(format!("rack-{}", worker / 20)),
+            ..Site::default()
+        },
         state: if sighting.is_some() { WorkerState::Up } else { WorkerState::Down },
         is_retiring: false,
+        has_stopped: false,
         sends_slowly: false,
         inbound_bytes_per_second: None,
         outbound_bytes_per_second: None,

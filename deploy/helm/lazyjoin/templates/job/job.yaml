@@ -89,13 +89,6 @@ spec:
             {{- include "lazyjoin.workerMounts" . | nindent 12 }}
       volumes:
         - {name: secret, secret: {secretName: {{ $name }}, defaultMode: 0440}}
-        - name: data
-          {{- if $workers.storage.className }}
-          ephemeral:
-            volumeClaimTemplate:
-              spec: {{- include "lazyjoin.claim" $workers.storage | nindent 16 }}
-          {{- else }}
-          emptyDir: {sizeLimit: {{ $workers.storage.size }}}
-          {{- end }}
+        {{- include "lazyjoin.scratchVolume" $workers.storage | nindent 8 }}
         {{- include "lazyjoin.workerVolumes" . | nindent 8 }}
 {{- end }}

@@ -135,7 +135,7 @@ impl<'a> FaultInjector<'a> {
                     self.cpu_limits().insert(victim, limit);
                 }
             }
-            Fault::Crash | Fault::Vanish => {
+            Fault::Crash | Fault::Vanish | Fault::Replace { .. } => {
                 if matches!(fault.kind, Fault::Vanish) {
                     network
                         .cut(&Vec::from_iter(fault.victims.iter().copied().map(Cut::Isolate)))?;
@@ -165,6 +165,11 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Pause => {
                 fault.victims.iter().for_each(|&victim| self.cluster().resume(Node::Worker(victim)))
+            }
+            Fault::Replace { .. } => {
+                let mut spares =
+                    fault.victims.iter().map(|it| Node::Worker(self.plan.workers + it));
+                spares.try_for_each(|spare| self.cluster().start_node(spare))?
             }
             Fault::ShareUplink { .. } | Fault::Crash | Fault::Vanish | Fault::KillLeader => {}
         }
@@ -200,6 +205,12 @@ impl<'a> FaultInjector<'a> {
     /// Reads the workers' link counters, and subtracts the other tenants' bytes from them.
     pub fn sample(&self, seconds: f64) -> Result<Sample> {
         let mut links = self.network.counters()?;
+        // A worker that replaces another is shown in its place.
+        for spare in 0..self.cluster.map_or(0, |it| it.spec().spare_workers) {
+            let theirs = links[self.plan.workers + spare];
+            links[spare].inbound += theirs.inbound;
+            links[spare].outbound += theirs.outbound;
+        }
         links.truncate(self.plan.workers);
         let mut tenant_bytes = 0;
         for tenants in self.tenants().iter() {

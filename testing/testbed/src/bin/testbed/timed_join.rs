@@ -235,7 +235,11 @@ impl TimedJoin<'_> {
     }
 
     fn spec(&self, binary: &Path) -> ClusterSpec {
+        let replaces =
+            self.scenario.events.iter().any(|it| matches!(it.fault, Fault::Replace { .. }));
         let mut spec = ClusterSpec {
+            spare_workers: if replaces { self.size.workers } else { 0 },
+            stable_workers: self.scenario.setup.stable_workers.unwrap_or(usize::MAX),
             env: vec![("LD_PRELOAD".into(), self.shim.display().to_string())],
             memory_bytes: self.size.memory.0,
             threads: self.size.threads,
@@ -251,7 +255,7 @@ impl TimedJoin<'_> {
         }
         if self.scenario.setup.in_s3 {
             // The client's host is numbered after those of all the nodes.
-            spec.env.extend(self.s3_env(spec.workers + spec.coordinators));
+            spec.env.extend(self.s3_env(spec.workers + spec.spare_workers + spec.coordinators));
         }
         spec
     }

@@ -49,8 +49,13 @@ impl Attach {
         if cluster.catalog().jobs().running(self.job).is_none() {
             return;
         }
-        let roster = cluster.catalog().roster().iter().map(|(worker, _)| worker);
+        let roster = cluster.catalog().roster();
+        if roster.stable().count() == 0 && roster.iter().len() > 0 {
+            let reason = "every worker is ephemeral, and so has no --input; attach a URL instead";
+            return cluster.log.fail(self.job, Failure::BadRequest(reason.into()));
+        }
         let (down, awaited): (Vec<_>, Vec<_>) = roster
+            .stable()
             .filter(|worker| !self.answered.contains(worker))
             .partition(|&worker| cluster.fleet.state(worker) == WorkerState::Down);
         self.missed.extend(down.iter().map(|&worker| cluster.address(worker)));
@@ -106,7 +111,7 @@ impl Attach {
     fn evidence(&self, down: &[WorkerId], cluster: Observer) -> Evidence {
         let (catalog, mut evidence) = (cluster.catalog(), self.evidence.clone());
         evidence.gaps.extend(down.iter().map(|&worker| Gap::Down(cluster.address(worker))));
-        let mut known = catalog.roster().iter().len();
+        let mut known = catalog.roster().stable().count();
         for (path, address) in catalog.inputs().refused() {
             if !self.options.accepted_inputs.contains(address) {
                 evidence.gaps.push(Gap::Refused { address: address.clone(), path: path.clone() });
@@ -203,7 +208,7 @@ impl Attach {
             _ => return,
         };
         match outcome {
-            Ok(()) if self.answered.len() == cluster.catalog().roster().iter().len() => {
+            Ok(()) if self.answered.len() == cluster.catalog().roster().stable().count() => {
                 self.review(cluster)
             }
             Ok(()) => {}

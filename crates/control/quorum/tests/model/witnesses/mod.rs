@@ -6,7 +6,7 @@
 //! positions, and the set of witnesses changes. [`outage`] then tries to bootstrap from each log that
 //! is too old for that commit, with every node in every condition: silent, still running, restarted,
 //! or back on an old, an empty or a foreign disk. A worker's address may also pass to a standby and
-//! back, while the process that had it sleeps.
+//! back, while the process that had it sleeps. And any number may stop, and be given up by an operator.
 
 mod outage;
 mod past;
@@ -23,6 +23,8 @@ struct Bounds {
     changes: usize,
     /// How often an address may pass between its two places.
     moves: usize,
+    /// How many workers may stop and be given up, so that the witnesses change without them.
+    stops: usize,
     flaw: Option<Flaw>,
 }
 
@@ -45,6 +47,8 @@ enum Flaw {
     /// A process that has run on vouches from memory, wherever it runs.
     VouchFromAnyPlace,
     IgnoreRunningCoordinators,
+    /// A clean stop is enough to give a worker up, so nobody is at fault if it starts again.
+    GiveUpWithoutAnOperator,
     /// The promise is made although two witnesses may return with old disks.
     PromiseWithTwoOldWitnesses,
     /// The promise is made although a whole quorum of witnesses may lose its disks.
@@ -53,10 +57,11 @@ enum Flaw {
     PromiseWithTheFirstLog,
 }
 
-const SMALL: Bounds = Bounds { coordinators: 3, workers: 3, changes: 2, moves: 0, flaw: None };
+const SMALL: Bounds =
+    Bounds { coordinators: 3, workers: 3, changes: 2, moves: 0, stops: 0, flaw: None };
 /// The fewest workers of which a bootstrap need not hear all, if they have restarted.
 const SIX_WORKERS: Bounds =
-    Bounds { coordinators: 1, workers: 6, changes: 0, moves: 0, flaw: None };
+    Bounds { coordinators: 1, workers: 6, changes: 0, moves: 0, stops: 0, flaw: None };
 
 fn search(bounds: Bounds) -> Option<Loss> {
     let exposures = past::exposures(&bounds);
@@ -91,6 +96,20 @@ fn every_part_of_the_rule_for_moves_is_needed() {
     for flaw in [ConfirmAsIfNoneHadMoved, ForgetMovesAtEveryChange, VouchFromAnyPlace] {
         assert!(search(Bounds { flaw: Some(flaw), ..MOVING }).is_some(), "{flaw:?}");
     }
+}
+
+const STOPPING: Bounds = Bounds { coordinators: 1, changes: 1, stops: 3, ..SMALL };
+
+/// The promise has the same conditions. One of them that is started again has an old disk like any other.
+#[test]
+fn nothing_confirmed_is_lost_when_stopped_witnesses_are_given_up_and_replaced() {
+    assert!(search(Bounds { coordinators: 3, ..STOPPING }).is_none());
+    assert!(search(Bounds { workers: 4, ..STOPPING }).is_none());
+}
+
+#[test]
+fn stopped_witnesses_cannot_be_given_up_without_an_operator() {
+    assert!(search(Bounds { flaw: Some(Flaw::GiveUpWithoutAnOperator), ..STOPPING }).is_some());
 }
 
 #[test]

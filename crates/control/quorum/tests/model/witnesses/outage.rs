@@ -8,7 +8,7 @@ use lazyjoin_quorum::rules::{
     WorkerReport, choose_bootstrapper, majority,
 };
 
-use super::past::Exposure;
+use super::past::{Exposure, Worker};
 use super::{Bounds, Flaw, release_0_1};
 
 const OURS: ClusterId = ClusterId(1);
@@ -66,15 +66,23 @@ pub fn find_loss(bounds: &Bounds, exposure: &Exposure) -> Option<Loss> {
     conditions.extend([Sleeper, SleeperElsewhere].into_iter().filter(|_| bounds.moves > 0));
     let mut fleets = assignments(roles, &conditions);
     fleets.retain(|fleet| {
-        fleet
-            .iter()
-            .zip(&exposure.workers)
-            .all(|(node, it)| node.1 != Sleeper || it.was_passed_over)
+        fleet.iter().zip(&exposure.workers).all(|(node, it)| {
+            (node.1 != Sleeper || it.was_passed_over)
+                && !(it.was_given_up && [Running, Restarted].contains(&node.1))
+        })
     });
     let sets = exposure.sets();
     let outages = quorums.iter().flat_map(|quorum| fleets.iter().map(move |fleet| (quorum, fleet)));
     let losses = outages.filter(|(coordinators, workers)| {
-        is_promised(bounds, &sets, coordinators, workers)
+        let is_blameless =
+            |(node, it): (&Node, &Worker)| node.1 < OldDisk || node.1 == OldDisk && it.was_given_up;
+        let is_nobody_at_fault = || {
+            bounds.flaw == Some(Flaw::GiveUpWithoutAnOperator)
+                && exposure.workers.iter().any(|it| it.was_given_up && it.is_current)
+                && !exposure.is_changing
+                && workers.iter().zip(&exposure.workers).all(is_blameless)
+        };
+        (is_promised(bounds, &sets, coordinators, workers) || is_nobody_at_fault())
             && loses_the_commit(bounds, exposure, coordinators, workers)
     });
     let loss = |(coordinators, workers): (&Vec<Node>, &Vec<Node>)| Loss {

@@ -22,12 +22,14 @@ pub struct Exposure {
 pub struct Worker {
     pub is_current: bool,
     pub is_next: bool,
-    /// Whether it has witnessed a position that the log lacks.
+    /// Whether it has witnessed a position that the log lacks, or was counted as if it had.
     pub knows_better: bool,
     /// Whether it did so only in another place than the one that the log has for it.
     pub was_passed_over: bool,
     /// Whether the log has a move of it that is not confirmed.
     pub has_moved: bool,
+    /// Whether it was only counted so, since it had stopped and was given up.
+    pub was_given_up: bool,
 }
 
 impl Exposure {
@@ -54,6 +56,7 @@ struct Past {
     log: Vec<Entry>,
     /// The index that each worker has witnessed in each of its places.
     positions: Vec<[usize; 2]>,
+    given_up: BTreeSet<usize>,
     /// The index of the commit.
     commit: Option<usize>,
     changes: usize,
@@ -68,6 +71,7 @@ pub fn exposures(bounds: &Bounds) -> BTreeSet<Exposure> {
             places: vec![0; bounds.workers],
         }],
         positions: vec![[0; 2]; bounds.workers],
+        given_up: BTreeSet::new(),
         commit: None,
         changes: 0,
         moves: 0,
@@ -95,7 +99,9 @@ impl Past {
     }
 
     fn is_witnessed(&self, sets: &WitnessSets<usize>, index: usize) -> bool {
-        sets.shortfall_after(&self.last().moves, |&worker| self.position(worker) >= index) == 0
+        sets.shortfall_after(&self.last().moves, |&worker| {
+            self.position(worker) >= index || self.given_up.contains(&worker)
+        }) == 0
     }
 
     /// The leader goes by its newest sets, even if the commit came before them.
@@ -118,11 +124,16 @@ impl Past {
             }
             appending(entry)
         };
-        let mut steps = Vec::from_iter((0..bounds.workers).map(|worker| {
+        let running = || (0..bounds.workers).filter(|it| !self.given_up.contains(it));
+        let mut steps = Vec::from_iter(running().map(|worker| {
             let mut next = self.clone();
             next.positions[worker][places[worker]] = end;
             next
         }));
+        for worker in running().filter(|it| sets.contains(it) && self.given_up.len() < bounds.stops)
+        {
+            steps.push(Past { given_up: &self.given_up | &[worker].into(), ..self.clone() });
+        }
         if self.commit.is_none() {
             steps.push(Past { commit: Some(end + 1), ..appending(self.last().clone()) });
         }
@@ -160,7 +171,8 @@ impl Past {
         let worker = |worker: usize| Worker {
             is_current: current.contains(&worker),
             is_next: next.as_ref().is_some_and(|next| next.contains(&worker)),
-            knows_better: self.position(worker) > end,
+            knows_better: self.position(worker) > end || self.given_up.contains(&worker),
+            was_given_up: self.position(worker) <= end && self.given_up.contains(&worker),
             was_passed_over: self.position(worker) > end
                 && self.positions[worker][places[worker]] <= end,
             has_moved: moves.contains(&worker),
