@@ -55,6 +55,7 @@ mod resolved;
 mod run;
 mod scan;
 mod schema;
+mod simd;
 mod sums;
 mod thrift;
 

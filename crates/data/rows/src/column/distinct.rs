@@ -55,7 +55,7 @@ impl Numbering {
                 self.len += 1;
                 self.slots[vacant] = hash >> 32 << 32 | u64::from(self.len);
                 if self.len > self.len_max {
-                    self.grow();
+                    self.grow(self.len());
                 }
                 (self.len - 1, true)
             }
@@ -95,9 +95,10 @@ impl Numbering {
         }
     }
 
+    /// Makes room for `len` values.
     #[cold]
-    fn grow(&mut self) {
-        let slots = (2 * self.len()).max((16 * self.len()).min(self.sparse_slots_max));
+    fn grow(&mut self, len: usize) {
+        let slots = (2 * len).max((16 * len).min(self.sparse_slots_max));
         let slots = slots.next_power_of_two();
         self.len_max = (slots / if slots < self.sparse_slots_max { 8 } else { 2 }) as u32;
         let larger = vec![0; slots];
@@ -155,19 +156,43 @@ impl Distinct {
         let numbers = map_places(
             words,
             #[inline(always)]
-            |place| {
-                let equal = |it| short::equal(&ours.data, ours.words[it], &source.data, place);
-                let (number, new) = numbering.number(short::hash(&source.data, place), equal);
-                if new {
-                    ours.data.truncate(ours.data.len().saturating_sub(PADDING.len()));
-                    ours.push_string(&source.data, place);
-                    reserve(&mut ours.data, PADDING.len());
-                    ours.data.extend_from_slice(&PADDING);
-                }
-                number.into()
-            },
+            |place| self.number_string(source, place, short::hash(&source.data, place)).into(),
         );
         numbers.iter().map(|&number| number as u32).collect()
+    }
+
+    /// As [`Distinct::number_all`], for `words` that hardly repeat.
+    pub fn number_each(&mut self, source: &Values, words: &[u64]) -> Vec<u32> {
+        /// After so many values, it is known at what rate new ones come.
+        const HEAD: usize = 512;
+        let (known, (head, rest)) = (self.len(), words.split_at(words.len().min(HEAD)));
+        let mut numbers = self.number_all(source, head);
+        let expected = self.len() + rest.len() * (self.len() - known) / HEAD;
+        if self.len() - known > HEAD - HEAD / 32 && expected > self.numbering.len_max as usize {
+            self.numbering.grow(expected);
+        }
+        if source.kind == Kind::Bytes {
+            let hashes = Vec::from_iter(rest.iter().map(|&place| short::hash(&source.data, place)));
+            let number = |(&place, hash)| self.number_string(source, place, hash);
+            numbers.extend(rest.iter().zip(hashes).map(number));
+        } else {
+            numbers.extend(self.number_all(source, rest));
+        }
+        numbers
+    }
+
+    #[inline(always)]
+    fn number_string(&mut self, source: &Values, place: u64, hash: u64) -> u32 {
+        let ours = &mut self.values;
+        let equal = |it| short::equal(&ours.data, ours.words[it], &source.data, place);
+        let (number, new) = self.numbering.number(hash, equal);
+        if new {
+            ours.data.truncate(ours.data.len().saturating_sub(PADDING.len()));
+            ours.push_string(&source.data, place);
+            reserve(&mut ours.data, PADDING.len());
+            ours.data.extend_from_slice(&PADDING);
+        }
+        number
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -88,9 +88,13 @@ pub fn reserve<T>(vec: &mut Vec<T>, more: usize) {
     }
 }
 
-/// How many words differ from the one before.
-pub fn changes(words: &[u64]) -> usize {
-    words.iter().zip(words.iter().skip(1)).filter(|(word, next)| word != next).count()
+/// How many items differ from the one before.
+pub fn changes<T: Eq>(items: &[T]) -> usize {
+    let later = items.get(1..).unwrap_or_default();
+    crate::simd::vectorized(
+        #[inline(always)]
+        || items.iter().zip(later).map(|(item, next)| usize::from(item != next)).sum(),
+    )
 }
 
 /// Applies `map` to the place of each string, but skips the call for a place that it has seen
@@ -178,7 +182,7 @@ impl Values {
     }
 
     /// Whether `word` here and `other_word` in `other` are the same value, bit for bit.
-    #[inline]
+    #[inline(always)]
     pub fn equal(&self, word: u64, other: &Values, other_word: u64) -> bool {
         match self.kind {
             Kind::Bytes => short::equal(&self.data, word, &other.data, other_word),
@@ -192,6 +196,15 @@ impl Values {
             Kind::Bytes => self.words.iter().map(|&word| length_of(word)).sum(),
             _ => 0,
         }
+    }
+
+    /// The length of the longest string, or zero.
+    pub fn longest(&self) -> usize {
+        let places = if self.kind == Kind::Bytes { &self.words[..] } else { &[] };
+        crate::simd::vectorized(
+            #[inline(always)]
+            || places.iter().fold(0, |longest, &place| longest.max(place as u32)) as usize,
+        )
     }
 
     /// Removes all values. It keeps the string buffer for reuse, unless that is larger than
@@ -337,10 +350,6 @@ impl Batch {
 
     /// An upper bound on [`Batch::row_bytes`]: the sum of each column's longest value.
     pub fn row_bytes_max(&self) -> usize {
-        let longest = |values: &Values| match values.kind {
-            Kind::Bytes => values.words.iter().map(|&word| word as u32).max().unwrap_or(0) as usize,
-            _ => 0,
-        };
-        self.columns.iter().map(|column| SLOT_BYTES + longest(&column.values)).sum()
+        self.columns.iter().map(|column| SLOT_BYTES + column.values.longest()).sum()
     }
 }

@@ -11,7 +11,7 @@
 //!              `------------- window, 32 bytes -------------'
 //! ```
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{length_of, reserve, start_of};
 
@@ -89,23 +89,28 @@ pub fn shared_prefix(data: &[u8], place: u64, other_place: u64) -> usize {
 /// A hash that depends only on the string, and not on its place or on the bytes around it.
 #[inline(always)]
 pub fn hash(data: &[u8], place: u64) -> u64 {
+    hash_with_seed(data, place, 0)
+}
+
+#[inline(always)]
+pub fn hash_with_seed(data: &[u8], place: u64, seed: u64) -> u64 {
     #[inline(never)]
-    fn hash_exactly(string: &[u8]) -> u64 {
+    fn hash_exactly(string: &[u8], seed: u64) -> u64 {
         if string.len() > WINDOW_BYTES {
-            return xxh3_64(string);
+            return xxh3_64_with_seed(string, seed);
         }
         let mut window = PADDING;
         window[..string.len()].copy_from_slice(string);
-        hash_window(&window, string.len())
+        hash_window(&window, string.len(), seed)
     }
     match window(data, place) {
-        Some(window) => hash_window(window, length_of(place)),
-        None => hash_exactly(string(data, place)),
+        Some(window) => hash_window(window, length_of(place), seed),
+        None => hash_exactly(string(data, place), seed),
     }
 }
 
 #[inline(always)]
-fn hash_window(window: &[u8; WINDOW_BYTES], length: usize) -> u64 {
+fn hash_window(window: &[u8; WINDOW_BYTES], length: usize, seed: u64) -> u64 {
     const KEYS: [u64; 4] = [
         0xa409_3822_299f_31d0,
         0x082e_fa98_ec4e_6c89,
@@ -113,7 +118,7 @@ fn hash_window(window: &[u8; WINDOW_BYTES], length: usize) -> u64 {
         0xbe54_66cf_34e9_0c6c,
     ];
     let (words, mask) = (words(window), mask(length));
-    let keyed = |at: usize| u128::from(words[at] & mask[at] ^ KEYS[at]);
+    let keyed = |at: usize| u128::from(words[at] & mask[at] ^ KEYS[at] ^ seed);
     let fold = |product: u128| product as u64 ^ (product >> 64) as u64;
     let folded = fold(keyed(0) * keyed(1)).wrapping_add(fold(keyed(2) * keyed(3)));
     (folded ^ length as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)

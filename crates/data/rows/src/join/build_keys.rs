@@ -10,8 +10,9 @@ use lazyjoin_model::Side;
 use super::reproducible::compare;
 use crate::bits::load;
 use crate::column::distinct::Numbering;
-use crate::column::hash::key_hashes;
-use crate::column::{Batch, Column, Kind};
+use crate::column::hash::mix;
+use crate::column::{Batch, Column, Kind, short};
+use crate::simd::vectorized;
 use crate::{Content, ResolvedJoin};
 
 /// The group of the rows that a null keeps from matching, or whose key is not in the table.
@@ -31,12 +32,13 @@ pub struct BuildKeys {
 }
 
 impl BuildKeys {
-    pub fn new(resolved: &ResolvedJoin, side: Side, seed: u64) -> BuildKeys {
+    /// The table first grows when it has more keys than `capacity`.
+    pub fn new(resolved: &ResolvedJoin, side: Side, seed: u64, capacity: usize) -> BuildKeys {
         let keys = Batch::new(resolved.kinds(side, Content::Keys));
         BuildKeys {
             resolved: resolved.clone(),
             seed,
-            numbering: Numbering::with_capacity(256),
+            numbering: Numbering::with_capacity(capacity),
             keys,
         }
     }
@@ -54,7 +56,7 @@ impl BuildKeys {
     /// Adds the keys of `rows`, and returns their groups.
     pub fn insert(&mut self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
         let theirs = &batch.columns[..self.keys.columns.len()];
-        let hashes = key_hashes(theirs, rows.clone(), self.seed);
+        let hashes = hashes(theirs, rows.clone(), self.seed);
         let strict_keys = self.resolved.strict_keys(batch);
         let group = |(row, hash): (usize, u64)| {
             if strict_keys.iter().any(|key| key.nulls[row]) {
@@ -71,12 +73,25 @@ impl BuildKeys {
     }
 
     /// Looks up the keys of `rows`, and returns their groups.
+    ///
+    /// It first goes by the hashes alone, and then compares the keys a column at a time. Each loop is
+    /// so short that the processor waits for the memory of many rows at once.
     pub fn find(&self, batch: &Batch, rows: Range<usize>) -> impl Iterator<Item = u32> {
         let (ours, theirs) = (&self.keys.columns, &batch.columns[..self.keys.columns.len()]);
-        rows.clone().zip(key_hashes(theirs, rows, self.seed)).map(move |(row, hash)| {
-            let found = self.numbering.find(hash, |key| equal(ours, key, theirs, row));
-            found.map_or(NO_MATCH, |number| number + 1)
-        })
+        let hashes = hashes(theirs, rows.clone(), self.seed);
+        let group = |number: Option<u32>| number.map_or(NO_MATCH, |number| number + 1);
+        let mut groups =
+            Vec::from_iter(hashes.iter().map(|&it| group(self.numbering.find(it, |_| true))));
+        if !ours
+            .iter()
+            .zip(theirs)
+            .all(|(ours, theirs)| has_keys(ours, &groups, theirs, rows.clone()))
+        {
+            for ((found, hash), row) in groups.iter_mut().zip(hashes).zip(rows) {
+                *found = group(self.numbering.find(hash, |key| equal(ours, key, theirs, row)));
+            }
+        }
+        groups.into_iter()
     }
 
     /// Every group but [`NO_MATCH`], sorted by its key. Sorted keys compress better, and their
@@ -96,12 +111,51 @@ impl BuildKeys {
             }
             _ => values.words.iter().map(|word| word ^ 1 << 63).zip(1..).collect(),
         };
-        ranked.sort_unstable_by(|ours, theirs| {
-            let [our_row, their_row] = [ours.1, theirs.1].map(|group| group as usize - 1);
-            ours.0.cmp(&theirs.0).then_with(|| compare(&self.keys.columns, our_row, their_row))
-        });
+        ranked.sort_unstable_by_key(|&(rank, _)| rank);
+        for tied in ranked.chunk_by_mut(|one, next| one.0 == next.0) {
+            let row = |&(_, group): &(u64, u32)| group as usize - 1;
+            tied.sort_unstable_by(|ours, theirs| {
+                compare(&self.keys.columns, row(ours), row(theirs))
+            });
+        }
         ranked.iter().map(|&(_, group)| group).collect()
     }
+}
+
+/// These never leave the process, so they need not be the slower hashes that pick partitions.
+fn hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
+    let mut hashes = vec![seed; rows.len()];
+    for Column { values, .. } in keys {
+        let rows = hashes.iter_mut().zip(&values.words[rows.clone()]);
+        if values.kind == Kind::Bytes {
+            rows.for_each(|(hash, &word)| *hash = short::hash_with_seed(&values.data, word, *hash));
+        } else {
+            vectorized(
+                #[inline(always)]
+                || rows.for_each(|(hash, &word)| *hash = mix(word ^ *hash)),
+            );
+        }
+    }
+    hashes
+}
+
+/// Whether, in one column, each of `rows` that was given a group has that group's key.
+fn has_keys(ours: &Column, groups: &[u32], theirs: &Column, rows: Range<usize>) -> bool {
+    let mut rows = groups.iter().zip(&theirs.values.words[rows.clone()]).zip(&theirs.nulls[rows]);
+    vectorized(
+        #[inline(always)]
+        || {
+            for ((&group, &word), &null) in &mut rows {
+                let Some(key) = (group as usize).checked_sub(1) else { continue };
+                if ours.nulls[key] != null
+                    || !ours.values.equal(ours.values.words[key], &theirs.values, word)
+                {
+                    return false;
+                }
+            }
+            true
+        },
+    )
 }
 
 /// Here a null equals a null. The table has none but those of null-safe keys.

@@ -11,9 +11,6 @@ use crate::refresh::EmittedClasses;
 use crate::resolved::ResultLeaf;
 use crate::{ExecContext, ResolvedJoin};
 
-/// The most result rows that are passed to the writer at once.
-const STEP_ROWS_MAX: usize = 1024;
-
 /// The cross product of one key's rows is emitted in tiles: about this many bytes of inner rows are
 /// repeated for each outer row. The repetitions are then close enough together for zstd to find
 /// them.
@@ -51,10 +48,7 @@ impl<'a, 'w> Emitter<'a, 'w> {
         let batches =
             Sides::from_fn(|side| if side == outer { Some(outer_batch) } else { inner_batch });
         let inner_bytes = inner_batch.map_or(0, Batch::row_bytes_max);
-        let step_rows = writer
-            .limits()
-            .rows_per_append(outer_batch.row_bytes_max() + inner_bytes)
-            .min(STEP_ROWS_MAX);
+        let step_rows = writer.rows_per_append(outer_batch.row_bytes_max(), inner_bytes);
         let tile_rows = (TILE_BYTES / inner_bytes.max(1)).max(1);
         let has_nulls =
             batches.map(|it| it.iter().flat_map(|it| &it.columns).map(Column::has_nulls).collect());
@@ -77,6 +71,13 @@ impl<'a, 'w> Emitter<'a, 'w> {
     /// Emits rows of the outer side, with nulls for the other side's columns.
     pub fn alone(&mut self, rows: &[u32]) -> Result<(), JoinError> {
         rows.iter().try_for_each(|&row| self.push(row, &[0]))
+    }
+
+    /// Says how many rows will come, so that they are passed on in equal steps, with no short last one.
+    pub fn expect(&mut self, rows: u64) {
+        let steps = rows.div_ceil(self.step_rows as u64).max(1);
+        self.step_rows = rows.div_ceil(steps).max(1) as usize;
+        self.rows = Sides::from_fn(|_| Vec::with_capacity(self.step_rows));
     }
 
     /// Emits every pair of an outer row and an inner row.

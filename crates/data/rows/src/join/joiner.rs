@@ -30,6 +30,10 @@ use crate::{Content, ResolvedJoin};
 const GROUPING_BYTES: usize = 12;
 /// About what [`BuildKeys`] takes for a short key.
 const KEY_BYTES_GUESS: usize = 96;
+/// The build side may have far fewer keys than rows. So its hash table begins with room for no more than
+/// one key in so many bytes of its share, and within the processor's cache.
+const TABLE_DIVISOR: usize = 512;
+const TABLE_KEYS_MAX: usize = 32 << 10;
 
 /// Joins each partition of `blocks` in turn into `writer`.
 pub struct Joiner<'a, 'w> {
@@ -154,7 +158,11 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let (earlier_pairs, mut matched_build_rows) = (self.pairs, 0);
         loop {
             let is_first = unbuilt.start == partition.rows[side].start;
-            let mut keys = BuildKeys::new(self.resolved, side, self.seed);
+            // A table that is less full has fewer collisions, each of which is a mispredicted branch.
+            let capacity = (self.blocks.rows(unbuilt.clone()) as usize * 3 / 2)
+                .min(build_bytes_max / TABLE_DIVISOR)
+                .min(TABLE_KEYS_MAX);
+            let mut keys = BuildKeys::new(self.resolved, side, self.seed, capacity);
             let expected = if needs_rows { unbuilt.clone() } else { 0..0 };
             let (mut batch, mut groups) = self.allocate(side, expected, build_bytes_max / 2);
             // The number of rows in each group, if the rows themselves are not kept.
@@ -266,11 +274,12 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 let count = |&group: &u32| {
                     build.groups.rows(group).len() as u64 * portion.groups.rows(group).len() as u64
                 };
-                self.pairs += order.iter().map(count).sum::<u64>();
+                let pairs = order.iter().map(count).sum();
+                self.pairs += pairs;
                 if self.pairs > self.pairs_max {
                     return Ok(Probed::Stopped(unread));
                 }
-                self.emit_pairs(order, build, &portion)?;
+                self.emit_pairs(order, build, &portion, pairs)?;
             }
             if plan.alone[side] {
                 self.emit_alone(order, &portion, |_| true)?;
@@ -352,10 +361,12 @@ impl<'a, 'w> Joiner<'a, 'w> {
         order: &[u32],
         build: &Portion,
         probe: &Portion,
+        pairs: u64,
     ) -> Result<(), JoinError> {
         let (context, inner) = (self.blocks.context, Some(&probe.batch));
         let mut emitter =
             Emitter::new(self.resolved, context, &mut self.writer, build.side, &build.batch, inner);
+        emitter.expect(pairs);
         for &group in order {
             emitter.product(build.groups.rows(group), probe.groups.rows(group))?;
         }
@@ -374,11 +385,11 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let Portion { side, batch, .. } = portion;
         let mut emitter =
             Emitter::new(self.resolved, self.blocks.context, &mut self.writer, *side, batch, None);
-        for &group in order.iter().chain(&[NO_MATCH]) {
-            if (group != NO_MATCH && matched(group)) == wants_matched {
-                emitter.alone(portion.groups.rows(group))?;
-            }
-        }
+        let is_wanted = |&&group: &&u32| (group != NO_MATCH && matched(group)) == wants_matched;
+        let wanted = order.iter().chain(&[NO_MATCH]).filter(is_wanted);
+        let mut groups = wanted.map(|&group| portion.groups.rows(group));
+        emitter.expect(groups.clone().map(|rows| rows.len() as u64).sum());
+        groups.try_for_each(|rows| emitter.alone(rows))?;
         emitter.finish().map(|classes| self.classes += classes)
     }
 

@@ -13,11 +13,22 @@ pub enum ResultWriter<'a> {
 }
 
 impl<'a> ResultWriter<'a> {
-    /// The writer whose budget says how many rows may be appended at once, and which are too large.
+    /// The writer whose budget says which rows are too large.
     pub fn limits(&self) -> &SegmentWriter<'a> {
         match self {
             ResultWriter::Segment(writer) => writer,
             ResultWriter::Layout(writer) => writer.limits(),
+        }
+    }
+
+    /// How many rows to append at once, if each side of a row has at most so many bytes.
+    pub fn rows_per_append(&self, outer_bytes: usize, inner_bytes: usize) -> usize {
+        match self {
+            _ if self.limits().overflows(outer_bytes.max(inner_bytes)) => 1,
+            ResultWriter::Layout(writer) if writer.copies_rows() => {
+                self.limits().rows_per_copy(outer_bytes + inner_bytes)
+            }
+            _ => self.limits().rows_per_append(outer_bytes + inner_bytes),
         }
     }
 

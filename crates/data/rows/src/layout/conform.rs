@@ -74,6 +74,10 @@ impl Conformer {
         self.0[leaf].source.as_ref().filter(|it| it.has_values).map(|it| it.index)
     }
 
+    pub fn converts(&self) -> bool {
+        self.0.iter().flat_map(|plan| &plan.source).any(|source| !source.is_unchanged)
+    }
+
     /// `selections` has `rows` rows of each leaf of the result, or `None` if all of them are null.
     pub fn apply<'c>(
         &self,

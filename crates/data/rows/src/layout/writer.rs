@@ -115,6 +115,11 @@ impl<'a> LayoutWriter<'a> {
         &self.first
     }
 
+    /// Whether [`LayoutWriter::append`] may copy its rows, to convert them or to buffer them.
+    pub fn copies_rows(&self) -> bool {
+        self.conformer.converts() || !self.layout.0.partitions.is_empty()
+    }
+
     pub fn append(
         &mut self,
         result: &[Option<Selection>],

@@ -4,8 +4,10 @@
 use lazyjoin_model::Encodings;
 use parquet::basic::Encoding;
 
+use super::compress::{Compressor, PageBody};
 use super::encode;
-use super::pages::{Compressor, PageBody};
+use super::page::Page;
+use super::runs::expand;
 use crate::bits::width;
 use crate::column::scale::Decimals;
 use crate::column::{Kind, Values, length_of};
@@ -21,7 +23,7 @@ const RECURRING_PLACES_MAX: u8 = 6;
 
 /// How dictionary indexes are written. To a reader all three are Parquet's RLE/bit-packing hybrid,
 /// but zstd compresses them differently.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum IndexLayout {
     /// Bit-packed at the smallest width that holds the largest index.
     Tight,
@@ -33,8 +35,15 @@ pub enum IndexLayout {
 }
 
 impl IndexLayout {
-    /// Appends the values of an `RLE_DICTIONARY` page: the bit width, and then the indexes.
-    pub fn write(self, indexes: &[u32], dictionary_len: usize, body: &mut PageBody) {
+    /// Appends the values of an `RLE_DICTIONARY` page: the bit width, and then the indexes, each
+    /// as often as its length says.
+    pub fn write(
+        self,
+        indexes: &[u32],
+        lengths: Option<&[u32]>,
+        dictionary_len: usize,
+        body: &mut PageBody,
+    ) {
         let tight = width(dictionary_len.saturating_sub(1) as u64).max(1);
         let (width, run_min) = match self {
             IndexLayout::Tight => (tight, 16),
@@ -43,7 +52,14 @@ impl IndexLayout {
             IndexLayout::Runs => (tight, 1),
         };
         body.bytes.push(width as u8);
-        encode::hybrid(indexes, width, run_min, &mut body.bytes);
+        let out = &mut body.bytes;
+        match lengths {
+            Some(lengths) if self == IndexLayout::Runs => {
+                encode::runs(indexes, lengths, width, out)
+            }
+            Some(lengths) => encode::hybrid(&expand(indexes, lengths), width, run_min, out),
+            None => encode::hybrid(indexes, width, run_min, out),
+        }
     }
 }
 
@@ -72,6 +88,15 @@ pub fn candidates(
     }
 }
 
+/// Those `candidates` that suit a page. Only one of them does not spell a string out for every row of its
+/// run, which takes far longer and at best compresses a little better.
+pub fn suited<'a>(candidates: &'a [Encoding], page: &Page) -> &'a [Encoding] {
+    match page.lengths.is_some() && candidates.contains(&Encoding::DELTA_BYTE_ARRAY) {
+        true => &[Encoding::DELTA_BYTE_ARRAY],
+        false => candidates,
+    }
+}
+
 /// The smallest of `candidates` for `words`, which are values in `values`.
 pub fn best_encoding(
     candidates: &[Encoding],
@@ -89,8 +114,9 @@ pub fn best_encoding(
     let has_recurring_bytes = physical == Physical::Double
         && Decimals::of(values.kind, &sample).is_some_and(|it| it.places <= RECURRING_PLACES_MAX);
     let candidates = if has_recurring_bytes { &[Encoding::PLAIN] } else { candidates };
-    let write =
-        |encoding, body: &mut PageBody| encode::values(encoding, physical, values, &sample, body);
+    let write = |encoding, body: &mut PageBody| {
+        encode::values(encoding, physical, values, (&sample, None), body)
+    };
     cheapest(candidates, words.len() as f64 / sample.len() as f64, zstd, write)
 }
 
@@ -101,8 +127,9 @@ pub fn best_layout(
     zstd: &mut Compressor,
 ) -> Estimate<IndexLayout> {
     let sample = sample(indexes, |_| 0);
-    let write =
-        |layout: IndexLayout, body: &mut PageBody| layout.write(&sample, dictionary_len, body);
+    let write = |layout: IndexLayout, body: &mut PageBody| {
+        layout.write(&sample, None, dictionary_len, body)
+    };
     let layouts = [IndexLayout::Tight, IndexLayout::Aligned, IndexLayout::Runs];
     cheapest(&layouts, indexes.len() as f64 / sample.len() as f64, zstd, write)
 }
@@ -135,7 +162,7 @@ fn cheapest<T: Copy>(
     let compress = |&option: &T| {
         let mut body = PageBody::default();
         write(option, &mut body);
-        (option, zstd.compress(&body).len())
+        (option, zstd.search(&body, &[]).len())
     };
     let (option, bytes) =
         options.iter().map(compress).min_by_key(|it| it.1).expect("there are options");

@@ -1,4 +1,4 @@
-//! Turns the staged values of one leaf into the pages of a column chunk.
+//! Encodes and compresses the pages of a column chunk.
 //!
 //! A chunk starts with a dictionary, and keeps it for as long as that is the smallest encoding. The
 //! comparison is repeated whenever the dictionary has doubled. After a fallback to another
@@ -24,16 +24,22 @@ use parquet::schema::types::ColumnDescPtr;
 
 use super::bloom::BloomFilter;
 use super::choice::{self, IndexLayout};
-use super::encoding_cache::{CacheKey, CachedEncoding, EncodingCache};
+use super::compress::{Compressor, Method, PageBody};
+use super::dictionary::{self, Indexed};
+use super::encoding_cache::{
+    CacheKey, CachedEncoding, EncodingCache, PageContent, PageKind, repeats_log,
+};
 use super::footer::Chunk;
+use super::page::Page;
 use super::page_index::{PageIndex, PageSummary};
-use super::pages::{Compressor, PageBody, Pages};
+use super::pages::{Compressed, Pages};
 use super::staged::Staged;
-use super::{Selection, Sink, encode, statistics, unwritable};
+use super::{Sink, encode, statistics, unwritable};
 use crate::JoinError;
+use crate::bits::width;
 use crate::column::distinct::Distinct;
 use crate::column::{Kind, Values, length_of};
-use crate::schema::{EntryFormat, Physical, ScalarType};
+use crate::schema::{Leaf, Physical, ScalarType};
 
 /// How many pages are written in a direct encoding before it is chosen again.
 const PAGES_PER_CHOICE: usize = 16;
@@ -48,6 +54,9 @@ const CACHED_ENCODING_VALUE_BYTES_MAX: usize = 256;
 /// A page that adds no more values than this to the dictionary does not cause a fallback.
 const FEW_VALUES: usize = 32;
 
+/// A shorter page takes about as long by any [`Method`].
+const TRIED_PAGE_BYTES_MIN: usize = 1 << 10;
+
 /// A value at least this long counts as a blob.
 const BLOB_BYTES_MIN: usize = 32 << 10;
 
@@ -57,11 +66,11 @@ pub struct ChunkWriter<'a> {
     /// The encodings to choose from when there is no dictionary.
     candidates: &'static [Encoding],
     categories: Option<&'a [String]>,
-    staged: Staged,
+    leaf: Leaf,
     mode: Mode,
-    /// Doubles that follow `pages`, and wait for more. It is written when it has `long_page_bytes`.
+    memory: LeafMemory,
+    /// Doubles that follow `pages`, and wait for more.
     long_page: Staged,
-    long_page_bytes: usize,
     pages: Pages,
     /// About how much memory the values of all its pages so far would take once decoded.
     pub decoded_bytes: u64,
@@ -76,6 +85,14 @@ pub struct ChunkWriter<'a> {
     /// This chunk's key in the cache, and whether its encoding came from there. It is `None` if the
     /// chunk bypasses the cache.
     key: Option<(CacheKey, bool)>,
+}
+
+/// What one leaf may spend to be faster or smaller.
+#[derive(Clone, Copy)]
+pub struct LeafMemory {
+    pub long_page_bytes: usize,
+    /// For keeping the hash table of a small dictionary sparse.
+    pub spare_bytes: usize,
 }
 
 /// How the next page will be encoded.
@@ -99,28 +116,27 @@ impl Mode {
 
 impl<'a> ChunkWriter<'a> {
     pub fn new(
-        staged: Staged,
+        leaf: Leaf,
         column: ColumnDescPtr,
         candidates: &'static [Encoding],
         categories: Option<&'a [String]>,
         cache: &'a EncodingCache,
         position: usize,
-        long_page_bytes: usize,
+        memory: LeafMemory,
     ) -> ChunkWriter<'a> {
-        let leaf = &staged.leaf;
         ChunkWriter {
             scalar_type: ScalarType::of(column.self_type()),
             column,
             candidates,
             categories: categories.filter(|_| leaf.physical == Physical::Bytes),
             mode: Mode::initial(leaf.physical),
-            long_page: staged.empty_copy(),
-            long_page_bytes,
+            long_page: Staged::new(leaf.clone()),
+            memory,
             pages: Pages::default(),
             decoded_bytes: 0,
             bloom_bytes: None,
             bloom_filter: None,
-            staged,
+            leaf,
             cache,
             position,
             key: None,
@@ -141,8 +157,8 @@ impl<'a> ChunkWriter<'a> {
         self.bloom_filter.take()
     }
 
-    pub fn staged(&self) -> &Staged {
-        &self.staged
+    pub fn has_dictionary(&self) -> bool {
+        matches!(self.mode, Mode::Dictionary { .. })
     }
 
     /// The memory that the chunk holds, and that it needs to write its dictionary page.
@@ -159,211 +175,175 @@ impl<'a> ChunkWriter<'a> {
             }
     }
 
-    /// How much the staged strings may add to [`ChunkWriter::group_bytes`].
-    pub fn growth_bytes(&self) -> usize {
-        self.staged.values.data.len() * if let Mode::Dictionary { .. } = self.mode { 2 } else { 1 }
-    }
-
     /// The part of [`ChunkWriter::group_bytes`] that is due to blobs, or `None` if a staged blob is
     /// not in the dictionary yet.
-    pub fn known_blob_bytes(&self) -> Option<usize> {
+    pub fn known_blob_bytes(&self, staged: &Values) -> Option<usize> {
         fn blobs(values: &Values) -> impl Iterator<Item = u64> {
             let is_blob =
                 |&word: &u64| values.kind == Kind::Bytes && length_of(word) >= BLOB_BYTES_MIN;
             values.words.iter().copied().filter(is_blob)
         }
         let Mode::Dictionary { distinct, .. } = &self.mode else {
-            return blobs(&self.staged.values).next().is_none().then_some(0);
+            return blobs(staged).next().is_none().then_some(0);
         };
-        let known = blobs(&self.staged.values)
-            .all(|blob| distinct.find(&self.staged.values, blob).is_some());
+        let known = blobs(staged).all(|blob| distinct.find(staged, blob).is_some());
         known.then(|| {
             blobs(&distinct.values).map(length_of).map(|bytes| 2 * bytes + bytes / 4).sum()
         })
     }
 
-    /// Stages `count` rows: the selected rows of a column, or nulls if there is no selection.
-    ///
-    /// Lists take many times more once they are staged, so some may become pages at once. Only a list
-    /// that takes more than `bytes_max` by itself is cut between two pages. Returns whether any page
-    /// was written, after which the row group cannot end before these rows.
-    pub fn stage(
-        &mut self,
-        selection: Option<Selection<'_>>,
-        count: usize,
-        bytes_max: usize,
-        zstd: &mut Compressor,
-    ) -> Result<bool, JoinError> {
-        let Some(Selection { column, rows, .. }) =
-            selection.filter(|_| self.staged.leaf.is_nested())
-        else {
-            return self
-                .staged
-                .push(selection, count)
-                .map(|()| false)
-                .ok_or_else(|| self.unsuited());
-        };
-        let (format, mut has_written) = (EntryFormat::of(&self.staged.leaf), false);
-        for row in rows.iter().map(|&row| row as usize) {
-            if column.nulls[row] {
-                self.staged.push(None, 1).ok_or_else(|| self.unsuited())?;
-                continue;
-            }
-            let mut entries = format.read(column.values.bytes(column.values.words[row]));
-            let mut is_first = true;
-            while is_first || !entries.is_done() {
-                if !is_first || self.staged.bytes() > 2 * bytes_max {
-                    self.write_early_page(zstd, bytes_max)?;
-                    has_written = true;
-                }
-                let pushed = self.staged.push_entries(&mut entries, take(&mut is_first), bytes_max);
-                pushed.ok_or_else(|| self.unsuited())?;
-            }
-        }
-        Ok(has_written)
+    pub fn takes_long_strings(&self) -> bool {
+        self.leaf.physical == Physical::Bytes && !self.leaf.is_nested() && self.categories.is_none()
     }
 
-    /// Makes the only page of a new chunk, from one row.
-    pub fn write_only_row(
+    /// Makes the only page of a new chunk from one string, which is compressed from where it lies.
+    pub fn write_long_string(
         &mut self,
-        selection: Option<Selection<'_>>,
-        bytes_max: usize,
+        values: &Values,
+        word: u64,
         zstd: &mut Compressor,
-    ) -> Result<(), JoinError> {
-        let leaf = &self.staged.leaf;
-        let is_string =
-            leaf.physical == Physical::Bytes && !leaf.is_nested() && self.categories.is_none();
-        let value = selection
-            .filter(|_| is_string)
-            .map(|it| (&it.column.values, it.column.values.words[it.rows[0] as usize]));
-        let Some((values, word)) = value.filter(|&(_, word)| length_of(word) > bytes_max) else {
-            self.stage(selection, 1, bytes_max, zstd)?;
-            return self.write_page(zstd, true, 0).map_err(unwritable);
-        };
+    ) -> Result<()> {
         let mut body = PageBody::default();
-        encode::levels(&[1], leaf.definition_max(), &mut body);
+        encode::levels(&[], 1, self.leaf.definition_max(), &mut body);
+        body.bytes.extend((length_of(word) as u32).to_le_bytes());
         let statistics = statistics::of_page(self.scalar_type, values, &[word], 1, 0);
         let summary = PageSummary { statistics, rows: Some(1) };
         self.decoded_bytes += length_of(word) as u64;
         self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 };
-        self.pages.push_long_string(body, values.bytes(word), summary, zstd).map_err(unwritable)
+        let uncompressed_bytes = body.bytes.len() + length_of(word);
+        let page = Compressed { frame: zstd.search(&body, values.bytes(word)), uncompressed_bytes };
+        self.pages.push(page, summary, Encoding::PLAIN)
     }
 
-    fn unsuited(&self) -> JoinError {
+    pub fn unsuited(&self) -> JoinError {
         JoinError::Unwritable(format!("a value does not suit column {}", self.column.path()))
     }
 
-    /// Writes a page at a point where the row group cannot end. So a dictionary that has outgrown
-    /// `bytes_max` ends instead.
-    pub fn write_early_page(
-        &mut self,
-        zstd: &mut Compressor,
-        bytes_max: usize,
-    ) -> Result<(), JoinError> {
-        self.write_page(zstd, false, 0).map_err(unwritable)?;
+    /// Gives the dictionary up if it has outgrown `bytes_max`.
+    pub fn limit_dictionary(&mut self, bytes_max: usize, zstd: &mut Compressor) -> Result<()> {
         if matches!(&self.mode, Mode::Dictionary { distinct, .. } if distinct.memory_bytes() > bytes_max)
             && self.categories.is_none()
         {
-            let direct = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 };
-            self.end_dictionary(direct, zstd).map_err(unwritable)?;
+            self.end_dictionary(Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 }, zstd)?;
         }
         Ok(())
     }
 
-    /// Encodes the staged rows as one page, or adds them to the long page. `is_last` says that no
-    /// page will follow in this chunk. At most `keep_bytes` of buffers are kept for the next page.
-    pub fn write_page(
-        &mut self,
-        zstd: &mut Compressor,
-        is_last: bool,
-        keep_bytes: usize,
-    ) -> Result<()> {
-        // Some readers take an empty page for the end of its chunk.
-        if self.staged.entries() == 0 {
-            return Ok(());
-        }
-        self.decoded_bytes += self.staged.plain_bytes() as u64;
+    /// Encodes a page, or adds it to the long page. `is_last` says that none will follow in this chunk.
+    pub fn write_page(&mut self, page: &Page, zstd: &mut Compressor, is_last: bool) -> Result<()> {
+        self.decoded_bytes += page.plain_bytes() as u64;
         if self.pages.data.is_empty() && self.long_page.entries() == 0 {
             let is_suited = self.scalar_type.is_some_and(BloomFilter::suits);
             self.bloom_filter = self.bloom_bytes.filter(|_| is_suited).map(BloomFilter::new);
-            self.begin_chunk(is_last, keep_bytes);
+            self.begin_chunk(page, is_last);
         }
-        let mut body = PageBody::default();
-        self.staged.write_levels(&mut body);
-        let indexes = self.write_indexes(&mut body, zstd, is_last)?;
-        let encoding =
-            if indexes.is_some() { Encoding::RLE_DICTIONARY } else { self.direct_encoding(zstd) };
-        let is_long = (encoding, self.staged.leaf.physical) == (Encoding::PLAIN, Physical::Double);
-        let joined_bytes = self.long_page.plain_bytes() + self.staged.plain_bytes();
-        if !is_long || joined_bytes > self.long_page_bytes {
+        if let Some(Indexed { indexes, distinct: words }) = self.index(page, zstd, is_last)?
+            && let Mode::Dictionary { distinct, layout, .. } = &self.mode
+        {
+            let mut body = page.levels(&self.leaf);
+            layout.write(&indexes, page.lengths.as_deref(), distinct.len(), &mut body);
+            let content = PageContent::Indexes(*layout, width(distinct.len() as u64));
+            return self.push(page, words.as_deref(), body, content, zstd);
+        }
+        let (encoding, bytes_max) = (self.direct_encoding(page, zstd), self.memory.long_page_bytes);
+        let is_long = (encoding, self.leaf.physical) == (Encoding::PLAIN, Physical::Double)
+            && page.lengths.is_none();
+        if !is_long || self.long_page.plain_bytes() + page.plain_bytes() > bytes_max {
             self.write_long_page(zstd)?;
         }
-        if is_long && self.staged.plain_bytes() <= self.long_page_bytes {
-            self.long_page.extend(&self.staged);
-            self.staged.clear(keep_bytes);
+        if is_long && page.plain_bytes() <= bytes_max {
+            self.long_page.push(page);
             return Ok(());
         }
-        if indexes.is_none() {
-            self.staged.write_values(encoding, &mut body);
-        }
-        let distinct = indexes.and_then(|indexes| self.distinct_strings(&indexes));
-        let Staged { values, leaf, .. } = &self.staged;
-        let words = distinct.as_ref().unwrap_or(&values.words);
-        if let Some(filter) = &mut self.bloom_filter {
-            filter.insert(leaf.physical, values, words);
-        }
-        let summary = self.summary(&self.staged, words);
-        self.staged.clear(keep_bytes);
-        self.pages.push(body, summary, encoding, zstd)
-    }
-
-    /// Each of the staged strings once, if their `indexes` in the dictionary show that cheaply.
-    fn distinct_strings(&self, indexes: &[u32]) -> Option<Vec<u64>> {
-        /// All ones is never a valid place.
-        const ABSENT: u64 = u64::MAX;
-        let Mode::Dictionary { distinct, .. } = &self.mode else { return None };
-        (distinct.values.kind == Kind::Bytes && distinct.len() <= indexes.len()).then_some(())?;
-        let mut words = vec![ABSENT; distinct.len()];
-        for (&index, &word) in indexes.iter().zip(&self.staged.values.words) {
-            words[index as usize] = word;
-        }
-        words.retain(|&word| word != ABSENT);
-        Some(words)
-    }
-
-    /// `words` are the page's values. Of strings, each distinct one is enough.
-    fn summary(&self, page: &Staged, words: &[u64]) -> PageSummary {
-        let (entries, nulls) = (page.entries(), page.entries() - page.values.len());
-        let statistics = statistics::of_page(self.scalar_type, &page.values, words, entries, nulls);
-        PageSummary { statistics, rows: page.rows() }
+        self.push(
+            page,
+            None,
+            page.encode(&self.leaf, encoding),
+            PageContent::Values(encoding),
+            zstd,
+        )
     }
 
     fn write_long_page(&mut self, zstd: &mut Compressor) -> Result<()> {
         if self.long_page.entries() == 0 {
             return Ok(());
         }
-        let mut body = PageBody::default();
-        self.long_page.write_levels(&mut body);
-        self.long_page.write_values(Encoding::PLAIN, &mut body);
-        let summary = self.summary(&self.long_page, &self.long_page.values.words);
-        self.long_page = self.staged.empty_copy();
-        self.pages.push(body, summary, Encoding::PLAIN, zstd)
+        let long_page = std::mem::replace(&mut self.long_page, Staged::new(self.leaf.clone()));
+        let (page, content) = (long_page.page(), PageContent::Values(Encoding::PLAIN));
+        self.push(&page, None, page.encode(&self.leaf, Encoding::PLAIN), content, zstd)
+    }
+
+    /// Adds a page that is encoded in `body`. For `distinct`, see [`Indexed::distinct`].
+    fn push(
+        &mut self,
+        page: &Page,
+        distinct: Option<&[u64]>,
+        body: PageBody,
+        content: PageContent,
+        zstd: &mut Compressor,
+    ) -> Result<()> {
+        let words = &match page.source.kind {
+            // NaNs are counted, so each must come as often as it does in the page.
+            Kind::Float | Kind::Double => page.expand(&page.words),
+            _ => distinct.unwrap_or(&page.words).into(),
+        };
+        if let Some(filter) = &mut self.bloom_filter {
+            filter.insert(self.leaf.physical, page.source, words);
+        }
+        let statistics =
+            statistics::of_page(self.scalar_type, page.source, words, page.entries, page.nulls);
+        let compressed =
+            self.compress(body, content, (!page.recurs).then(|| repeats_log(page)), zstd);
+        let encoding = match content {
+            PageContent::Values(encoding) => encoding,
+            _ => Encoding::RLE_DICTIONARY,
+        };
+        self.pages.push(compressed, PageSummary { statistics, rows: page.rows() }, encoding)
+    }
+
+    /// Uses the method that suited the last such page. `repeats_log` is `None` if rows recur, which
+    /// they do to any degree, so that no other page can tell what a search would find.
+    fn compress(
+        &self,
+        body: PageBody,
+        content: PageContent,
+        repeats_log: Option<u8>,
+        zstd: &mut Compressor,
+    ) -> Compressed {
+        let uncompressed_bytes = body.bytes.len();
+        let Some(repeats_log) = repeats_log.filter(|_| uncompressed_bytes >= TRIED_PAGE_BYTES_MIN)
+        else {
+            return Compressed { frame: zstd.compress(&body, Method::Search), uncompressed_bytes };
+        };
+        let (bytes_log, growth_max) =
+            (uncompressed_bytes.ilog2() as u8 / 2, zstd.growth_max.to_bits());
+        let kind = PageKind { column: self.position, content, bytes_log, repeats_log, growth_max };
+        // A chunk that bypasses the cache has long values, of which no two pages need be alike.
+        let frame = match self.key.map_or(Some(Method::Search), |_| self.cache.method(kind)) {
+            Some(method) => zstd.compress(&body, method),
+            None => {
+                let (method, frame) = zstd.compress_by_trial(&body);
+                self.cache.insert_method(kind, method);
+                frame
+            }
+        };
+        Compressed { frame, uncompressed_bytes }
     }
 
     /// Prepares the dictionary of a new chunk, or skips it if the cache says that it will not pay.
-    fn begin_chunk(&mut self, is_only_page: bool, keep_bytes: usize) {
+    fn begin_chunk(&mut self, page: &Page, is_only_page: bool) {
         let Mode::Dictionary { distinct, layout, len_when_chosen } = &mut self.mode else { return };
-        *distinct = Distinct::new(self.staged.values.kind, 0).with_spare_bytes(keep_bytes / 4);
+        *distinct = Distinct::new(page.source.kind, 0).with_spare_bytes(self.memory.spare_bytes);
         if let Some(categories) = self.categories {
             let mut values = Values::new(Kind::Bytes);
             categories.iter().for_each(|category| values.push_bytes(category.as_bytes()));
             distinct.number_all(&values, &values.words);
             return;
         }
-        if self.staged.string_bytes >= CACHED_ENCODING_VALUE_BYTES_MAX * self.staged.values.len() {
+        if page.string_bytes >= CACHED_ENCODING_VALUE_BYTES_MAX * page.present() {
             return;
         }
-        let key = CacheKey::of(self.position, &self.staged.values.words, is_only_page);
+        let key = CacheKey::of(self.position, page.present(), repeats_log(page), is_only_page);
         let encoding = self.cache.get(key);
         self.key = Some((key, encoding.is_some()));
         match encoding {
@@ -377,45 +357,57 @@ impl<'a> ChunkWriter<'a> {
         }
     }
 
-    /// Writes the staged values as dictionary indexes and returns those, or returns `None` if the
-    /// page needs a direct encoding. This is where a chunk falls back.
-    fn write_indexes(
+    /// Looks the page's values up in the dictionary, or returns `None` if the page needs a direct
+    /// encoding. This is where a chunk falls back.
+    fn index(
         &mut self,
-        body: &mut PageBody,
+        page: &Page,
         zstd: &mut Compressor,
         is_last: bool,
-    ) -> Result<Option<Vec<u32>>> {
+    ) -> Result<Option<Indexed>> {
         let Mode::Dictionary { distinct, layout, len_when_chosen } = &mut self.mode else {
             return Ok(None);
         };
-        let (staged, physical, known) =
-            (&self.staged.values, self.staged.leaf.physical, distinct.len());
+        let (source, physical, known) = (page.source, self.leaf.physical, distinct.len());
         if self.categories.is_some() {
-            let indexes = distinct.number_all(staged, &staged.words);
+            let indexed = dictionary::index(distinct, source, &page.words);
             if distinct.len() > known {
                 let column = self.column.path();
                 return Err(ParquetError::General(format!("{column} has an unknown category")));
             }
             if self.pages.data.is_empty() {
-                *layout = choice::best_layout(&indexes, known, zstd).0;
+                *layout = choice::best_layout(&page.expand(&indexed.indexes), known, zstd).0;
             }
-            layout.write(&indexes, known, body);
-            return Ok(Some(indexes));
+            return Ok(Some(indexed));
         }
-        let (head, rest) = staged.words.split_at(staged.len().min(UNIQUE_TRIAL));
-        let mut indexes = distinct.number_all(staged, head);
-        if self.pages.data.is_empty() && distinct.len() > UNIQUE_TRIAL - UNIQUE_TRIAL / 256 {
-            self.end_dictionary(Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 }, zstd)?;
-            return Ok(None);
+        if self.pages.data.is_empty()
+            && page.lengths.is_none()
+            && *len_when_chosen == 0
+            && let Some(head) = page.words.get(..UNIQUE_TRIAL)
+        {
+            distinct.number_all(source, head);
+            if distinct.len() > UNIQUE_TRIAL - UNIQUE_TRIAL / 256 {
+                self.end_dictionary(
+                    Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 },
+                    zstd,
+                )?;
+                return Ok(None);
+            }
         }
-        indexes.extend(distinct.number_all(staged, rest));
+        let indexed = dictionary::index(distinct, source, &page.words);
         if distinct.len() > 2 * *len_when_chosen {
-            let added = &distinct.values.words[known..];
+            let (added, indexes) = (&distinct.values.words[known..], page.expand(&indexed.indexes));
             let (best_layout, index_bytes) = choice::best_layout(&indexes, distinct.len(), zstd);
             // With so few new values a dictionary cannot be far wrong, and a trial says little.
             if added.len() > FEW_VALUES || (is_last && known == 0) {
-                let (encoding, direct_bytes) =
-                    choice::best_encoding(self.candidates, physical, staged, &staged.words, zstd);
+                let words = page.expand(&page.words);
+                let (encoding, direct_bytes) = choice::best_encoding(
+                    choice::suited(self.candidates, page),
+                    physical,
+                    source,
+                    &words,
+                    zstd,
+                );
                 let (plain, entries) = (&[Encoding::PLAIN], &distinct.values);
                 let (_, added_bytes) = choice::best_encoding(plain, physical, entries, added, zstd);
                 let expected_growth =
@@ -429,23 +421,28 @@ impl<'a> ChunkWriter<'a> {
             }
             (*layout, *len_when_chosen) = (best_layout, distinct.len());
         }
-        layout.write(&indexes, distinct.len(), body);
-        Ok(Some(indexes))
+        Ok(Some(indexed))
     }
 
-    /// The encoding for the staged values, in a chunk that has given up its dictionary.
-    fn direct_encoding(&mut self, zstd: &mut Compressor) -> Encoding {
+    /// The encoding for a page, in a chunk that has given up its dictionary.
+    fn direct_encoding(&mut self, page: &Page, zstd: &mut Compressor) -> Encoding {
         let Mode::Direct { encoding, pages_left } = &mut self.mode else {
             unreachable!("the dictionary was given up");
         };
-        let (staged, physical) = (&self.staged.values, self.staged.leaf.physical);
         if *pages_left == 0 {
-            *encoding =
-                choice::best_encoding(self.candidates, physical, staged, &staged.words, zstd).0;
+            let (words, physical) = (page.expand(&page.words), self.leaf.physical);
+            *encoding = choice::best_encoding(
+                choice::suited(self.candidates, page),
+                physical,
+                page.source,
+                &words,
+                zstd,
+            )
+            .0;
             *pages_left = PAGES_PER_CHOICE;
         }
         *pages_left -= 1;
-        if staged.len() == 0 { Encoding::PLAIN } else { *encoding }
+        if page.present() == 0 { Encoding::PLAIN } else { *encoding }
     }
 
     /// Switches to the mode `next`, and makes the dictionary page if any data page refers to it.
@@ -457,10 +454,10 @@ impl<'a> ChunkWriter<'a> {
             return Ok(());
         }
         let (mut body, len) = (PageBody::default(), distinct.len());
-        let (physical, entries) = (self.staged.leaf.physical, &distinct.values);
-        encode::values(Encoding::PLAIN, physical, entries, &entries.words, &mut body);
+        let (physical, entries) = (self.leaf.physical, &distinct.values);
+        encode::values(Encoding::PLAIN, physical, entries, (&entries.words, None), &mut body);
         drop(distinct);
-        self.pages.set_dictionary(body, len, zstd)
+        self.pages.set_dictionary(self.compress(body, PageContent::Dictionary, Some(0), zstd), len)
     }
 
     /// Writes the chunk to the file, tells the cache how well it compressed, and starts the next
@@ -477,7 +474,7 @@ impl<'a> ChunkWriter<'a> {
             Mode::Direct { encoding, .. } => CachedEncoding::Direct(encoding),
         };
         self.write_long_page(zstd).map_err(unwritable)?;
-        self.end_dictionary(Mode::initial(self.staged.leaf.physical), zstd).map_err(unwritable)?;
+        self.end_dictionary(Mode::initial(self.leaf.physical), zstd).map_err(unwritable)?;
         let mut pages = take(&mut self.pages);
         let value_bytes = pages.compressed_bytes as f32 / pages.entries as f32;
         match self.key.take() {

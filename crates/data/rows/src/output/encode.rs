@@ -3,80 +3,145 @@
 
 use parquet::basic::Encoding;
 
-use super::pages::PageBody;
-use crate::bits::{mask, pack, pack_slice, put_varint, width, zigzag};
-use crate::column::short::{self, WINDOW_BYTES};
+use super::compress::{PageBody, Shape};
+use super::runs::expand;
+use crate::bits::{mask, pack, put_varint, width, zigzag};
+use crate::column::short;
 use crate::column::{Values, length_of, place, start_of};
 use crate::schema::Physical;
+use crate::simd::vectorized;
 
 /// The values in a block and in a miniblock of `DELTA_BINARY_PACKED`, as in parquet-java.
 const DELTA_BLOCK: usize = 128;
 const DELTA_MINIBLOCK: usize = 32;
+/// A string of up to this length is copied with whatever follows it, so that its length causes no branch.
+const TEXT_WINDOW_BYTES: usize = 64;
 
-/// Appends `words`, which are values in `values`, in any encoding but `RLE_DICTIONARY`.
+/// Appends `words`, which are values in `values`, in any encoding but `RLE_DICTIONARY`. If there are
+/// `runs`, each word comes as often as they say.
 pub fn values(
     encoding: Encoding,
     physical: Physical,
     values: &Values,
-    words: &[u64],
+    (words, runs): (&[u64], Option<&[u32]>),
     body: &mut PageBody,
 ) {
-    let append = |&word: &u64, out: &mut Vec<u8>| short::append(&values.data, word, out);
-    let lengths = || words.iter().map(|&word| length_of(word) as u64).collect::<Vec<_>>();
-    let string_bytes = || words.iter().map(|&word| length_of(word)).sum::<usize>();
+    if encoding == Encoding::DELTA_BYTE_ARRAY {
+        return prefixes_and_suffixes(values, words, runs, body);
+    }
+    let expanded = runs.map(|runs| expand(words, runs));
+    let words = expanded.as_deref().unwrap_or(words);
     let narrow = matches!(physical, Physical::Int32 | Physical::Float);
-    body.has_plain_doubles = (encoding, physical) == (Encoding::PLAIN, Physical::Double);
-    let out = &mut body.bytes;
-    out.reserve(words.len() * if narrow { 4 } else { 8 });
+    let (start, out) = (body.bytes.len(), &mut body.bytes);
     match (encoding, physical) {
         (Encoding::PLAIN, Physical::Boolean) => {
             pack(words.iter().map(|word| word & 1), 1, words.len(), out)
         }
-        (Encoding::PLAIN, Physical::Fixed(length)) => {
-            out.reserve_exact(length * words.len() + WINDOW_BYTES);
-            words.iter().for_each(|word| append(word, out));
-        }
+        (Encoding::PLAIN, Physical::Fixed(_)) => strings(values, words, |_| [], body),
         (Encoding::PLAIN, Physical::Bytes) => {
-            out.reserve_exact(string_bytes() + 4 * words.len() + WINDOW_BYTES);
-            for word in words {
-                out.extend_from_slice(&(length_of(*word) as u32).to_le_bytes());
-                append(word, out);
+            strings(values, words, |word| (length_of(word) as u32).to_le_bytes(), body)
+        }
+        (Encoding::PLAIN, _) => {
+            match narrow {
+                true => plain(words, |it| (it as u32).to_le_bytes(), out),
+                false => plain(words, u64::to_le_bytes, out),
             }
+            let size = if narrow { 4 } else { 8 };
+            let shape = runs.map(|runs| Shape::Repeats { size, lengths: runs.to_vec() });
+            let shape = shape.or((physical == Physical::Double).then_some(Shape::Doubles));
+            body.shape = shape.map(|shape| (start, shape));
         }
-        (Encoding::PLAIN, _) if narrow => {
-            out.extend(words.iter().flat_map(|&it| (it as u32).to_le_bytes()))
-        }
-        (Encoding::PLAIN, _) => out.extend(words.iter().flat_map(|word| word.to_le_bytes())),
         (Encoding::DELTA_BINARY_PACKED, _) => delta(words, if narrow { 32 } else { 64 }, out),
         (Encoding::BYTE_STREAM_SPLIT, _) => {
-            let (start, streams) = (out.len(), if narrow { 4 } else { 8 });
+            let streams = if narrow { 4 } else { 8 };
             out.resize(start + streams * words.len(), 0);
             split_streams(words, streams, &mut out[start..]);
             (0..streams).for_each(|stream| body.end_section_at(start + stream * words.len()));
         }
         (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
-            delta(&lengths(), 32, out);
+            delta(&lengths(words), 32, out);
             body.end_section();
-            body.bytes.reserve_exact(string_bytes() + WINDOW_BYTES);
-            words.iter().for_each(|word| append(word, &mut body.bytes));
-        }
-        (Encoding::DELTA_BYTE_ARRAY, _) => {
-            let previous = [0].into_iter().chain(words.iter().copied());
-            let share =
-                |(previous, &word)| short::shared_prefix(&values.data, previous, word) as u64;
-            let prefixes: Vec<u64> = previous.zip(words).map(share).collect();
-            let suffixes: Vec<u64> =
-                lengths().iter().zip(&prefixes).map(|(all, head)| all - head).collect();
-            delta(&prefixes, 32, out);
-            delta(&suffixes, 32, out);
-            body.end_section();
-            body.bytes.reserve_exact(suffixes.iter().sum::<u64>() as usize + WINDOW_BYTES);
-            for ((&word, prefix), suffix) in words.iter().zip(prefixes).zip(suffixes) {
-                append(&place(start_of(word) + prefix as usize, suffix as usize), &mut body.bytes);
-            }
+            strings(values, words, |_| [], body);
         }
         _ => unreachable!("{encoding} is never chosen for {physical:?}"),
     }
+}
+
+fn lengths(places: &[u64]) -> Vec<u64> {
+    places.iter().map(|&place| length_of(place) as u64).collect()
+}
+
+/// `DELTA_BYTE_ARRAY`. All but the first string of a run are nothing but prefix.
+fn prefixes_and_suffixes(
+    values: &Values,
+    places: &[u64],
+    runs: Option<&[u32]>,
+    body: &mut PageBody,
+) {
+    let previous = [0].into_iter().chain(places.iter().copied());
+    let share = |(previous, &place)| short::shared_prefix(&values.data, previous, place) as u64;
+    let prefixes: Vec<u64> = previous.zip(places).map(share).collect();
+    let cut = |(&it, &prefix): (&u64, &u64)| {
+        place(start_of(it) + prefix as usize, length_of(it) - prefix as usize)
+    };
+    let suffixes: Vec<u64> = places.iter().zip(&prefixes).map(cut).collect();
+    let lists = match runs {
+        None => [prefixes, lengths(&suffixes)],
+        Some(runs) => {
+            let mut all_prefixes = expand(&lengths(places), runs);
+            let (mut all_suffixes, mut at) = (vec![0; all_prefixes.len()], 0);
+            for ((prefix, &suffix), &run) in prefixes.into_iter().zip(&suffixes).zip(runs) {
+                (all_prefixes[at], all_suffixes[at]) = (prefix, length_of(suffix) as u64);
+                at += run as usize;
+            }
+            [all_prefixes, all_suffixes]
+        }
+    };
+    lists.iter().for_each(|list| delta(list, 32, &mut body.bytes));
+    body.end_section();
+    strings(values, &suffixes, |_| [], body);
+}
+
+fn plain<const N: usize>(words: &[u64], bytes: impl Fn(u64) -> [u8; N], out: &mut Vec<u8>) {
+    let start = out.len();
+    out.resize(start + N * words.len(), 0);
+    out[start..].as_chunks_mut().0.iter_mut().zip(words).for_each(|(to, &word)| *to = bytes(word));
+}
+
+/// Appends each string behind its `head`.
+fn strings<const N: usize>(
+    values: &Values,
+    places: &[u64],
+    head: impl Fn(u64) -> [u8; N],
+    body: &mut PageBody,
+) {
+    body.shape = Some((body.bytes.len(), Shape::Text));
+    let out = &mut body.bytes;
+    let (mut end, bytes) = (out.len(), places.iter().map(|&it| N + length_of(it)).sum::<usize>());
+    out.reserve_exact(bytes + TEXT_WINDOW_BYTES);
+    out.resize(end + bytes + TEXT_WINDOW_BYTES, 0);
+    let (from, to) = (values.data.as_slice(), out.as_mut_slice());
+    vectorized(
+        #[inline(always)]
+        move || {
+            for &place in places {
+                to[end..end + N].copy_from_slice(&head(place));
+                let (start, length, to) = (start_of(place), length_of(place), &mut to[end + N..]);
+                match (from[start..].first_chunk::<TEXT_WINDOW_BYTES>(), to.first_chunk_mut()) {
+                    (Some(window), Some(to)) if length <= TEXT_WINDOW_BYTES => *to = *window,
+                    _ => copy_exactly(&from[start..start + length], to),
+                }
+                end += N + length;
+            }
+        },
+    );
+    out.truncate(out.len() - TEXT_WINDOW_BYTES);
+}
+
+/// If this were inlined, the compiler would make one call of `memcpy` serve for windows too.
+#[inline(never)]
+fn copy_exactly(string: &[u8], out: &mut [u8]) {
+    out[..string.len()].copy_from_slice(string);
 }
 
 /// `BYTE_STREAM_SPLIT`: byte `n` of each word goes to stream `n`. Eight words at a time are
@@ -104,13 +169,14 @@ fn split_streams(words: &[u64], streams: usize, out: &mut [u8]) {
 }
 
 /// Appends repetition or definition levels, preceded by their length in bytes, as a version 1 data
-/// page has them. A column whose maximum level is zero has none.
-pub fn levels(levels: &[u8], level_max: u8, body: &mut PageBody) {
+/// page has them. A column whose maximum level is zero has none. `levels` may be empty if all
+/// `entries` have the maximum.
+pub fn levels(levels: &[u8], entries: usize, level_max: u8, body: &mut PageBody) {
     if level_max > 0 {
         let start = body.bytes.len();
         body.bytes.extend([0; 4]);
         if levels.iter().fold(0, |differences, level| differences | level ^ level_max) == 0 {
-            put_varint((levels.len() as u64) << 1, &mut body.bytes);
+            put_varint((entries as u64) << 1, &mut body.bytes);
             body.bytes.push(level_max);
         } else {
             hybrid(levels, width(level_max.into()), 64, &mut body.bytes);
@@ -133,50 +199,133 @@ pub fn hybrid<T: Copy + Eq + Into<u64>>(
         if !numbers.is_empty() {
             let groups = numbers.len().div_ceil(8);
             put_varint((groups as u64) << 1 | 1, out);
-            pack_slice(numbers, width, 8 * groups, out);
+            pack_groups(numbers, width, groups, out);
         }
     };
     let (mut packed_start, mut at) = (0, 0);
     // Only the last bit-packed run may end within a group of eight, so RLE runs are sought only at
     // the start of a group.
     while let Some(&first) = numbers.get(at) {
+        if run_min >= 16
+            && let Some(next) = numbers[at..].first_chunk::<16>()
+            && next.iter().fold(false, |differs, &number| differs | (number != first))
+        {
+            at += 8;
+            continue;
+        }
         let run = numbers[at..].iter().take_while(|&&number| number == first).count();
         if run < run_min {
             at += run.next_multiple_of(8);
             continue;
         }
         put_packed(&numbers[packed_start..at], out);
-        put_varint((run as u64) << 1, out);
-        out.extend(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
+        put_run(first.into(), width, run as u64, out);
         at += run;
         packed_start = at;
     }
     put_packed(&numbers[packed_start..], out);
 }
 
+/// The hybrid with RLE runs alone. Each of `numbers` comes as often as its length says.
+pub fn runs(numbers: &[u32], lengths: &[u32], width: u32, out: &mut Vec<u8>) {
+    let mut run = 0;
+    for (at, (&number, &length)) in numbers.iter().zip(lengths).enumerate() {
+        run += u64::from(length);
+        if numbers.get(at + 1) != Some(&number) {
+            put_run(number.into(), width, std::mem::take(&mut run), out);
+        }
+    }
+}
+
+#[inline(always)]
+fn put_run(number: u64, width: u32, run: u64, out: &mut Vec<u8>) {
+    put_varint(run << 1, out);
+    let end = out.len() + width.div_ceil(8) as usize;
+    out.extend_from_slice(&number.to_le_bytes());
+    out.truncate(end);
+}
+
 /// DELTA_BINARY_PACKED, with differences that wrap around at `bits`.
 fn delta(numbers: &[u64], bits: u32, out: &mut Vec<u8>) {
-    let signed = |number: u64| (number << (64 - bits)) as i64 >> (64 - bits);
-    let first = zigzag(signed(numbers.first().copied().unwrap_or(0)) as u64);
+    let first = zigzag(signed(numbers.first().copied().unwrap_or(0), bits) as u64);
     let header = [DELTA_BLOCK, DELTA_BLOCK / DELTA_MINIBLOCK, numbers.len()].map(|it| it as u64);
     header.into_iter().chain([first]).for_each(|number| put_varint(number, out));
 
-    let mut steps = [0u64; DELTA_BLOCK];
+    let mut all_steps = [0u64; DELTA_BLOCK];
     for start in (1..numbers.len()).step_by(DELTA_BLOCK) {
-        let steps = &mut steps[..DELTA_BLOCK.min(numbers.len() - start)];
-        let mut least = i64::MAX;
-        for (step, pair) in steps.iter_mut().zip(numbers[start - 1..].windows(2)) {
-            *step = pair[1].wrapping_sub(pair[0]);
-            least = least.min(signed(*step));
-        }
-        steps.iter_mut().for_each(|step| *step = step.wrapping_sub(least as u64) & mask(bits));
+        let steps = &mut all_steps[..DELTA_BLOCK.min(numbers.len() - start)];
+        let mut widths = [0; DELTA_BLOCK / DELTA_MINIBLOCK];
+        let least = vectorized(
+            #[inline(always)]
+            || steps_above_least(&numbers[start - 1..], bits, steps, &mut widths),
+        );
         put_varint(zigzag(least as u64), out);
-        let widths = out.len();
-        out.extend([0; DELTA_BLOCK / DELTA_MINIBLOCK]);
-        for (index, steps) in steps.chunks(DELTA_MINIBLOCK).enumerate() {
-            let width = width(steps.iter().fold(0, |all, step| all | step));
-            out[widths + index] = width as u8;
-            pack_slice(steps, width, DELTA_MINIBLOCK, out);
+        out.extend(widths);
+        for (steps, width) in steps.chunks(DELTA_MINIBLOCK).zip(widths) {
+            pack_groups(steps, width.into(), DELTA_MINIBLOCK / 8, out);
         }
+    }
+}
+
+/// Fills `steps` with the differences between `numbers`, less the least of them, which it returns.
+#[inline(always)]
+fn steps_above_least(numbers: &[u64], bits: u32, steps: &mut [u64], widths: &mut [u8]) -> i64 {
+    let (mut least, mask) = (i64::MAX, mask(bits));
+    for ((step, &earlier), &later) in steps.iter_mut().zip(numbers).zip(&numbers[1..]) {
+        *step = later.wrapping_sub(earlier);
+        least = least.min(signed(*step, bits));
+    }
+    for (steps, miniblock_width) in steps.chunks_mut(DELTA_MINIBLOCK).zip(widths) {
+        let mut all = 0;
+        for step in steps {
+            *step = step.wrapping_sub(least as u64) & mask;
+            all |= *step;
+        }
+        *miniblock_width = width(all) as u8;
+    }
+    least
+}
+
+#[inline(always)]
+fn signed(number: u64, bits: u32) -> i64 {
+    (number << (64 - bits)) as i64 >> (64 - bits)
+}
+
+/// Bit-packs so many `groups` of eight numbers. Zeros stand in for those that `numbers` lacks.
+///
+/// Eight numbers fill exactly `width` bytes. With a loop for each width, every shift is a constant.
+fn pack_groups<T: Copy + Into<u64>>(numbers: &[T], width: u32, groups: usize, out: &mut Vec<u8>) {
+    fn pack_at<const WIDTH: usize, T: Copy + Into<u64>>(groups: &[[T; 8]], out: &mut [u8]) {
+        for (index, group) in groups.iter().enumerate() {
+            let mut words = [0u64; 9];
+            for (at, &number) in group.iter().enumerate() {
+                let shifted = u128::from(number.into()) << (at * WIDTH % 64);
+                words[at * WIDTH / 64] |= shifted as u64;
+                if at * WIDTH % 64 + WIDTH > 64 {
+                    words[at * WIDTH / 64 + 1] = (shifted >> 64) as u64;
+                }
+            }
+            let out = out[index * WIDTH..][..WIDTH.next_multiple_of(8)].as_chunks_mut().0;
+            out.iter_mut().zip(words).for_each(|(to, word)| *to = word.to_le_bytes());
+        }
+    }
+    let (start, (whole, rest)) = (out.len(), numbers.as_chunks());
+    let end = start + whole.len() * width as usize;
+    out.resize(end + 8, 0);
+    macro_rules! pack_by_width {
+        ($($width:literal)+) => {
+            match width {
+                $($width => pack_at::<$width, T>(whole, &mut out[start..]),)+
+                _ => assert_eq!(width, 0),
+            }
+        };
+    }
+    pack_by_width!(
+        1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34
+        35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59 60 61 62 63 64
+    );
+    out.truncate(end);
+    if groups > whole.len() {
+        pack(rest.iter().map(|&it| it.into()), width, 8 * (groups - whole.len()), out);
     }
 }

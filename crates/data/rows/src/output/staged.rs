@@ -1,14 +1,9 @@
-//! Collects the levels and values of one leaf for its next page. This is where values are copied
-//! out of the join's batches, and where nested leaves are unpacked into Parquet's levels again.
+//! Collects the levels and values of one leaf until they fill a page, where rows come a few at a time.
+//! This is also where nested leaves are unpacked into Parquet's levels again.
 
-use parquet::basic::Encoding;
-
-use super::pages::PageBody;
-use super::{Selection, encode};
-use crate::column::{
-    Column, Kind, SLOT_BYTES, Values, length_of, map_places, place, reserve, short,
-};
-use crate::schema::{Entries, Leaf, Physical};
+use super::page::Page;
+use crate::column::{Kind, SLOT_BYTES, Values, map_places, reserve};
+use crate::schema::{Entries, Leaf};
 
 pub struct Staged {
     pub leaf: Leaf,
@@ -20,25 +15,20 @@ pub struct Staged {
     pub values: Values,
     /// The total length of the strings, counting shared bytes once for each value.
     pub string_bytes: usize,
+    /// See [`Page::recurs`].
+    pub recurs: bool,
 }
 
 impl Staged {
     pub fn new(leaf: Leaf) -> Staged {
         let (values, (repetitions, definitions)) =
             (Values::new(leaf.physical.kind()), Default::default());
-        Staged { leaf, repetitions, definitions, values, string_bytes: 0 }
+        Staged { leaf, repetitions, definitions, values, string_bytes: 0, recurs: false }
     }
 
     /// The number of values including nulls, which Parquet calls `num_values`.
     pub fn entries(&self) -> usize {
         self.definitions.len()
-    }
-
-    /// How many rows begin among the entries, or `None` if the first continues an earlier row.
-    pub fn rows(&self) -> Option<usize> {
-        let continuations = self.repetitions.iter().filter(|&&level| level > 0).count();
-        let begins_row = self.repetitions.first().is_none_or(|&level| level == 0);
-        begins_row.then(|| self.entries() - continuations)
     }
 
     /// The memory that the staged entries take.
@@ -51,96 +41,61 @@ impl Staged {
         SLOT_BYTES * self.entries() + self.string_bytes
     }
 
-    /// Stages `count` rows: those of the selection of a flat leaf, or nulls. Returns `None` if one does not fit
-    /// the leaf, such as a null in a required column.
-    pub fn push(&mut self, selection: Option<Selection<'_>>, count: usize) -> Option<()> {
-        reserve(&mut self.definitions, count);
-        match selection {
-            None => self.push_nulls(count),
-            Some(selection) => self.push_flat(selection),
+    pub fn page(&self) -> Page<'_> {
+        Page {
+            entries: self.entries(),
+            repetitions: &self.repetitions,
+            definitions: self.definitions.as_slice().into(),
+            nulls: self.entries() - self.values.len(),
+            words: self.values.words.as_slice().into(),
+            source: &self.values,
+            lengths: None,
+            string_bytes: self.string_bytes,
+            recurs: self.recurs,
         }
     }
 
-    /// An empty buffer for the same leaf.
-    pub fn empty_copy(&self) -> Staged {
-        Staged::new(self.leaf.clone())
-    }
-
-    /// Appends the entries of `other`, whose values must be numbers.
-    pub fn extend(&mut self, other: &Staged) {
+    /// Appends a copy of the entries of `page`, which is of the same leaf.
+    pub fn push(&mut self, page: &Page) {
         fn extend<T: Copy>(ours: &mut Vec<T>, theirs: &[T]) {
             reserve(ours, theirs.len());
             ours.extend_from_slice(theirs);
         }
-        assert_ne!(other.values.kind, Kind::Bytes, "strings would need their bytes too");
-        extend(&mut self.repetitions, &other.repetitions);
-        extend(&mut self.definitions, &other.definitions);
-        extend(&mut self.values.words, &other.values.words);
-    }
-
-    pub fn write_levels(&self, body: &mut PageBody) {
-        encode::levels(&self.repetitions, self.leaf.repetition_max(), body);
-        encode::levels(&self.definitions, self.leaf.definition_max(), body);
-    }
-
-    pub fn write_values(&self, encoding: Encoding, body: &mut PageBody) {
-        encode::values(encoding, self.leaf.physical, &self.values, &self.values.words, body);
+        let (entries, mut words) = (self.entries() + page.entries, page.expand(&page.words));
+        extend(&mut self.repetitions, page.repetitions);
+        reserve(&mut self.definitions, page.entries);
+        self.definitions.extend_from_slice(&page.definitions);
+        self.definitions.resize(entries, self.leaf.definition_max());
+        if page.source.kind == Kind::Bytes {
+            let copies = map_places(
+                &words,
+                #[inline(always)]
+                |string| self.values.store(&page.source.data, string),
+            );
+            words = copies.into();
+        }
+        extend(&mut self.values.words, &words);
+        self.string_bytes += page.string_bytes;
+        self.recurs |= page.recurs;
     }
 
     /// Empties it, and keeps at most `keep_bytes` of string buffer for the next page.
     pub fn clear(&mut self, keep_bytes: usize) {
         self.values.clear(keep_bytes);
-        self.string_bytes = 0;
-        if self.leaf.is_nested() {
+        (self.string_bytes, self.recurs) = (0, false);
+        if self.leaf.is_nested() || keep_bytes == 0 {
             (self.values.words, self.repetitions, self.definitions) = Default::default();
         }
         self.definitions.clear();
     }
 
-    fn push_nulls(&mut self, count: usize) -> Option<()> {
+    /// Returns `None` if the leaf cannot be null.
+    pub fn push_nulls(&mut self, count: usize) -> Option<()> {
         self.definitions.resize(self.definitions.len() + count, 0);
         if self.leaf.is_nested() {
             self.repetitions.resize(self.definitions.len(), 0);
         }
         (self.leaf.definition_shift() == 0 || count == 0).then_some(())
-    }
-
-    fn push_flat(&mut self, Selection { column, has_nulls, rows }: Selection<'_>) -> Option<()> {
-        let (Column { values, nulls }, start) = (column, self.values.len());
-        let (words, source) = (&mut self.values.words, values.words.as_slice());
-        reserve(words, rows.len());
-        words.extend(rows.iter().map(|&row| source[row as usize]));
-        if has_nulls {
-            self.definitions.extend(rows.iter().map(|&row| u8::from(!nulls[row as usize])));
-            let defined = &self.definitions[self.definitions.len() - rows.len()..];
-            let (added, mut kept) = (&mut words[start..], 0);
-            for (at, &defined) in defined.iter().enumerate() {
-                added[kept] = added[at];
-                kept += usize::from(defined);
-            }
-            words.truncate(start + kept);
-            (self.leaf.definition_shift() == 0 || kept == rows.len()).then_some(())?;
-        } else {
-            self.definitions.resize(self.definitions.len() + rows.len(), 1);
-        }
-        if values.kind == Kind::Bytes {
-            let data = &mut self.values.data;
-            let copies = map_places(
-                &words[start..],
-                #[inline(always)]
-                |string| {
-                    short::append(&values.data, string, data);
-                    place(data.len() - length_of(string), length_of(string))
-                },
-            );
-            words[start..].copy_from_slice(&copies);
-            let mut lengths = words[start..].iter().map(|&word| length_of(word));
-            self.string_bytes += lengths.clone().sum::<usize>();
-            if let Physical::Fixed(fixed) = self.leaf.physical {
-                lengths.all(|length| length == fixed).then_some(())?;
-            }
-        }
-        Some(())
     }
 
     /// Unpacks entries of one row of a nested leaf, until the row ends or they take `bytes_max`.

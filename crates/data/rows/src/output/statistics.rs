@@ -10,12 +10,13 @@ use lazyjoin_model::{ColumnStats, Scalar};
 use crate::bits::load;
 use crate::column::{Values, length_of, start_of};
 use crate::schema::{Number, Physical, ScalarClass, ScalarType};
+use crate::simd::vectorized;
 
 /// Longer strings are shortened, since every file's bounds are repeated in its table's metadata.
 const BOUND_BYTES_MAX: usize = 64;
 
 /// The statistics of a page that has `entries` values, of which `nulls` are null. `words` are the
-/// others, in `values`. Of strings, each distinct one is enough.
+/// others, in `values`. Of all but floats, each distinct one is enough.
 pub fn of_page(
     scalar_type: Option<ScalarType>,
     values: &Values,
@@ -104,40 +105,53 @@ fn extremes<Key: Ord + Copy>(words: &[u64], key: impl Fn(u64) -> Key) -> [u64; 2
 
 /// Strings are ranked by their first eight bytes, so that few comparisons need the rest.
 fn string_extremes(values: &Values, words: &[u64]) -> [u64; 2] {
-    extremes(words, |word| {
-        let unused_bits = 8 * 8usize.saturating_sub(length_of(word)) as u32;
-        let mask = u64::MAX.checked_shl(unused_bits).unwrap_or(0);
-        (load(&values.data, start_of(word)).swap_bytes() & mask, values.bytes(word))
-    })
+    let rank = |word: u64| {
+        let unused = u64::MAX.checked_shr(8 * length_of(word).min(8) as u32).unwrap_or(0);
+        load(&values.data, start_of(word)).swap_bytes() & !unused
+    };
+    let ranks = Vec::from_iter(words.iter().map(|&word| rank(word)));
+    let [least, greatest] = integer_extremes(&ranks, |rank| rank);
+    let tied = words.iter().zip(ranks).filter(|&(_, rank)| rank == least || rank == greatest);
+    extremes(&Vec::from_iter(tied.map(|(&word, _)| word)), |word| values.bytes(word))
 }
 
 #[inline]
-fn integer_extremes<T: Ord + Copy>(words: &[u64], number: impl Fn(u64) -> T) -> [T; 2] {
-    let numbers = words.iter().map(|&word| number(word));
-    numbers.fold([number(words[0]); 2], |[min, max], it| [min.min(it), max.max(it)])
+pub fn integer_extremes<T: Ord + Copy>(words: &[u64], number: impl Fn(u64) -> T) -> [T; 2] {
+    vectorized(
+        #[inline(always)]
+        || {
+            let [mut min, mut max] = [number(words[0]); 2];
+            for &word in words {
+                (min, max) = (min.min(number(word)), max.max(number(word)));
+            }
+            [min, max]
+        },
+    )
 }
 
 /// The bounds of the floats that are not NaN, and the count of those that are. Readers disagree on
 /// whether the two zeros are equal, so a bound of zero includes both.
 #[inline]
 fn float_extremes(words: &[u64], float: impl Fn(u64) -> f64) -> (Option<[f64; 2]>, u64) {
-    // Independent lanes, and comparisons that a NaN fails, let the compiler vectorise the loop.
-    const LANES: usize = 4;
-    let (mut mins, mut maxes, mut nans) =
-        ([f64::INFINITY; LANES], [f64::NEG_INFINITY; LANES], [0; LANES]);
-    let mut add = |lane: usize, word: u64| {
-        let it = float(word);
-        mins[lane] = if it < mins[lane] { it } else { mins[lane] };
-        maxes[lane] = if it > maxes[lane] { it } else { maxes[lane] };
-        nans[lane] += u64::from(it.is_nan());
-    };
-    let (rows, rest) = words.as_chunks::<LANES>();
-    rows.iter().for_each(|row| (0..LANES).for_each(|lane| add(lane, row[lane])));
-    rest.iter().for_each(|&word| add(0, word));
-    let min = mins.into_iter().fold(f64::INFINITY, f64::min);
-    let max = maxes.into_iter().fold(f64::NEG_INFINITY, f64::max);
+    // Flipping all but the sign of a negative float makes its bits an integer of the same order.
+    let flip = |bits: i64| bits ^ ((bits >> 63) as u64 >> 1) as i64;
+    let rank = |it: f64| flip(it.to_bits() as i64);
+    let (mut min, mut max, mut nans) = (f64::INFINITY, f64::NEG_INFINITY, 0);
+    // In that order NaNs lie beyond both infinities.
+    let ends = integer_extremes(words, |word| rank(float(word)));
+    match ends.map(|it| f64::from_bits(flip(it) as u64)) {
+        [least, greatest] if least <= greatest => (min, max) = (least, greatest),
+        _ => {
+            for it in words.iter().map(|&word| float(word)) {
+                match it.is_nan() {
+                    true => nans += 1,
+                    false => (min, max) = (min.min(it), max.max(it)),
+                }
+            }
+        }
+    }
     let bounds = [(min, -0.0), (max, 0.0)].map(|(it, zero)| if it == 0.0 { zero } else { it });
-    ((min <= max).then_some(bounds), nans.iter().sum())
+    ((min <= max).then_some(bounds), nans)
 }
 
 /// A long minimum is cut short. A long maximum is cut short and then has its last character raised.

@@ -228,6 +228,37 @@ fn every_type_is_indexed_rightly_before_and_after_merging() {
     }
 }
 
+/// The small side's rows come in runs, which are written without looking at each row. Some runs are longer
+/// than a page, and in the least memory they span row groups.
+#[test]
+fn repeated_rows_of_every_type_come_through_and_are_indexed_rightly() {
+    const KEYS: usize = 1500;
+    let small = table(&every_type(), KEYS);
+    let nans = (0..KEYS).map(|at| [Some(f64::NAN), None, Some(at as f64 / 7.0)][at % 3]);
+    let names = small.schema_ref().fields().iter().map(|field| field.name().as_str());
+    let nans = ("nans", Arc::new(Float64Array::from_iter(nans)) as ArrayRef);
+    let columns = names.zip(small.columns().to_vec()).chain([nans]);
+    let small =
+        RecordBatch::try_from_iter_with_nullable(columns.map(|it| (it.0, it.1, true))).unwrap();
+    let partners = |key| std::iter::repeat_n(key as u32, if key == 700 { 34_000 } else { key % 9 });
+    let partners = UInt32Array::from_iter_values((0..KEYS).flat_map(partners));
+    // A few columns at a time, so that this side is the smaller one.
+    for (at, columns) in Vec::from_iter(1..small.num_columns()).chunks(8).enumerate() {
+        let small = small.project(&[&[0], columns].concat()).unwrap();
+        let expected =
+            arrow_select::take::take_record_batch(&read(parquet(&small)), &partners).unwrap();
+        let big = parquet(&expected.project(&[0]).unwrap());
+        let mut job = Job::new(&[big], &[parquet(&small)], &["key"], JoinType::Inner).unwrap();
+        job.partitioning.partitions = 1;
+        for memory_bytes in [MEMORY_BYTES_MIN, 64 << 20] {
+            job.memory_bytes = memory_bytes;
+            let segment = Bytes::from(job.segment().unwrap());
+            check(&segment);
+            assert!(lines(&read(segment)) == lines(&expected), "{at} in {memory_bytes}");
+        }
+    }
+}
+
 /// Each column keeps to one of its choices for a long stretch, so that whole pages have only that.
 #[test]
 fn pages_of_only_nulls_zeros_or_long_strings_are_indexed_rightly() {

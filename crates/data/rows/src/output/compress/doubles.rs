@@ -1,0 +1,70 @@
+//! Finds matches between `PLAIN` doubles.
+//!
+//! The low four or five bytes of a decimal fraction, such as a price or a coordinate, depend only on its
+//! last digits. So they recur, but far apart, and only at the start of a value.
+
+use super::sequences::{BLOCK_BYTES_MAX, MATCH_BYTES_MIN, PADDING_BYTES, Sequence, Sequences};
+use crate::simd::vectorized;
+
+/// Fractions of six decimal places have 15,625 different endings, which all differ in their last 16 bits.
+/// They are evenly spaced, so a hash that multiplies can make most of them collide.
+const SLOTS: usize = 1 << 16;
+
+impl Sequences {
+    pub fn push_doubles(&mut self, words: &[[u8; 8]]) {
+        const BLOCK_WORDS: usize = BLOCK_BYTES_MAX / 8;
+        self.sequences.reserve_exact(words.len() + words.len().div_ceil(BLOCK_WORDS));
+        let mut latest: Box<[u32; SLOTS]> = vec![0; SLOTS].try_into().expect("it is so long");
+        for first in (0..words.len()).step_by(BLOCK_WORDS) {
+            let words = &words[..words.len().min(first + BLOCK_WORDS)];
+            vectorized(
+                #[inline(always)]
+                || self.match_words(words, first, &mut latest),
+            );
+        }
+    }
+
+    /// Makes a block of the words from `first` on. Each is matched with the `latest` one that had the
+    /// same four low bytes. A match also takes in the high bytes before it, which are an exponent.
+    ///
+    /// Matches come at random, so the loop has no branch: it always writes a sequence, and then
+    /// counts it or not.
+    #[inline(always)]
+    fn match_words(&mut self, words: &[[u8; 8]], first: usize, latest: &mut [u32; SLOTS]) {
+        let (sequence_start, literal_start) = (self.sequences.len(), self.literals.len());
+        let block_words = words.len() - first;
+        self.sequences.resize(sequence_start + block_words, Sequence::default());
+        self.literals.resize(literal_start + 8 * block_words + PADDING_BYTES, 0);
+        let (sequences, literals) =
+            (&mut self.sequences[sequence_start..], &mut self.literals[literal_start..]);
+        // A block's first word is literal, so that every other has one before it.
+        literals[..8].copy_from_slice(&words[first]);
+        let (mut count, mut end, mut unmatched) = (0, 8, 8u32);
+        let mut before = words[first][7];
+        for (at, word) in words.iter().enumerate().skip(first + 1) {
+            let word = u64::from_le_bytes(*word);
+            let earlier = std::mem::replace(&mut latest[word as usize % SLOTS], at as u32) as usize;
+            let alike = (word ^ u64::from_le_bytes(words[earlier])).trailing_zeros() / 8;
+            let is_match = alike >= MATCH_BYTES_MIN as u32;
+            let if_match = u32::from(is_match).wrapping_neg();
+            let reaches_back = words[earlier.saturating_sub(1)][7] == before;
+            let back = u32::from(is_match & reaches_back & (earlier > 0) & (unmatched > 0));
+            let matched = alike & if_match;
+            sequences[count] = Sequence {
+                offset: 8 * (at - earlier) as u32,
+                literal_bytes: unmatched - back,
+                match_bytes: matched + back,
+                unused: 0,
+            };
+            count += usize::from(is_match);
+            end -= back as usize;
+            literals[end..end + 8].copy_from_slice(&word.wrapping_shr(8 * matched).to_le_bytes());
+            end += 8 - matched as usize;
+            unmatched = (unmatched & !if_match) + 8 - matched;
+            before = (word >> 56) as u8;
+        }
+        self.sequences.truncate(sequence_start + count);
+        self.literals.truncate(literal_start + end);
+        self.end_block(unmatched);
+    }
+}
