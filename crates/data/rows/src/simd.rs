@@ -26,25 +26,3 @@ pub fn vectorized<T>(work: impl FnOnce() -> T) -> T {
     }
     work()
 }
-
-/// How many of their first bytes are equal.
-#[inline(always)]
-pub fn common_prefix(one: &[u8; 32], other: &[u8; 32]) -> usize {
-    #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{__m128i, _mm_cmpeq_epi8, _mm_movemask_epi8};
-        // SAFETY: any bytes are valid vectors, and every x86-64 processor has SSE2.
-        let [low, high] = unsafe {
-            let one: [__m128i; 2] = std::mem::transmute(*one);
-            let other: [__m128i; 2] = std::mem::transmute(*other);
-            [0, 1].map(|at| _mm_movemask_epi8(_mm_cmpeq_epi8(one[at], other[at])) as u64)
-        };
-        (high << 16 | low).trailing_ones() as usize
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    {
-        let half = |bytes: &[u8; 32], at: usize| u128::from_le_bytes(bytes.as_chunks().0[at]);
-        let [low, high] = [0, 1].map(|at| (half(one, at) ^ half(other, at)).trailing_zeros());
-        std::hint::select_unpredictable(low == 128, low + high, low) as usize / 8
-    }
-}

@@ -37,9 +37,9 @@ pub fn values(
         (Encoding::PLAIN, Physical::Boolean) => {
             pack(words.iter().map(|word| word & 1), 1, words.len(), out)
         }
-        (Encoding::PLAIN, Physical::Fixed(_)) => strings(values, words, |_| [], body),
+        (Encoding::PLAIN, Physical::Fixed(_)) => strings(values, words, |_| [], out),
         (Encoding::PLAIN, Physical::Bytes) => {
-            strings(values, words, |word| (length_of(word) as u32).to_le_bytes(), body)
+            strings(values, words, |word| (length_of(word) as u32).to_le_bytes(), out)
         }
         (Encoding::PLAIN, _) => {
             match narrow {
@@ -61,7 +61,7 @@ pub fn values(
         (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
             delta(&lengths(words), 32, out);
             body.end_section();
-            strings(values, words, |_| [], body);
+            strings(values, words, |_| [], &mut body.bytes);
         }
         _ => unreachable!("{encoding} is never chosen for {physical:?}"),
     }
@@ -99,7 +99,7 @@ fn prefixes_and_suffixes(
     };
     lists.iter().for_each(|list| delta(list, 32, &mut body.bytes));
     body.end_section();
-    strings(values, &suffixes, |_| [], body);
+    strings(values, &suffixes, |_| [], &mut body.bytes);
 }
 
 fn plain<const N: usize>(words: &[u64], bytes: impl Fn(u64) -> [u8; N], out: &mut Vec<u8>) {
@@ -113,10 +113,8 @@ fn strings<const N: usize>(
     values: &Values,
     places: &[u64],
     head: impl Fn(u64) -> [u8; N],
-    body: &mut PageBody,
+    out: &mut Vec<u8>,
 ) {
-    body.shape = Some((body.bytes.len(), Shape::Text));
-    let out = &mut body.bytes;
     let (mut end, bytes) = (out.len(), places.iter().map(|&it| N + length_of(it)).sum::<usize>());
     out.reserve_exact(bytes + TEXT_WINDOW_BYTES);
     out.resize(end + bytes + TEXT_WINDOW_BYTES, 0);

@@ -3,7 +3,6 @@
 mod doubles;
 mod repeats;
 mod sequences;
-mod text;
 
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective;
 use zstd::zstd_safe::{CCtx, CParameter, InBuffer, MAGICNUMBER, OutBuffer, compress_bound};
@@ -53,7 +52,6 @@ pub enum Shape {
         size: usize,
         lengths: Vec<u32>,
     },
-    Text,
 }
 
 /// The uncompressed bytes of a page, divided into *sections* of unlike content, such as levels,
@@ -135,7 +133,6 @@ impl Compressor {
                 match shape {
                     Shape::Doubles => page.push_doubles(values.as_chunks().0),
                     Shape::Repeats { size, lengths } => page.push_repeats(values, *size, lengths),
-                    Shape::Text => page.push_text(values),
                 }
             }
             (Method::Shaped | Method::Search, _) => return None,
@@ -222,17 +219,10 @@ mod tests {
             }));
             let run = |(word, &length): (&u64, &u32)| word.to_le_bytes()[..size].repeat(length as usize);
             let runs = Vec::from_iter(words.iter().zip(&lengths).flat_map(run));
-            let mut text = Vec::new();
-            while text.len() < runs.len() {
-                let rest = &runs[rng.random_range(0..runs.len())..];
-                text.extend(&rest[..rng.random_range(1..80).min(rest.len())]);
-            }
             let mut compressor = Compressor::new(1.0);
             for body in [
                 doubles(head.clone(), words.into_iter()),
-                page(head.clone(), Shape::Repeats { size, lengths }, runs.clone()),
-                page(head.clone(), Shape::Text, runs),
-                page(head, Shape::Text, text),
+                page(head, Shape::Repeats { size, lengths }, runs),
             ] {
                 for method in [Method::Stored, Method::Huffman, Method::Shaped] {
                     let frame = compressor.compress(&body, method);
