@@ -6,6 +6,7 @@
 //! Start with [`Cover`], which says which part of a join a piece of work accounts for, and then
 //! [`Plan`], [`Table`] and [`Roster`]. The glossary is in `ARCHITECTURE.md`.
 
+mod block_level;
 mod build;
 mod cover;
 mod deletes;
@@ -47,6 +48,7 @@ mod url;
 mod witnesses;
 mod workers;
 
+pub use block_level::BlockLevel;
 pub use build::Build;
 pub use cover::{Cover, Extent};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};

@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lazyjoin_model::{FileStats, JobId, Location, RowChecksum, SegmentId, Side, Sides, Span};
+use lazyjoin_model::{
+    BlockLevel, FileStats, JobId, Location, RowChecksum, SegmentId, Side, Sides, Span,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
@@ -62,6 +64,7 @@ pub struct Pull {
     pub keys: Sides<Vec<u32>>,
     /// A Bloom filter. Rows of this side are not wanted if it rules out their keys.
     pub filter: Option<(Side, Bytes)>,
+    pub level: BlockLevel,
 }
 
 impl Pull {
@@ -92,4 +95,10 @@ pub enum Piece {
     /// The number of rows in all of the answer's keys-only blocks, which no row checksum covers. It
     /// follows those blocks, and is sent only if the pull wants keys.
     KeyRows(u64),
+    /// The next `bytes` of blocks were all ready so long after the sender got the pull. The receiver
+    /// times them to measure the link.
+    Train {
+        bytes: u64,
+        ready_after_micros: u32,
+    },
 }

@@ -19,8 +19,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("RetainedWork", digest::<RetainedWork>(), 1714959530),
         ("Order", digest::<Order>(), 3657339353),
         ("Event", digest::<Event>(), 731034605),
-        ("DataRequest", digest::<DataRequest>(), 2085292463),
-        ("Piece", digest::<Piece>(), 2173735464),
+        ("DataRequest", digest::<DataRequest>(), 3291065661),
+        ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
         ("Batch", digest::<lazyjoin_catalog::Batch>(), 923732874),
         ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 955054519),

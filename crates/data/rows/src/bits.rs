@@ -40,6 +40,23 @@ pub fn put_varint(mut value: u64, out: &mut Vec<u8>) {
     out.push(value as u8);
 }
 
+/// The length of the varint for `value`.
+#[inline]
+pub fn varint_bytes(value: u64) -> usize {
+    width(value | 1).div_ceil(7) as usize
+}
+
+/// As [`put_varint`], but over the start of `out`. Returns the varint's length.
+#[inline]
+pub fn store_varint(mut value: u64, out: &mut [u8]) -> usize {
+    let mut at = 0;
+    while value >= 0x80 {
+        (out[at], value, at) = (value as u8 | 0x80, value >> 7, at + 1);
+    }
+    out[at] = value as u8;
+    at + 1
+}
+
 /// Reads a ULEB128 varint. Returns `None` if it has not ended after 64 bits.
 #[inline(always)]
 pub fn read_varint<E>(mut next_byte: impl FnMut() -> Result<u8, E>) -> Result<Option<u64>, E> {

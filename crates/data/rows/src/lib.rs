@@ -21,9 +21,9 @@
 //! ```text
 //!  input    decodes it from its file's pages into the columns of a batch
 //!  scan     applies its side's predicate, picks its partition, and adds it to the row checksum
-//!  run      packs it, and sorts it by partition
+//!  run      stages it, and packs it into the `piece` of its partition
 //!  merge    collects it with the rest of its partition, and applies any Bloom `filter`
-//!  block    compresses it for the network, and decodes it on the receiver
+//!  block    passes pieces on, or compresses them for a slow link, and decodes it on the receiver
 //!  join     adds it to the receiver's row checksum, groups it by key, and pairs it
 //!  layout   casts it and divides it by partition value, if it goes into a table of files
 //!  output   encodes it into the Parquet pages of a segment
@@ -50,6 +50,7 @@ mod merge;
 mod output;
 mod oversized;
 mod partition_values;
+mod piece;
 mod refresh;
 mod resolved;
 mod run;
@@ -77,7 +78,7 @@ pub use input::{
     cancellable, describe, describe_remote, describe_with, page_spiller_in_memory, stats_estimator,
 };
 pub use join::{
-    BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout,
+    BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout, light_level,
     partition_bytes_max,
 };
 pub use layout::{

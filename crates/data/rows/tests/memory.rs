@@ -14,8 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
-use lazyjoin_model::{JoinType, Side};
-use lazyjoin_rows::{Content, Keep, MEMORY_BYTES_MIN, Merge, join, scan, scratch_in_memory};
+use lazyjoin_model::{BlockLevel, JoinType, Side};
+use lazyjoin_rows::{
+    Content, Keep, MEMORY_BYTES_MIN, Merge, join, light_level, scan, scratch_in_memory,
+};
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use pipeline::{Job, context, parquet_with};
@@ -123,7 +125,6 @@ fn every_stage_stays_within_its_memory_budget() {
         let mut job = Job::new(&left, &right, &["key"], JoinType::Full).unwrap();
         job.partitioning.partitions = 2;
         let whole = job.extent().whole();
-        let input = job.input(whole).unwrap();
         let runs = job.scan(Side::Left, 0, whole.partitions).unwrap().1;
         let mut check = |stage: &str, allowed: usize, peak: usize| {
             println!("{table:?} {codec}: {stage} took {} of {} KiB", peak >> 10, allowed >> 10);
@@ -141,13 +142,20 @@ fn every_stage_stays_within_its_memory_budget() {
                     || scan(resolved, &job.partitioning, split, keep, context, |_, _| Ok(()));
                 check(stage, memory_bytes, peak_bytes(|| drop(scan().unwrap())));
             }
-            let join =
-                || join(&job.resolved, input.clone(), context, std::io::sink(), &scratch_in_memory);
-            check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
+            for level in [BlockLevel::Dense, light_level(memory_bytes)] {
+                job.level.set(level);
+                let input = job.input(whole).unwrap();
+                let join = || {
+                    join(&job.resolved, input.clone(), context, std::io::sink(), &scratch_in_memory)
+                };
+                check("join", memory_bytes, peak_bytes(|| drop(join().unwrap())));
+            }
         }
-        for target in [128 << 10, 1 << 20] {
+        let levels = |target| [(target, BlockLevel::Dense), (target, pipeline::LIGHT)];
+        for (target, level) in [128 << 10, 1 << 20].into_iter().flat_map(levels) {
             let (runs, partitions) = (runs.clone(), whole.partitions);
-            let mut merge = Merge::new(&job.resolved, Side::Left, runs, partitions, Content::Rows);
+            let mut merge = Merge::new(&job.resolved, Side::Left, runs, partitions, Content::Rows)
+                .at_level(level);
             let peak = peak_bytes(|| while !merge.next(target).unwrap().is_empty() {});
             check("merge", Merge::memory_bytes(target), peak);
         }

@@ -163,7 +163,7 @@ mod tests {
         let (data, (reporter, notices)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
         let (budget, disk) = (Budget::new(MEMORY_BYTES_MIN, 0, 1), Disk::new(data.path().into()));
         let (connections, runtime) =
-            (Connections::new(Security::insecure(), None), tokio::runtime::Handle::current());
+            (Connections::new(Security::insecure(), None, 1), tokio::runtime::Handle::current());
         let node = Node::new(budget, disk.into(), None, connections, reporter, runtime);
         let node = Arc::new(node.unwrap());
 

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -33,7 +33,7 @@ use crate::inspection::inspect;
 use crate::node::{Node, Notice};
 use crate::reader::{CheckedReader, READ_BYTES};
 use crate::runs::Encoder;
-use crate::transfer::{IDLE_MAX, IncomingFile};
+use crate::transfer::{IDLE_MAX, IncomingFile, TRAIN_BYTES_MIN};
 
 /// Several for each worker of the largest cluster.
 const CONNECTIONS_MAX: usize = 6144;
@@ -181,6 +181,7 @@ impl DataConnection {
 
     /// Sends one batch of blocks while the next is encoded.
     async fn pull(&mut self, pull: Pull) -> Served {
+        let asked = Instant::now();
         let mut next = Some(Encoder::new(self.node.clone(), &pull)?.encode());
         let (mut is_first, mut key_rows_sent) = (true, 0);
         while let Some(encoding) = next {
@@ -192,6 +193,11 @@ impl DataConnection {
             // Buffers are short when many receivers are slow, and working ahead would not help them.
             next = batch.rest.take_if(|_| !batch.is_short_of_memory).map(Encoder::encode);
             key_rows_sent += StoredBlock::key_rows(&batch.blocks);
+            let bytes = batch.blocks.iter().map(|block| u64::from(block.handle.bytes())).sum();
+            if bytes >= TRAIN_BYTES_MIN {
+                let ready_after_micros = asked.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+                self.connection.queue(&Piece::Train { bytes, ready_after_micros })?;
+            }
             for StoredBlock { side, content, partition, rows, handle } in batch.blocks.drain(..) {
                 let (keys_only, bytes) = (content == Content::Keys, handle.bytes());
                 self.connection.queue(&Piece::Block { side, keys_only, partition, rows, bytes })?;
@@ -404,7 +410,13 @@ impl DataConnection {
                 }
                 (Piece::End(Err(fault)), Some(_)) => return self.end(Err(fault)).await,
                 (Piece::End(_), None) => return Ok(()),
-                (Piece::Block { .. } | Piece::Dropped { .. } | Piece::KeyRows(_), _) => {
+                (
+                    Piece::Block { .. }
+                    | Piece::Dropped { .. }
+                    | Piece::KeyRows(_)
+                    | Piece::Train { .. },
+                    _,
+                ) => {
                     return Err(broken(std::io::ErrorKind::InvalidData));
                 }
             }

@@ -59,8 +59,11 @@ impl Worker {
             // By default, a quarter of the free space is left for results and their copies.
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
-            let connections =
-                Connections::new(keys, settings.bandwidth_bytes_per_second.map(Cap::new));
+            let connections = Connections::new(
+                keys,
+                settings.bandwidth_bytes_per_second.map(Cap::new),
+                budget.workspaces,
+            );
             let node = Node::new(budget, disk, settings.input, connections, notice_sender, runtime);
             let node = node.map_err(|cause| WorkerError::Data { path: settings.data, cause })?;
             Ok::<_, WorkerError>((lock, node))

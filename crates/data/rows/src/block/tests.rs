@@ -5,7 +5,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
-use crate::column::Column;
+use crate::column::hash::{mix, reduce, row_hashes};
+use crate::column::{Column, Kind};
+use crate::piece::{Packer, Piece};
 
 const SUBJECT: Subject = Subject { side: Side::Left, content: Content::Rows, partition: 7 };
 
@@ -34,8 +36,8 @@ fn numbers(count: usize) -> impl Strategy<Value = Vec<u64>> {
 
 /// A column of integers, floats, decimals stored as floats, codes, binary values or text, with any
 /// share of nulls.
-fn column(rows: usize) -> impl Strategy<Value = Column> {
-    (numbers(rows), vec(any::<u8>(), rows), prop_oneof![Just(0), 0..=256u32], 0..9u8).prop_map(
+fn column(rows: usize, forms: std::ops::Range<u8>) -> impl Strategy<Value = Column> {
+    (numbers(rows), vec(any::<u8>(), rows), prop_oneof![Just(0), 0..=256u32], forms).prop_map(
         |(numbers, dice, null_rate, form)| {
             let kinds = [Kind::Integer, Kind::Double, Kind::Double, Kind::Float, Kind::Float];
             let mut column = Column::new(*kinds.get(usize::from(form)).unwrap_or(&Kind::Bytes));
@@ -64,50 +66,115 @@ fn column(rows: usize) -> impl Strategy<Value = Column> {
 
 fn batch() -> impl Strategy<Value = Batch> {
     prop_oneof![1..40usize, 40..1500usize]
-        .prop_flat_map(|rows| vec(column(rows), 1..4))
+        .prop_flat_map(|rows| vec(column(rows, 0..9), 1..4))
         .prop_map(|columns| Batch { columns })
+}
+
+/// Batches of one column, which has the same kind in all of them.
+fn alike_batches() -> impl Strategy<Value = Vec<Batch>> {
+    prop::sample::select(vec![0..1, 1..3, 3..5, 5..9, 5..9]).prop_flat_map(|forms| {
+        let column = prop_oneof![1..4usize, 4..300usize, Just(2500)]
+            .prop_flat_map(move |rows| column(rows, forms.clone()));
+        vec(column.prop_map(|column| Batch { columns: vec![column] }), 1..=4)
+    })
 }
 
 fn empty_like(batch: &Batch) -> Batch {
     Batch::new(&batch.columns.iter().map(|column| column.values.kind).collect::<Vec<_>>())
 }
 
+/// Whether `decoded` holds the rows of `batch`, once or several times over.
+fn assert_same_rows(batch: &Batch, decoded: &Batch) {
+    let rows = batch.rows();
+    for (ours, theirs) in batch.columns.iter().zip(&decoded.columns) {
+        for row in 0..decoded.rows() {
+            assert_eq!(ours.nulls[row % rows], theirs.nulls[row]);
+            let (word, their_word) = (ours.values.words[row % rows], theirs.values.words[row]);
+            assert!(ours.values.equal(word, &theirs.values, their_word), "row {row}");
+            assert!(!theirs.nulls[row] || their_word == 0);
+        }
+    }
+    assert_eq!(row_hashes(&batch.columns, 0..rows), row_hashes(&decoded.columns, 0..rows));
+}
+
+fn encode(batch: &Batch, is_light: bool) -> Block {
+    match is_light {
+        true => light::pack(SUBJECT, batch, LIGHT_BYTES_MAX).expect("the rows fit"),
+        false => Encoder::default().encode(SUBJECT, batch, batch.rows()),
+    }
+}
+
 proptest! {
     #[test]
-    fn a_block_decodes_to_its_rows(batch in batch()) {
-        let (rows, mut decoded) = (batch.rows(), empty_like(&batch));
-        let block = Encoder::default().encode(SUBJECT, &batch, rows);
-        for _ in 0..2 {
-            prop_assert_eq!(Decoder::default().decode(SUBJECT, &block.bytes, &mut decoded), Some(rows));
+    fn a_block_decodes_to_its_rows(batch in batch(), levels: [bool; 3]) {
+        let (mut decoder, mut decoded) = (Decoder::default(), empty_like(&batch));
+        for is_light in levels {
+            let block = encode(&batch, is_light);
+            prop_assert_eq!(decoder.decode(SUBJECT, &block.bytes, &mut decoded), Some(batch.rows()));
         }
-        for (ours, theirs) in batch.columns.iter().zip(&decoded.columns) {
-            for row in 0..2 * rows {
-                prop_assert_eq!(ours.nulls[row % rows], theirs.nulls[row]);
-                let (word, their_word) = (ours.values.words[row % rows], theirs.values.words[row]);
-                prop_assert!(ours.values.equal(word, &theirs.values, their_word), "row {}", row);
+        assert_same_rows(&batch, &decoded);
+    }
+
+    /// Each batch's frame is the previous one, widened as need be, or an exact one.
+    #[test]
+    fn pieces_of_any_sizes_and_frames_decode_to_their_rows(
+        batches in alike_batches(),
+        widens in vec(any::<bool>(), 4),
+        groups in prop_oneof![Just(1), 2..50u32, Just(5000)],
+    ) {
+        let (mut previous, mut bytes, mut cells) = (None, Vec::new(), Vec::new());
+        let mut expected = empty_like(&batches[0]);
+        for (batch, widens) in batches.iter().zip(widens) {
+            let batch = Batch { columns: batch.columns.iter().map(|it| it.with_own_dictionary(1 << 16).unwrap_or(it.clone())).collect() };
+            let group_of = Vec::from_iter((0..batch.rows()).map(|row| reduce(mix(row as u64), groups)));
+            let packer = Packer::new(&batch, previous.as_ref(), widens).cut(&group_of, groups);
+            let (order, mut starts, mut end) = (packer.order(), vec![0; packer.pieces().len()], 0);
+            for &piece in &order {
+                let start = end;
+                end += packer.pieces()[piece as usize].bytes();
+                starts[piece as usize] = start;
+                cells.push((packer.frame().clone(), bytes.len() + start..bytes.len() + end));
+            }
+            bytes.extend(packer.write(&starts, end));
+            previous = Some(packer.frame().clone());
+            let mut rows = Vec::from_iter(0..batch.rows());
+            rows.sort_by_key(|&row| group_of[row]);
+            for (to, from) in expected.columns.iter_mut().zip(&batch.columns) {
+                rows.iter().for_each(|&row| to.push_from(from, row));
             }
         }
+        let pieces = Vec::from_iter(cells.iter().map(|(frame, at)| Piece::at(frame, &bytes, at.clone())));
+        let block = light::assemble(SUBJECT, &bytes, &pieces, usize::MAX).unwrap();
+        let mut decoded = empty_like(&expected);
+        prop_assert_eq!(Decoder::default().decode(SUBJECT, &block.bytes, &mut decoded), Some(expected.rows()));
+        assert_same_rows(&expected, &decoded);
     }
 
     #[test]
     fn fuzz_blocks_are_decoded_within_bounds_or_refused(
         batch in batch(),
-        forgeries in vec(vec((any::<prop::sample::Index>(), any::<bool>(), any::<u8>()), 1..4), 40),
+        is_light: bool,
+        forgeries in vec(vec((any::<prop::sample::Index>(), 0..3u8, any::<u8>()), 1..4), 40),
     ) {
-        let block = Encoder::default().encode(SUBJECT, &batch, batch.rows());
-        let mut decoder = Decoder::default();
+        let (block, mut decoder) = (encode(&batch, is_light), Decoder::default());
         for edits in forgeries {
             let mut bytes = block.bytes[..block.bytes.len() - 8].to_vec();
-            for (place, in_header, byte) in edits {
-                let at = place.index(if in_header { bytes.len().min(24) } else { bytes.len() });
+            // A dense block begins with its headers, and a light one ends with them.
+            for (place, region, byte) in edits {
+                let at = match region {
+                    0 => place.index(bytes.len().min(24)),
+                    1 => bytes.len() - 1 - place.index(bytes.len().min(48)),
+                    _ => place.index(bytes.len()),
+                };
                 bytes[at] = byte;
             }
             // The checksum is made to match, so that the damage reaches the decoder.
             bytes.extend(SUBJECT.checksum(&bytes));
             let mut decoded = empty_like(&batch);
             if let Some(rows) = decoder.decode(SUBJECT, &bytes, &mut decoded) {
-                prop_assert_eq!(crate::column::hash::row_hashes(&decoded.columns, 0..rows).len(), decoded.rows());
-                prop_assert!(rows == 1 || decoded.bytes() <= BLOCK_BYTES_MAX);
+                prop_assert_eq!(row_hashes(&decoded.columns, 0..rows).len(), decoded.rows());
+                let bytes_max = if bytes[0] == 0 { LIGHT_BYTES_MAX } else { BLOCK_BYTES_MAX };
+                prop_assert!(rows == 1 || decoded.bytes() <= bytes_max);
             }
         }
     }

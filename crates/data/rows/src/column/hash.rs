@@ -38,7 +38,10 @@ pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
     let mut hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
     for Column { values, nulls } in columns {
         let (mut words, of_strings) = (&values.words[rows.clone()], &mut Vec::new());
-        if values.kind == Kind::Bytes {
+        if let Some(dictionary) = values.dictionary() {
+            of_strings.extend(words.iter().map(|&place| dictionary.hash(&values.data, place)));
+            words = of_strings;
+        } else if values.kind == Kind::Bytes {
             *of_strings = map_places(
                 words,
                 #[inline(always)]

@@ -12,10 +12,15 @@
 //! data     h e l l o b y e
 //! ```
 
+pub mod dictionary;
 pub mod distinct;
 pub mod hash;
 pub mod scale;
 pub mod short;
+
+use std::sync::Arc;
+
+use dictionary::Dictionary;
 
 /// The largest row that is supported. Together with the limits on batches, this keeps offsets and
 /// lengths within 32 bits.
@@ -48,6 +53,8 @@ pub struct Values {
     pub words: Vec<u64>,
     /// The bytes of the strings. It is empty for the other kinds.
     pub data: Vec<u8>,
+    /// If present, `data` begins with a copy of it.
+    dictionary: Option<Arc<Dictionary>>,
 }
 
 /// Values of which some may be null. The word of a null is zero.
@@ -136,7 +143,7 @@ pub fn map_places(places: &[u64], mut map: impl FnMut(u64) -> u64) -> Vec<u64> {
 
 impl Values {
     pub fn new(kind: Kind) -> Values {
-        Values { kind, words: Vec::new(), data: Vec::new() }
+        Values { kind, words: Vec::new(), data: Vec::new(), dictionary: None }
     }
 
     pub fn len(&self) -> usize {
@@ -212,6 +219,7 @@ impl Values {
     pub fn clear(&mut self, keep_bytes: usize) {
         self.words.clear();
         self.data.clear();
+        self.dictionary = None;
         if self.data.capacity() > keep_bytes {
             self.data = Vec::new();
         }
@@ -248,13 +256,7 @@ impl Column {
         self.nulls.iter().fold(false, |any, &null| any | null)
     }
 
-    /// The words of the rows that are not null.
-    pub fn present(&self) -> impl Iterator<Item = u64> {
-        let rows = self.values.words.iter().zip(&self.nulls);
-        rows.filter_map(|(&word, &null)| (!null).then_some(word))
-    }
-
-    /// As [`Column::present`], for the first `rows` rows only, and without branches.
+    /// The words of those of the first `rows` rows that are not null.
     pub fn present_among(&self, rows: usize) -> Vec<u64> {
         let (mut present, mut end) = (vec![0; rows], 0);
         for (&word, &null) in self.values.words[..rows].iter().zip(&self.nulls) {

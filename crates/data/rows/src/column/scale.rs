@@ -38,7 +38,7 @@ impl Divisor {
         divisor.unwrap_or(Divisor::ONE)
     }
 
-    fn new(value: u64) -> Divisor {
+    pub fn new(value: u64) -> Divisor {
         let odd = value >> value.trailing_zeros();
         // Newton's method doubles the number of correct low bits in each step, from three.
         let step = |x: u64, _| x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x)));
@@ -50,14 +50,10 @@ impl Divisor {
     pub fn divide(self, number: u64) -> u64 {
         (number >> self.value.trailing_zeros()).wrapping_mul(self.inverse_of_odd_part)
     }
-
-    /// As [`Divisor::divide`], for a number in two's complement.
-    #[inline]
-    pub fn divide_signed(self, number: u64) -> u64 {
-        ((number as i64 >> self.value.trailing_zeros()) as u64)
-            .wrapping_mul(self.inverse_of_odd_part)
-    }
 }
+
+/// Adding this to a float rounds it to a whole number, and leaves that in the low bits.
+const ROUNDER: f64 = (3u64 << 51) as f64;
 
 /// Converts floats that have few decimal places to integers and back, as the ALP encoding does:
 /// with two places, 12.34 becomes 1234. Not every float survives the round trip, so callers
@@ -110,11 +106,16 @@ impl Decimals {
     /// The float with the bits `word`, scaled and rounded to an integer.
     #[inline]
     pub fn digits(self, word: u64) -> u64 {
-        // Adding this rounds to a whole number and leaves it in the low bits.
-        const ROUNDER: f64 = (3u64 << 51) as f64;
         let value =
             if self.single { f32::from_bits(word as u32).into() } else { f64::from_bits(word) };
         (value * self.factor + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits())
+    }
+
+    /// Whether the float comes back from its digits bit for bit.
+    #[inline(always)]
+    pub fn is_exact(self, word: u64) -> bool {
+        let digits = self.digits(word);
+        (digits.wrapping_add(1 << 50) < 1 << 51) & (self.float(digits) == word)
     }
 
     /// The bits of the float that `digits` stands for.

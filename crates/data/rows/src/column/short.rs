@@ -43,15 +43,6 @@ pub fn append(data: &[u8], place: u64, out: &mut Vec<u8>) {
     }
 }
 
-/// Copies the string to the start of `out`, and may overwrite what follows it there.
-#[inline(always)]
-pub fn copy(data: &[u8], place: u64, out: &mut [u8]) {
-    match (window(data, place), out.first_chunk_mut()) {
-        (Some(window), Some(out)) => *out = *window,
-        _ => out[..length_of(place)].copy_from_slice(string(data, place)),
-    }
-}
-
 #[inline(always)]
 pub fn equal(data: &[u8], place: u64, other_data: &[u8], other_place: u64) -> bool {
     length_of(place) == length_of(other_place)

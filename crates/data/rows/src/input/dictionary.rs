@@ -10,11 +10,13 @@ use super::page_spill::{Reservation, Spilled};
 use super::source::PageSource;
 use super::values::read_plain;
 use super::{Result, check_row, corrupt};
+use crate::column::dictionary;
 use crate::column::short::PADDING;
 use crate::column::{Values, length_of, place};
 use crate::schema::Physical;
 
-/// A dictionary whose strings are all this short may be copied into a batch as a whole.
+/// A dictionary of this size, whose strings are all this short, may be copied into a batch as a whole.
+const SHARED_BYTES_MAX: usize = 48 << 10;
 const SHORT_BYTES_MAX: usize = 32;
 /// A dictionary whose values are this long on average holds blobs.
 const BLOB_BYTES_MIN: usize = 32 << 10;
@@ -42,8 +44,8 @@ pub struct Dictionary {
 
 /// Where the dictionary's values are.
 enum Location {
-    /// If `are_short`, the rows of a batch can share one copy of the whole dictionary.
-    InMemory { values: Values, are_short: bool, _reservation: Reservation },
+    /// If `values` begin with a dictionary of their own, then batches can begin with it too.
+    InMemory { values: Values, _reservation: Reservation },
     /// `rest` is at the value with index `next`. The two counters measure the waste of restarts.
     Streamed { rest: PageSource, next: usize, read_bytes: usize, given_bytes: usize },
     /// `page` holds the values end to end. For strings, `bounds` holds the offset of each and of
@@ -108,14 +110,20 @@ impl Dictionary {
         }
         // For numbers, and for a small dictionary of short strings, it is cheaper to copy the
         // dictionary once and gather words than to copy each row's value.
-        if let Location::InMemory { values, are_short, .. } = &self.location
-            && (values.data.is_empty() || (*are_short && values.data.len() <= 16 * indexes.len()))
-        {
-            let shift = if values.data.is_empty() { 0 } else { place(out.data.len(), 0) };
-            out.data.extend_from_slice(&values.data);
-            let words = values.words.as_slice();
-            out.words.extend(indexes.iter().map(|&index| words[index as usize] + shift));
-            return Ok(indexes.len());
+        if let Location::InMemory { values, .. } = &self.location {
+            if let Some(shared) = values.dictionary()
+                && out.data.is_empty()
+                && shared.data().len() <= (SHORT_BYTES_MAX * indexes.len()).min(bytes_max / 2)
+            {
+                out.begin_with(shared);
+            }
+            let is_shared =
+                values.dictionary().is_some() && values.dictionary() == out.dictionary();
+            if is_shared || values.data.is_empty() {
+                let words = values.words.as_slice();
+                out.words.extend(indexes.iter().map(|&index| words[index as usize]));
+                return Ok(indexes.len());
+            }
         }
         for (done, &index) in indexes.iter().enumerate() {
             match &self.location {
@@ -133,7 +141,9 @@ impl Dictionary {
 
     pub fn memory_bytes(&self) -> usize {
         match &self.location {
-            Location::InMemory { values, .. } => values.memory_bytes(),
+            Location::InMemory { values, .. } => {
+                values.memory_bytes() + values.dictionary().map_or(0, |it| it.memory_bytes())
+            }
             Location::Streamed { rest, .. } => rest.memory_bytes(),
             Location::Spilled { rest, page, bounds } => {
                 rest.memory_bytes() + page.memory_bytes() + bounds.memory_bytes()
@@ -225,8 +235,16 @@ fn hold(
     if !values.data.is_empty() {
         values.data.extend_from_slice(&PADDING);
     }
-    let are_short = values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
-    Ok(Location::InMemory { values, are_short, _reservation })
+    if (1..=SHARED_BYTES_MAX).contains(&values.data.len())
+        && len < dictionary::Dictionary::ENTRIES_MAX
+        && values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX)
+    {
+        let (shared, places) = dictionary::Dictionary::of(&values.data, &values.words);
+        values = Values::new(values.kind);
+        values.begin_with(&shared);
+        values.words = places;
+    }
+    Ok(Location::InMemory { values, _reservation })
 }
 
 /// Starts to spill the dictionary. Nothing is written until a value is looked up.

@@ -18,9 +18,9 @@ mod writer;
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use lazyjoin_model::{FileStats, RowChecksum, Side, Sides, StageKind};
+use lazyjoin_model::{BlockLevel, FileStats, RowChecksum, Side, Sides, StageKind};
 
-use crate::block::Subject;
+use crate::block::{BLOCK_BYTES_MAX, LIGHT_BYTES_MAX, Subject};
 use crate::layout::LayoutWriter;
 use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
@@ -237,9 +237,20 @@ pub fn partition_bytes_max(memory_bytes: usize) -> usize {
     shares(memory_bytes).1 / 8 * 7
 }
 
+/// The light blocks that a join has room for in so much memory. Larger ones repeat their
+/// dictionaries less often.
+pub fn light_level(memory_bytes: usize) -> BlockLevel {
+    BlockLevel::Light { decoded_bytes_max: block_bytes_max(memory_bytes) as u32 }
+}
+
+fn block_bytes_max(memory_bytes: usize) -> usize {
+    (memory_bytes / 32).clamp(BLOCK_BYTES_MAX, LIGHT_BYTES_MAX)
+}
+
 /// Divides a budget into the Parquet writer's share and the share for decoded rows.
 fn shares(memory_bytes: usize) -> (usize, usize) {
-    let usable_bytes = memory_bytes.saturating_sub(RESERVED_BYTES).max(memory_bytes / 4);
+    let reserved_bytes = RESERVED_BYTES + 2 * (block_bytes_max(memory_bytes) - BLOCK_BYTES_MAX);
+    let usable_bytes = memory_bytes.saturating_sub(reserved_bytes).max(memory_bytes / 4);
     let writer_bytes = (usable_bytes / 2).min(WRITER_BYTES_MAX);
     (writer_bytes, (usable_bytes - writer_bytes).min(ROWS_BYTES_MAX))
 }

@@ -19,7 +19,7 @@ use crate::block::Content;
 use crate::column::{Batch, Column, Kind};
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
-use crate::run::LatestDictionaries;
+use crate::run::Habits;
 use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError};
 pub use file_filter::{FileFilter, FilterColumn};
 pub use key_text::split_keys;
@@ -67,7 +67,7 @@ struct Parts {
     /// What this process has learnt about the data so far. These two caches affect only sizes and
     /// speed, never results.
     encoding_cache: EncodingCache,
-    dictionaries: LatestDictionaries,
+    habits: Habits,
 }
 
 /// Where a leaf of the result comes from. The number is the index of a column in a batch.
@@ -248,7 +248,7 @@ impl ResolvedJoin {
             result_schema,
             stage: None,
             encoding_cache: EncodingCache::default(),
-            dictionaries: LatestDictionaries::default(),
+            habits: Habits::default(),
         })))
     }
 
@@ -321,8 +321,8 @@ impl ResolvedJoin {
         }
     }
 
-    pub(crate) fn dictionaries(&self) -> &LatestDictionaries {
-        &self.0.dictionaries
+    pub(crate) fn habits(&self) -> &Habits {
+        &self.0.habits
     }
 
     pub(crate) fn result(&self) -> &[Field] {

@@ -1,13 +1,16 @@
-//! Builds runs for a scan. Rows are encoded as they arrive, and are put in partition order by a counting
-//! sort when the scan's memory is full.
+//! Builds runs for a scan. Rows are staged in one batch as they arrive, and are packed into the pieces
+//! of their partitions when there are enough, or when the scan's memory is full.
+
+use std::sync::Arc;
 
 use lazyjoin_model::{Side, Span};
 
-use super::codec::Encoder;
+use super::habits::Habit;
 use super::{CHECKSUM_BYTES, Granule, LONG_ROW_BYTES, Run, checksum};
-use crate::bits::put_varint;
-use crate::column::{Batch, reserve};
-use crate::input::BATCH_ROWS_MAX;
+use crate::bits::{store_varint, varint_bytes};
+use crate::column::dictionary::CodeMap;
+use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of, reserve};
+use crate::piece::Packer;
 use crate::{Content, ResolvedJoin};
 
 /// A merge reads whole granules for what may be a few rows, and the index has an entry for each. So a
@@ -19,236 +22,218 @@ const GRANULE_BYTES_MAX: usize = 8 << 10;
 const GRANULES: usize = 2048;
 const GRANULES_OF_SHORT_RUN: usize = 384;
 
-/// Rows up to this length are copied with one fixed-size move.
-const ROW_WINDOW_BYTES: usize = 96;
+/// Staged rows are packed faster if they are still in the processor's cache, and every later step is
+/// faster for larger pieces. So a run ends once it has both this much, and so many rows for each partition.
+const STAGED_BYTES_AMPLE: usize = 4 << 20;
+const CELL_ROWS_AMPLE: usize = 64;
 
-/// The most that a cell takes besides its rows.
+/// The most that a cell takes besides its lanes and text, and that a number or a string's tag and
+/// length take in lanes.
 const CELL_BYTES_MAX: usize = 10;
+const NUMBER_BYTES_MAX: usize = 9;
+const STRING_BYTES_MAX: usize = 6;
+/// What a number is taken to need until its run is packed.
+const NUMBER_BYTES_GUESS: usize = 4;
 
-/// Codecs stay in memory, and those of wide tables are large. So one codec is used for further runs
-/// until it has encoded this many times its own size.
-const CODEC_USE_MIN: usize = 256;
-/// A split whose first batch is below both of these is taken to be tiny.
-const TINY_ROWS: usize = 64;
-const TINY_STRING_BYTES: usize = 16 << 10;
-
-pub struct RunBuilder<'a> {
+pub struct RunBuilder {
     /// The partitions whose rows go into the run.
     keep: Span,
-    resolved: &'a ResolvedJoin,
-    side: Side,
-    content: Content,
+    habit: Arc<Habit>,
     dictionary_bytes_max: usize,
-    encoder: Option<Encoder>,
-    /// The bytes of the earlier runs that `encoder` has encoded.
-    reused_bytes: usize,
-    /// The memory of the encoder's codec, and of its dictionaries unless an earlier codec has those too.
-    codec_bytes: usize,
-    /// The rows in their order of arrival, up to the last of `bounds`. It is reused for the next run.
-    encoded: Vec<u8>,
-    /// The partition of each row.
+    /// The rows in their order of arrival. Its buffers are reused for the next run.
+    staged: Batch,
+    /// For each column, where the entries of the reader's dictionary are in `staged`.
+    copies: Vec<CodeMap>,
+    /// The partition of each row, counted from the first of `keep`.
     partitions: Vec<u32>,
-    /// Row `n` lies between bounds `n` and `n + 1`.
-    bounds: Vec<u32>,
+    literal_bytes: usize,
 }
 
-impl<'a> RunBuilder<'a> {
+/// Where the pieces and the granules of a run lie.
+struct Layout {
+    starts: Vec<usize>,
+    granules: Vec<Granule>,
+    bytes: usize,
+}
+
+impl RunBuilder {
     pub fn new(
-        resolved: &'a ResolvedJoin,
+        resolved: &ResolvedJoin,
         (side, content): (Side, Content),
         keep: Span,
         dictionary_bytes_max: usize,
-    ) -> RunBuilder<'a> {
-        let (encoded, partitions) = (Vec::new(), Vec::new());
+    ) -> RunBuilder {
+        let kinds = resolved.kinds(side, content);
         RunBuilder {
             keep,
-            resolved,
-            side,
-            content,
-            codec_bytes: 0,
+            habit: resolved.habits().of(side, content),
             dictionary_bytes_max,
-            encoder: None,
-            reused_bytes: 0,
-            encoded,
-            partitions,
-            bounds: vec![0],
+            staged: Batch::new(kinds),
+            copies: vec![CodeMap::default(); kinds.len()],
+            partitions: Vec::new(),
+            literal_bytes: 0,
         }
     }
 
-    /// Encodes one row of `batch` for each of `partitions`, where `None` drops the row. `note` is told
-    /// the partition and the size of every row that is not dropped, whether or not it is kept.
+    /// Takes one row of `batch` for each of `partitions`, where `None` drops the row. `batch` may have
+    /// more columns than the run. `note` is told the partition and a guess of the size of every row
+    /// that is not dropped, whether or not it is kept.
     pub fn push(
         &mut self,
         batch: &Batch,
         partitions: &[Option<u32>],
         mut note: impl FnMut(u32, usize),
     ) {
-        let mut learn = || {
-            let (dictionaries, are_new) = self.resolved.dictionaries().suited_to(
-                (self.side, self.content),
-                batch,
-                self.dictionary_bytes_max,
-            );
-            let own_bytes = if are_new { dictionaries.memory_bytes() } else { 0 };
-            let encoder = Encoder::learn(batch, dictionaries);
-            self.codec_bytes = encoder.codec.memory_bytes() + own_bytes;
-            encoder
-        };
-        let encoder = self.encoder.get_or_insert_with(|| {
-            let string_bytes: usize = batch.columns.iter().map(|it| it.values.data.len()).sum();
-            match partitions.len() < TINY_ROWS && string_bytes < TINY_STRING_BYTES {
-                true => {
-                    self.resolved.dictionaries().for_tiny_splits((self.side, self.content), learn)
-                }
-                false => learn(),
-            }
-        });
+        let columns = &batch.columns[..self.copies.len()];
+        let mut sizes = vec![self.sum_by_kind(NUMBER_BYTES_GUESS, 1); partitions.len()];
+        for Column { values, .. } in columns.iter().filter(|it| it.values.kind == Kind::Bytes) {
+            sizes.iter_mut().zip(&values.words).for_each(|(size, &word)| *size += length_of(word));
+        }
+        let (start, mut kept) = (self.partitions.len(), Vec::with_capacity(partitions.len()));
         reserve(&mut self.partitions, partitions.len());
-        reserve(&mut self.bounds, partitions.len());
-        let mut end = self.bounds[self.partitions.len()] as usize;
-        encoder.encode(batch, partitions.len(), (&mut self.encoded, end), |row, bytes| {
-            let Some(partition) = partitions[row] else { return false };
-            note(partition, bytes);
-            let kept = self.keep.contains(partition);
-            if kept {
-                end += bytes;
-                self.partitions.push(partition);
-                self.bounds.push(end as u32);
+        for ((row, &partition), size) in (0..).zip(partitions).zip(sizes) {
+            let Some(partition) = partition else { continue };
+            note(partition, size);
+            if self.keep.contains(partition) {
+                kept.push(row);
+                self.partitions.push(partition - self.keep.start);
             }
-            kept
-        });
+        }
+        if kept.is_empty() {
+            return;
+        }
+        if start == 0 {
+            self.habit.begin(&mut self.staged);
+        }
+        for ((to, from), copies) in
+            self.staged.columns.iter_mut().zip(columns).zip(&mut self.copies)
+        {
+            to.extend_from(from, &kept, copies);
+            self.literal_bytes += to.values.literal_bytes(start);
+        }
+    }
+
+    /// Whether more rows would gain less than they cost.
+    pub fn is_full(&self) -> bool {
+        self.staged_bytes() >= STAGED_BYTES_AMPLE
+            && self.partitions.len() >= CELL_ROWS_AMPLE * self.keep.len() as usize
     }
 
     /// What the builder will take after one more batch of `batch_bytes`, for which its buffers may grow
     /// by a quarter.
     pub fn memory_bytes(&self, batch_bytes: usize) -> usize {
-        let grown = |capacity: usize, wanted: usize| {
-            capacity + if wanted > capacity { capacity / 4 } else { 0 }
-        };
-        let rows_max = self.partitions.len() + BATCH_ROWS_MAX;
-        grown(self.encoded.capacity(), self.row_bytes() + batch_bytes)
-            + 8 * grown(self.partitions.capacity(), rows_max)
+        let bytes = self.staged.memory_bytes() + 4 * self.partitions.capacity();
+        let copies: usize = self.copies.iter().map(CodeMap::memory_bytes).sum();
+        bytes + copies + if self.staged_bytes() + batch_bytes > bytes { bytes / 4 } else { 0 }
+    }
+
+    /// Whether most of its memory was needed only by earlier runs.
+    pub fn is_roomy(&self) -> bool {
+        self.memory_bytes(0) > 2 * self.staged_bytes()
     }
 
     /// Frees the capacity that only earlier runs needed.
     pub fn shrink(&mut self) {
-        self.encoded.truncate(self.row_bytes());
-        self.encoded.shrink_to_fit();
+        for Column { values, nulls } in &mut self.staged.columns {
+            values.words.shrink_to_fit();
+            values.data.shrink_to_fit();
+            nulls.shrink_to_fit();
+        }
         self.partitions.shrink_to_fit();
-        self.bounds.shrink_to_fit();
-    }
-
-    fn row_bytes(&self) -> usize {
-        self.bounds[self.partitions.len()] as usize
     }
 
     /// What [`RunBuilder::finish`] would take on top of [`RunBuilder::memory_bytes`].
     pub fn finishing_bytes(&self) -> usize {
-        self.run_bytes_max()
-            + size_of::<Row>() * self.partitions.len()
-            + 4 * self.keep.len() as usize
+        let (rows, partitions) = (self.partitions.len(), self.keep.len() as usize);
+        let run_bytes =
+            rows * self.sum_by_kind(NUMBER_BYTES_MAX, STRING_BYTES_MAX) + self.literal_bytes;
+        let packing_bytes = rows * (Packer::ROW_BYTES + self.sum_by_kind(0, Packer::VALUE_BYTES));
+        let cell_bytes = rows.min(partitions) * (CELL_BYTES_MAX + Packer::PIECE_BYTES);
+        run_bytes + run_bytes / 64 + packing_bytes + cell_bytes + 4 * partitions
     }
 
     /// The index and the bytes of a run of the rows pushed since the last call, if there are any.
     pub fn finish(&mut self, salt: u64) -> Option<(Run, Vec<u8>)> {
-        let last_partition = *self.partitions.iter().max()?;
-        let granule_bytes = (self.row_bytes() / GRANULES)
-            .max((self.row_bytes() / GRANULES_OF_SHORT_RUN).min(GRANULE_BYTES_USUAL))
-            .clamp(GRANULE_BYTES_MIN, GRANULE_BYTES_MAX);
-        let mut bytes = Vec::with_capacity(self.run_bytes_max());
-        let mut granules = Vec::new();
-        let sorted = self.sorted();
-        let rows = sorted.len() as u64;
-
-        let (mut rest, mut last_written) = (sorted.as_slice(), None);
-        // Each turn of the outer loop writes one granule, and each turn of the inner loop one cell.
-        while let Some(first) = rest.first() {
-            let (start, mut previous) = (bytes.len(), first.partition);
-            let may_share_granule =
-                |next: &Row| next.start == first.start || (next.length as usize) < LONG_ROW_BYTES;
-            while let Some(head) = rest.first()
-                && bytes.len() - start < granule_bytes
-                && may_share_granule(head)
-            {
-                let (room, mut length) = (granule_bytes - (bytes.len() - start), 0);
-                let fits = |next: &&Row| {
-                    let fits = length < room
-                        && next.partition == head.partition
-                        && may_share_granule(next);
-                    length += if fits { next.length as usize } else { 0 };
-                    fits
-                };
-                let (cell, later) = rest.split_at(rest.iter().take_while(fits).count());
-                put_varint((head.partition - previous).into(), &mut bytes);
-                put_varint(length as u64, &mut bytes);
-                cell.iter().for_each(|row| row.append(&self.encoded, &mut bytes));
-                (rest, previous) = (later, head.partition);
-            }
-            bytes.extend(checksum(&bytes[start..], salt, granules.len()));
-            granules.push(Granule::new(
-                first.partition,
-                last_written.replace(previous),
-                bytes.len(),
-            ));
-        }
-
-        let encoder = self.encoder.take().expect("rows were encoded");
-        let (codec, reused_bytes) = (encoder.codec.clone(), self.reused_bytes + bytes.len());
-        let codec_bytes = if self.reused_bytes == 0 { self.codec_bytes } else { 0 };
-        self.partitions.clear();
-        self.bounds.truncate(1);
-        self.reused_bytes = 0;
-        if reused_bytes < CODEC_USE_MIN * self.codec_bytes {
-            (self.encoder, self.reused_bytes) = (Some(encoder), reused_bytes);
-        }
-        let (granules, codecs) = (granules.into(), [codec].into());
-        Some((Run { rows, salt, granules, last_partition, codecs, codec_bytes }, bytes))
-    }
-
-    fn run_bytes_max(&self) -> usize {
-        let cells = self.partitions.len().min(self.keep.len() as usize);
-        let bytes = self.row_bytes() + ROW_WINDOW_BYTES + CELL_BYTES_MAX * cells;
-        bytes + (bytes / GRANULE_BYTES_MIN + 2) * 2 * (CELL_BYTES_MAX + CHECKSUM_BYTES)
-    }
-
-    /// The rows by partition, and within a partition as they came.
-    fn sorted(&self) -> Vec<Row> {
-        let mut cursors = vec![0u32; self.keep.len() as usize];
-        self.partitions.iter().for_each(|it| cursors[(it - self.keep.start) as usize] += 1);
+        let last_partition = self.keep.start + self.partitions.iter().copied().max()?;
+        let dictionary_bytes = self.habit.review(&mut self.staged, self.dictionary_bytes_max);
+        let (previous, widens) = self.habit.frame();
+        let packer = Packer::new(&self.staged, previous.as_ref(), widens)
+            .cut(&self.partitions, self.keep.len());
+        let order = packer.order();
+        let Layout { starts, granules, bytes } = self.lay_out(&packer, &order, |_, _| ());
+        let mut bytes = packer.write(&starts, bytes);
+        drop(starts);
+        self.lay_out(&packer, &order, |at, number| _ = store_varint(number, &mut bytes[at..]));
         let mut start = 0;
-        for cursor in &mut cursors {
-            start += std::mem::replace(cursor, start);
+        for (position, granule) in granules.iter().enumerate() {
+            let own = &mut bytes
+                [std::mem::replace(&mut start, granule.end as usize)..granule.end as usize];
+            let (cells, sum) = own.split_last_chunk_mut().expect("a granule has a checksum");
+            *sum = checksum(cells, salt, position);
         }
-        let mut sorted = vec![Row::default(); self.partitions.len()];
-        for (&partition, &[start, end]) in self.partitions.iter().zip(self.bounds.array_windows()) {
-            let cursor = &mut cursors[(partition - self.keep.start) as usize];
-            sorted[*cursor as usize] = Row { partition, start, length: end - start };
-            *cursor += 1;
-        }
-        sorted
+
+        let frame = packer.frame().clone();
+        self.habit.note_run(bytes.len(), &frame, widens);
+        let run = Run {
+            rows: self.partitions.len() as u64,
+            salt,
+            granules: granules.into(),
+            last_partition,
+            frame_bytes: dictionary_bytes + frame.memory_bytes(previous.as_deref()),
+            frames: [frame].into(),
+        };
+        self.staged.advance(self.partitions.len(), usize::MAX);
+        self.copies.iter_mut().for_each(CodeMap::clear);
+        self.partitions.clear();
+        self.literal_bytes = 0;
+        Some((run, bytes))
     }
-}
 
-/// Where a row is in [`RunBuilder::encoded`].
-#[derive(Clone, Copy, Default)]
-struct Row {
-    partition: u32,
-    start: u32,
-    length: u32,
-}
-
-impl Row {
-    /// Copies a fixed number of bytes and cuts off the excess. That takes no branch on the length, so the
-    /// processor can wait for the cache misses of many rows at once.
-    #[inline]
-    fn append(self, encoded: &[u8], out: &mut Vec<u8>) {
-        let (from, end) = (&encoded[self.start as usize..], out.len() + self.length as usize);
-        match from.first_chunk::<ROW_WINDOW_BYTES>() {
-            Some(window) if self.length as usize <= ROW_WINDOW_BYTES => {
-                out.extend_from_slice(window)
+    /// Puts the pieces into cells in this `order`, and those into granules. `header` is given the
+    /// offset and the value of each number in the cells' headers.
+    fn lay_out(
+        &self,
+        packer: &Packer,
+        order: &[u32],
+        mut header: impl FnMut(usize, u64),
+    ) -> Layout {
+        let pieces = packer.pieces();
+        let piece_bytes: usize = pieces.iter().map(|piece| piece.bytes()).sum();
+        let granule_bytes = (piece_bytes / GRANULES)
+            .max((piece_bytes / GRANULES_OF_SHORT_RUN).min(GRANULE_BYTES_USUAL))
+            .clamp(GRANULE_BYTES_MIN, GRANULE_BYTES_MAX);
+        let (mut starts, mut granules, mut end) = (vec![0; pieces.len()], Vec::new(), 0);
+        let cell = |&at: &u32| {
+            let piece = pieces[at as usize];
+            (at as usize, self.keep.start + piece.group, piece.bytes())
+        };
+        let (mut cells, mut last_written) = (order.iter().map(cell).peekable(), None);
+        while let Some(&(_, first_partition, _)) = cells.peek() {
+            let (start, mut previous) = (end, first_partition);
+            while let Some((at, partition, bytes)) = cells.next_if(|&(.., bytes)| {
+                end == start || (end - start < granule_bytes && bytes < LONG_ROW_BYTES)
+            }) {
+                for number in [u64::from(partition - previous), bytes as u64] {
+                    header(end, number);
+                    end += varint_bytes(number);
+                }
+                (starts[at], end, previous) = (end, end + bytes, partition);
             }
-            _ => out.extend_from_slice(&from[..self.length as usize]),
+            end += CHECKSUM_BYTES;
+            granules.push(Granule::new(first_partition, last_written.replace(previous), end));
         }
-        out.truncate(end);
+        Layout { starts, granules, bytes: end }
+    }
+
+    fn staged_bytes(&self) -> usize {
+        let strings: usize = self.staged.columns.iter().map(|it| it.values.data.len()).sum();
+        self.partitions.len() * (4 + SLOT_BYTES * self.copies.len()) + strings
+    }
+
+    /// The sum over the columns of one amount for numbers, and another for strings.
+    fn sum_by_kind(&self, of_number: usize, of_string: usize) -> usize {
+        let amount =
+            |it: &Column| if it.values.kind == Kind::Bytes { of_string } else { of_number };
+        self.staged.columns.iter().map(amount).sum()
     }
 }

@@ -55,18 +55,18 @@ pub fn combine_runs(
     // The next cell of each source, with the lowest partition and then the lowest source on top.
     let mut heads = BinaryHeap::new();
     let head = |cell: Cell<'_>, source: usize| (cell.partition, source);
-    let mut rows: Vec<&[u8]> = vec![&[]; runs.len()];
+    let mut pieces: Vec<&[u8]> = vec![&[]; runs.len()];
     for (source, cursor) in cursors.iter_mut().enumerate() {
         if let Some(cell) = cursor.next() {
-            rows[source] = cell.rows;
+            pieces[source] = cell.piece;
             heads.push(Reverse(head(cell, source)));
         }
     }
     while let Some(mut top) = heads.peek_mut() {
         let Reverse((partition, source)) = *top;
-        writer.write_cell(Cell { partition, source: source as u32, rows: rows[source] })?;
+        writer.write_cell(Cell { partition, source: source as u32, piece: pieces[source] })?;
         match cursors[source].next() {
-            Some(cell) => (rows[source], *top) = (cell.rows, Reverse(head(cell, source))),
+            Some(cell) => (pieces[source], *top) = (cell.piece, Reverse(head(cell, source))),
             None => drop(PeekMut::pop(top)),
         }
     }
@@ -77,8 +77,8 @@ pub fn combine_runs(
         salt,
         granules: writer.granules.into(),
         last_partition: writer.last_partition.unwrap_or(0),
-        codecs: runs.iter().map(|(run, _)| run.codecs[0].clone()).collect(),
-        codec_bytes: runs.iter().map(|(run, _)| run.codec_bytes).sum(),
+        frames: runs.iter().map(|(run, _)| run.frames[0].clone()).collect(),
+        frame_bytes: runs.iter().map(|(run, _)| run.frame_bytes).sum(),
     };
     Ok(CombinedRun { run, cell_counts: writer.cell_counts })
 }
@@ -109,8 +109,8 @@ struct RunWriter<'a> {
 }
 
 impl RunWriter<'_> {
-    fn write_cell(&mut self, Cell { partition, source, rows }: Cell<'_>) -> io::Result<()> {
-        let is_long = rows.len() >= LONG_ROW_BYTES;
+    fn write_cell(&mut self, Cell { partition, source, piece }: Cell<'_>) -> io::Result<()> {
+        let is_long = piece.len() >= LONG_ROW_BYTES;
         // A granule that ends with its partition is needed by fewer tasks, so it may grow a little.
         let is_same_partition = self.last_partition == Some(partition);
         let bytes_max = self.granule_bytes * if is_same_partition { 3 } else { 1 };
@@ -131,8 +131,8 @@ impl RunWriter<'_> {
         if self.names_sources {
             put_varint(source.into(), &mut self.header);
         }
-        put_varint(rows.len() as u64, &mut self.header);
-        for bytes in [&self.header, rows] {
+        put_varint(piece.len() as u64, &mut self.header);
+        for bytes in [&self.header, piece] {
             self.hasher.update(bytes);
             self.out.write_all(bytes)?;
             self.written_bytes += bytes.len();

@@ -3,22 +3,19 @@
 //! ```text
 //!   run      = granule*
 //!   granule  = cell* checksum        a few KiB; a long row has a granule to itself
-//!   cell     = partition, [source], length, row*
+//!   cell     = partition, [source], length, piece
 //! ```
 //!
 //! A cell's partition is stored as the step from the cell before it. A scan makes runs that have one
 //! *source*, and [`combine_runs`] merges many of those into a run with one source for each. Only then
 //! do cells name their source, so that a reader can still take the rows of some splits and not others.
 //!
-//! No general compressor is used, so any span of partitions is a range of granules, and its rows can
+//! No general compressor is used, so any span of partitions is a range of granules, and its pieces can
 //! be copied out as they are.
 
 mod builder;
-mod codec;
 mod combine;
-mod decoder;
-mod dictionaries;
-mod packing;
+mod habits;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,11 +24,10 @@ use lazyjoin_model::Span;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::bits::Cursor;
+use crate::piece::Frame;
 pub(crate) use builder::RunBuilder;
-use codec::Codec;
 pub use combine::{CombinedRun, combine_runs};
-pub(crate) use decoder::Decoder;
-pub(crate) use dictionaries::LatestDictionaries;
+pub(crate) use habits::Habits;
 
 const CHECKSUM_BYTES: usize = 8;
 /// A row or a cell of this size gets a granule to itself.
@@ -45,10 +41,10 @@ pub struct Run {
     salt: u64,
     granules: Box<[Granule]>,
     last_partition: u32,
-    /// For each source, how its rows are encoded.
-    pub(crate) codecs: Box<[Arc<Codec>]>,
-    /// The memory of the codecs, apart from what they share with earlier runs.
-    codec_bytes: usize,
+    /// For each source, the frame of its pieces.
+    pub(crate) frames: Box<[Arc<Frame>]>,
+    /// The memory of the frames and their dictionaries, apart from what they share with earlier runs.
+    frame_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +60,7 @@ struct Granule {
 pub(crate) struct Cell<'a> {
     pub partition: u32,
     pub source: u32,
-    pub rows: &'a [u8],
+    pub piece: &'a [u8],
 }
 
 impl Granule {
@@ -90,12 +86,12 @@ impl Run {
     }
 
     pub fn sources(&self) -> usize {
-        self.codecs.len()
+        self.frames.len()
     }
 
     /// What this index itself takes in memory.
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Run>() + size_of_val(&*self.granules) + self.codec_bytes
+        size_of::<Run>() + size_of_val(&*self.granules) + self.frame_bytes
     }
 
     /// Where a granule starts, or the last one ends.
@@ -156,7 +152,7 @@ impl Run {
             partition += cursor.varint()? as u32;
             let source = if names_sources { cursor.varint()? as u32 } else { 0 };
             let length = cursor.count(usize::MAX)?;
-            Some(Cell { partition, source, rows: cursor.take(length)? })
+            Some(Cell { partition, source, piece: cursor.take(length)? })
         };
         (*stated == checksum(cells, self.salt, granule)).then(|| std::iter::from_fn(next))
     }

@@ -16,7 +16,6 @@ use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{Deletes, Part, PartitionValues, Partitioning, Span, SplitId, SplitTotals};
 
-use crate::column::Batch;
 use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::refresh::{KeyTest, StageReader};
@@ -36,7 +35,7 @@ const MEMORY_BYTES_MAX: usize = 512 << 20;
 /// batch of decoded rows, and of the run's dictionaries. The run being built has all that is left.
 const PAGES_DIVISOR: usize = 3;
 const BATCH_DIVISOR: usize = 24;
-const DICTIONARY_DIVISOR: usize = 2048;
+const DICTIONARY_DIVISOR: usize = 128;
 /// A run grows to this share even if the pages have overrun theirs, since tiny runs are slow to merge.
 const RUN_MIN_DIVISOR: usize = 16;
 
@@ -126,7 +125,7 @@ pub fn scan(
 
     let all = Span::new(0, partitioning.partitions);
     let keep = partitions.intersect(all);
-    let dictionary_bytes_max = (memory_bytes / DICTIONARY_DIVISOR).clamp(3 << 10, 64 << 10);
+    let dictionary_bytes_max = (memory_bytes / DICTIONARY_DIVISOR).clamp(16 << 10, 512 << 10);
     let mut builder =
         RunBuilder::new(resolved, (split.id.side, content), keep, dictionary_bytes_max);
     let mut router = Router::new(resolved, partitioning, split.id);
@@ -150,11 +149,8 @@ pub fn scan(
             admit_merges();
             continue;
         }
-        let keys = (content == Content::Keys)
-            .then(|| Batch { columns: batch.columns[..resolved.keys()].to_vec() });
         let note = |partition, bytes| sizes.add(partition, bytes);
-        builder.push(keys.as_ref().unwrap_or(batch), &router.route(batch, rows), note);
-        drop(keys);
+        builder.push(batch, &router.route(batch, rows), note);
         reader.release();
 
         let others_bytes = reader.memory_bytes() + sizes.memory_bytes() + 2 * batch_bytes;
@@ -163,8 +159,10 @@ pub fn scan(
             let transient_bytes = builder.finishing_bytes().max(reader.transient_bytes());
             others_bytes + builder.memory_bytes(batch_bytes) + transient_bytes > memory_bytes
         };
-        if is_over(&builder) && builder.finishing_bytes() > memory_bytes / RUN_MIN_DIVISOR {
-            let was_roomy = builder.memory_bytes(0) > 2 * builder.finishing_bytes();
+        if builder.is_full()
+            || (is_over(&builder) && builder.finishing_bytes() > memory_bytes / RUN_MIN_DIVISOR)
+        {
+            let was_roomy = builder.is_roomy();
             store(&mut builder, router.salt())?;
             if was_roomy || is_over(&builder) {
                 builder.shrink();
@@ -175,10 +173,12 @@ pub fn scan(
     reader.finish(&mut router.totals);
     store(&mut builder, router.salt())?;
 
+    sizes.scale(keep, run_bytes);
+    let run_bytes = run_bytes + sizes.within(all) - sizes.within(keep);
     Ok(Scanned {
         totals: router.totals,
-        run_bytes: run_bytes + sizes.within(all) - sizes.within(keep),
-        local_hot_run_bytes: sizes.within(partitioning.local_hot()),
+        run_bytes,
+        local_hot_run_bytes: sizes.within(partitioning.local_hot()).min(run_bytes),
         heavy: sizes.heavy(partitioning, router.totals.shipped.rows),
     })
 }

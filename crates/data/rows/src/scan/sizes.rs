@@ -1,4 +1,4 @@
-//! Counts the run bytes of each partition of a split, whether or not the scan keeps it, in order to
+//! Estimates the run bytes of each partition of a split, whether or not the scan keeps it, in order to
 //! report skewed partitions to the leader.
 
 use lazyjoin_model::{Partitioning, Span};
@@ -16,6 +16,19 @@ impl Sizes {
     #[inline]
     pub fn add(&mut self, partition: u32, bytes: usize) {
         self.0[partition as usize] += bytes as u64;
+    }
+
+    /// Rows are added with a guess of their size. This corrects them all by what the `kept`
+    /// partitions really took, unless those were too few rows to tell.
+    pub fn scale(&mut self, kept: Span, run_bytes: u64) {
+        const EVIDENCE_BYTES: u64 = 4 << 10;
+        let guessed = self.within(kept);
+        let prior = (self.0.iter().sum::<u64>() - guessed).min(EVIDENCE_BYTES);
+        let factor = (run_bytes + prior) as f64 / (guessed + prior).max(1) as f64;
+        self.0
+            .iter_mut()
+            .filter(|it| **it > 0)
+            .for_each(|it| *it = (*it as f64 * factor + 0.5) as u64);
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -6,13 +6,13 @@ use std::sync::atomic::AtomicBool;
 
 use arrow_array::types::Int32Type;
 use arrow_array::{Float64Array, Int64Array, ListArray, StringArray};
-use lazyjoin_model::{JoinType, Side, Span};
+use lazyjoin_model::{BlockLevel, JoinType, Side, Span};
 use lazyjoin_rows::*;
 use parquet::basic::Compression;
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::prelude::*;
 
-use crate::pipeline::{Job, batch, context, parquet, parquet_with};
+use crate::pipeline::{Job, LIGHT, batch, context, parquet, parquet_with};
 
 const ALL: Span = Span { start: 0, end: 3 };
 
@@ -127,7 +127,8 @@ fn a_damaged_or_misfiled_block_is_noticed() {
         |block| block.rows += 1,
         |block| block.side = Side::Right,
     ];
-    for damage in damages {
+    for (damage, level) in damages.iter().flat_map(|it| [(it, BlockLevel::Dense), (it, LIGHT)]) {
+        job.level.set(level);
         let mut input = job.input(job.extent().whole()).unwrap();
         damage(&mut input.blocks[0]);
         assert!(matches!(job.join(input), Err(JoinError::Corrupt { .. })));

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
-use lazyjoin_model::{Cover, JoinSpec, JoinType, RowChecksum, Side, Sides, Span};
+use lazyjoin_model::{BlockLevel, Cover, JoinSpec, JoinType, RowChecksum, Side, Sides, Span};
 use lazyjoin_rows::{
     Content, JoinError, KeyFilter, Merge, ResolvedJoin, StoredBlock, sample, size_estimate,
 };
@@ -12,7 +12,7 @@ use parquet::file::properties::WriterProperties;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::pipeline::{Job, batch, context, lines, parquet, parquet_with, read};
+use crate::pipeline::{Job, LIGHT, batch, context, lines, parquet, parquet_with, read};
 
 /// Two key columns and a payload.
 type Row = (Option<i32>, Option<String>, Option<i32>);
@@ -87,6 +87,7 @@ proptest! {
         memory_bytes in prop_oneof![Just(0), 10_000..80_000usize, Just(8 << 20)],
         merge_bytes in prop_oneof![1..300usize, Just(1 << 20)],
         is_reproducible: bool,
+        level in prop_oneof![Just(BlockLevel::Dense), Just(LIGHT)],
     ) {
         let files = |rows: &[Row], payload| {
             let properties = || WriterProperties::builder().set_max_row_group_row_count(Some(25)).build();
@@ -95,6 +96,7 @@ proptest! {
         };
         let mut job = Job::new(&files(&left, "l"), &files(&right, "r"), &["number", "text"], how).unwrap();
         let shipped = job.shipped().unwrap();
+        job.level.set(level);
         (job.memory_bytes, job.merge_bytes, job.partitioning.partitions) = (memory_bytes, merge_bytes, partitions);
 
         let (mut found, mut input_checksums) = (Vec::new(), Sides::<RowChecksum>::default());

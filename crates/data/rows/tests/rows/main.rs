@@ -4,6 +4,7 @@ mod faults;
 mod indexes;
 mod joins;
 mod keys;
+mod levels;
 mod meanings;
 mod null_safe;
 mod pipeline;

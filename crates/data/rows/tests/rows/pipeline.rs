@@ -1,6 +1,7 @@
 //! A join in one process, for the tests: [`Job`] writes Parquet files to a temporary folder, and
 //! then scans, merges and joins them as workers would.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use arrow_array::{ArrayRef, RecordBatch, RecordBatchReader};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use lazyjoin_model::{
-    Cover, Deletes, Extent, JoinSpec, JoinType, Part, PartitionValues, Partitioning, RowChecksum,
-    Schema, Side, Sides, Span, SplitId,
+    BlockLevel, Cover, Deletes, Extent, JoinSpec, JoinType, Part, PartitionValues, Partitioning,
+    RowChecksum, Schema, Side, Sides, Span, SplitId,
 };
 use lazyjoin_rows::*;
 use parquet::arrow::ArrowWriter;
@@ -21,6 +22,8 @@ use parquet::basic::Encoding;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::WriterProperties;
 use tempfile::TempDir;
+
+pub const LIGHT: BlockLevel = BlockLevel::Light { decoded_bytes_max: 2 << 20 };
 
 static NEVER: AtomicBool = AtomicBool::new(false);
 static STEPS: AtomicU64 = AtomicU64::new(0);
@@ -74,6 +77,7 @@ pub struct Job {
     files: BTreeMap<PathBuf, std::fs::File>,
     pub memory_bytes: usize,
     pub merge_bytes: usize,
+    pub level: Cell<BlockLevel>,
     pub page_spiller: PageSpiller,
     pub tests: Sides<Option<KeyTest>>,
     pub deletes: BTreeMap<SplitId, Deletes>,
@@ -115,6 +119,7 @@ impl Job {
             files,
             memory_bytes: MEMORY_BYTES_MIN,
             merge_bytes: 256 << 10,
+            level: BlockLevel::Dense.into(),
             page_spiller: page_spiller_in_memory(),
             tests: Sides::default(),
             deletes: BTreeMap::new(),
@@ -202,6 +207,7 @@ impl Job {
             }
             for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
                 let mut merge = Merge::new(&self.resolved, side, runs, cover.partitions, content)
+                    .at_level(self.level.get())
                     .through(filter.take().map(Arc::new));
                 while !merge.is_done() {
                     let merged = &mut merge.next(self.merge_bytes)?[..];
@@ -231,11 +237,16 @@ impl Job {
     }
 
     /// Returns the whole result as one segment, after checking that the join's row checksums equal
-    /// the scans'.
+    /// the scans' at both levels.
     pub fn segment(&self) -> Result<Vec<u8>> {
-        let (joined, file) = self.join(self.input(self.extent().whole())?)?;
-        assert_eq!(joined.input_checksums, self.shipped()?);
-        Ok(file)
+        let shipped = self.shipped()?;
+        let join = |level| {
+            self.level.set(level);
+            let (joined, file) = self.join(self.input(self.extent().whole())?)?;
+            assert_eq!(joined.input_checksums, shipped, "{level:?}");
+            Ok(file)
+        };
+        join(LIGHT).and_then(|_| join(BlockLevel::Dense))
     }
 
     pub fn shipped(&self) -> Result<Sides<RowChecksum>, ScanError> {

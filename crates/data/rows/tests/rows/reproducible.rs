@@ -1,5 +1,5 @@
 //! A reproducible join writes the same bytes however its rows were cut into blocks, in whatever order
-//! those came, and whatever its process has written before.
+//! and at whatever level those came, and whatever its process has written before.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use arrow_array::{Float64Array, Int64Array, StringArray};
 use lazyjoin_model::JoinType;
 use lazyjoin_rows::JoinInput;
 
-use crate::pipeline::{Job, batch, lines, parquet, read};
+use crate::pipeline::{Job, LIGHT, batch, lines, parquet, read};
 
 /// The rows with these numbers. On the left, a third have one key, and some have none or no partner.
 fn table(prefix: &str, numbers: impl Iterator<Item = i64> + Clone) -> Vec<u8> {
@@ -45,6 +45,7 @@ fn two_joins_of_the_same_rows_write_the_same_bytes() {
         // Rows with a null key are spread over partitions by their place in their file.
         (one.partitioning.partitions, other.partitioning.partitions) = (1, 1);
         other.merge_bytes = 4 << 10;
+        one.level.set(LIGHT);
 
         let join = |job: &Job, is_reproducible| {
             let input = job.input(job.extent().whole()).unwrap();

@@ -235,6 +235,7 @@ impl TaskFetch {
             rows,
             keys,
             filter: None,
+            level: Default::default(),
         }
     }
 

@@ -153,7 +153,14 @@ fn a_task_that_emits_unmatched_rows_also_wants_the_other_keys() {
         let rows = Sides { left: vec![0], right: vec![1, 2] };
         assert_eq!(
             script.end(1, WHOLE).1,
-            Pull { job: JOB, partitions: Span::single(5), rows, keys, filter: None }
+            Pull {
+                job: JOB,
+                partitions: Span::single(5),
+                rows,
+                keys,
+                filter: None,
+                level: Default::default()
+            }
         );
         assert_eq!(script.fetched, [1]);
     }

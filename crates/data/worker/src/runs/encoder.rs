@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lazyjoin_model::{JobId, RowChecksum, Side, Span, SplitId};
+use lazyjoin_model::{BlockLevel, JobId, RowChecksum, Side, Span, SplitId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_rows::{
@@ -36,6 +36,7 @@ pub struct Encoder {
 pub(super) struct Section {
     pub side: Side,
     pub content: Content,
+    pub level: BlockLevel,
     pub filter: Option<Arc<KeyFilter>>,
     /// By the index of the split.
     pub splits: Vec<(u32, Arc<SplitRuns>)>,
@@ -100,7 +101,15 @@ impl Encoder {
                     let filter =
                         filter.clone().filter(|it| it.0 == side && content == Content::Rows);
                     let (filter, unfinished) = (filter.map(|(_, filter)| filter), None);
-                    let section = Section { side, content, filter, splits, partitions, unfinished };
+                    let section = Section {
+                        side,
+                        content,
+                        level: pull.level,
+                        filter,
+                        splits,
+                        partitions,
+                        unfinished,
+                    };
                     sections.push_back(section);
                 }
             }
@@ -224,6 +233,9 @@ impl Section {
         });
         let resolved = &self.splits[0].1.resolved;
         let merge = Merge::new(resolved, self.side, stored.collect(), partitions, self.content);
-        OpenMerge { merge: merge.only(sources).through(self.filter.clone()), inputs }
+        OpenMerge {
+            merge: merge.only(sources).at_level(self.level).through(self.filter.clone()),
+            inputs,
+        }
     }
 }

@@ -53,7 +53,7 @@ impl Sender {
     fn new(budget: Budget, partitions: u32, rows_per_split: usize) -> Sender {
         let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let column = |name| {
-            let values = (0..rows_per_split).map(|_| random.random_range(0..1 << 54));
+            let values = (0..rows_per_split).map(|_| random.random::<i64>());
             (name, Arc::new(Int64Array::from_iter_values(values)) as ArrayRef)
         };
         let batch = RecordBatch::try_from_iter(["k", "a", "b", "c", "d"].map(column)).unwrap();
@@ -151,8 +151,15 @@ impl Sender {
     fn pull(&self, partitions: Span, is_wanted: impl Fn(u32) -> bool) -> Vec<Block> {
         let splits = self.splits.iter().filter(|(index, _)| is_wanted(*index)).cloned().collect();
         let (side, content) = (Side::Left, Content::Rows);
-        let mut section =
-            Section { side, content, filter: None, splits, partitions, unfinished: None };
+        let mut section = Section {
+            side,
+            content,
+            level: Default::default(),
+            filter: None,
+            splits,
+            partitions,
+            unfinished: None,
+        };
         let run_count = section.splits.iter().map(|(_, split)| split.runs.len()).sum();
         let (mut blocks, batch_bytes) =
             (Vec::new(), self.budget.merge_target_for(run_count) as usize);

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::TransferError;
 use super::stats::TransferStats;
+use super::trains::{Train, Trains};
 use crate::pool::lock;
 
 pub const IDLE_MAX: Duration = Duration::from_secs(300);
@@ -31,6 +32,7 @@ pub struct Connections {
     /// The most recently used is last.
     idle: Mutex<VecDeque<Idle>>,
     stats: Mutex<TransferStats>,
+    trains: Mutex<Trains>,
 }
 
 struct Idle {
@@ -61,6 +63,10 @@ pub struct Exchange<'a> {
     /// The first piece, which has been received but not yet given out.
     first: Option<Piece>,
     has_granted: bool,
+    /// When the request was sent.
+    asked: Instant,
+    /// The train that is arriving, which ends as it begins for now, and the bytes that it still lacks.
+    train: Option<(Train, u64)>,
 }
 
 /// Keeps [`TransferStats`] informed of one transfer, and fails the transfer if it stalls.
@@ -74,8 +80,9 @@ struct Monitor<'a> {
 }
 
 impl Connections {
-    pub fn new(security: Security, cap: Option<Cap>) -> Connections {
-        Connections { security, cap, idle: Mutex::default(), stats: Mutex::default() }
+    pub fn new(security: Security, cap: Option<Cap>, threads: usize) -> Connections {
+        let trains = Mutex::new(Trains::new(threads));
+        Connections { security, cap, idle: Mutex::default(), stats: Mutex::default(), trains }
     }
 
     /// Sends `request`, and returns once the answer has begun. `meter` counts what arrives.
@@ -91,8 +98,9 @@ impl Connections {
         let begin = async |mut connection: Box<Connection>| {
             connection.attach_meter(meter.clone());
             self.cap(&connection);
+            let asked = Instant::now();
             connection.send(request).await?;
-            Ok((connection.recv().await?, connection))
+            Ok((asked, connection.recv().await?, connection))
         };
         let asking = async {
             // A connection may have died while it was idle, which says nothing of the peer now.
@@ -107,12 +115,19 @@ impl Connections {
         let meter = meter.clone();
         let mut monitor =
             Monitor { connections: self, peer, meter, transfer, waiting: false, ended_well: false };
-        let (first, connection) = monitor.wait(asking).await?;
+        let (asked, first, connection) = monitor.wait(asking).await?;
+        // A copy takes its share of the link from the pulls, so it must count too.
+        let train = match request {
+            DataRequest::Read { stats, .. } => arriving(stats.bytes, asked),
+            _ => None,
+        };
         Ok(Exchange {
             monitor,
             connection: Some(connection),
             first: Some(first),
             has_granted: false,
+            asked,
+            train,
         })
     }
 
@@ -132,6 +147,11 @@ impl Connections {
         if let Some(cap) = &self.cap {
             cap.pay(inbound_bytes, outbound_bytes).await;
         }
+    }
+
+    /// Whether the way from this peer is so fast that the processors are better saved than bytes.
+    pub fn is_fast_from(&self, peer: WorkerId) -> bool {
+        lock(&self.trains).is_fast_from(peer)
     }
 
     pub fn take_flows(&self, now: Instant) -> Vec<Flow> {
@@ -176,10 +196,22 @@ impl Exchange<'_> {
     /// The next piece, or nothing once the answer has ended well.
     pub async fn next(&mut self) -> Result<Option<Piece>, TransferError> {
         let connection = self.connection.as_mut().expect("nothing follows the end");
-        let piece = match self.first.take() {
-            Some(first) => first,
-            None => self.monitor.wait(connection.recv()).await?,
+        let piece = loop {
+            let piece = match self.first.take() {
+                Some(first) => first,
+                None => self.monitor.wait(connection.recv()).await?,
+            };
+            let Piece::Train { bytes, ready_after_micros } = piece else { break piece };
+            self.train =
+                arriving(bytes, self.asked + Duration::from_micros(ready_after_micros.into()));
         };
+        if let (Piece::Bytes(bytes), Some((_, lacking_bytes))) = (&piece, &mut self.train) {
+            *lacking_bytes = lacking_bytes.saturating_sub(bytes.len() as u64);
+        }
+        if let Some((mut train, _)) = self.train.take_if(|(_, lacking_bytes)| *lacking_bytes == 0) {
+            train.time.end = train.time.end.max(Instant::now());
+            lock(&self.monitor.connections.trains).note(self.monitor.peer.id, train);
+        }
         let Piece::End(outcome) = piece else { return Ok(Some(piece)) };
         self.monitor.ended_well = true;
         // After a fault, the peer may not have read our last grant, and would take it for a request.
@@ -197,6 +229,10 @@ impl Exchange<'_> {
         self.has_granted = true;
         self.monitor.wait(connection.send(&CreditGrant(bytes))).await
     }
+}
+
+fn arriving(bytes: u64, since: Instant) -> Option<(Train, u64)> {
+    Some((Train { bytes, time: since..since }, bytes))
 }
 
 impl Monitor<'_> {

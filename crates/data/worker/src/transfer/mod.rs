@@ -11,6 +11,7 @@ mod peers;
 mod pull;
 mod replicate;
 mod stats;
+mod trains;
 
 use lazyjoin_protocol::Fault;
 
@@ -19,6 +20,7 @@ pub use copy::{IncomingFile, copy};
 pub use peers::Peers;
 pub use pull::{Delivery, pull};
 pub use replicate::{read_range, replicate};
+pub use trains::TRAIN_BYTES_MIN;
 
 /// Why a transfer failed, by who is to blame.
 #[derive(Debug)]

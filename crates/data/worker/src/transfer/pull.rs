@@ -28,11 +28,14 @@ pub struct Delivery {
 pub async fn pull(
     node: Arc<Node>,
     peer: Option<Peer>,
-    pull: Pull,
+    mut pull: Pull,
     meter: Meter,
     mut spool: SpoolWriter,
     counters: Counters,
 ) -> Result<Delivery, TransferError> {
+    if peer.as_ref().is_none_or(|peer| node.connections.is_fast_from(peer.id)) {
+        pull.level = lazyjoin_rows::light_level(node.budget.workspace_bytes as usize);
+    }
     let (began, partitions) = (Instant::now(), pull.partitions);
     let splits = [&pull.rows, &pull.keys].map(|it| it.left.len() + it.right.len());
     let mut received = ReceivedBytes::new(counters.clone());
@@ -68,7 +71,7 @@ pub async fn pull(
     let bytes = blocks.iter().map(|block| block.handle.bytes()).sum();
     let (from, took) = (peer.map(|peer| peer.id.0), began.elapsed());
     let (splits, count) = (splits[0] + splits[1], blocks.len());
-    tracing::debug!(from, ?partitions, splits, blocks = count, bytes, ?first_byte, ?took, "pull");
+    tracing::debug!(from, ?partitions, splits, blocks = count, bytes, ?pull.level, ?first_byte, ?took, "pull");
     Ok(Delivery { blocks, bytes, dropped: dropped.filter_digest.map(|_| dropped.rows), received })
 }
 

@@ -171,12 +171,20 @@ async fn receivers_that_never_read_hold_up_no_other() {
     job.scan_all(&mut sender).await;
     let rows = Sides { left: vec![0, 1, 2, 3], right: vec![] };
     let partitions = job.descriptor.extent.whole().partitions;
-    let pull = Pull { job: JOB, partitions, rows, keys: Sides::default(), filter: None };
+    let pull = Pull {
+        job: JOB,
+        partitions,
+        rows,
+        keys: Sides::default(),
+        filter: None,
+        level: Default::default(),
+    };
     let request = DataRequest::Pull(pull);
     let mut deaf = Vec::new();
     for _ in 0..50 {
         let mut connection = dial(&harness.security, &workers[1]).await;
         connection.send(&request).await.unwrap();
+        assert!(matches!(soon(connection.recv()).await.unwrap(), Piece::Train { .. }));
         assert!(matches!(soon(connection.recv()).await.unwrap(), Piece::Block { .. }));
         deaf.push(connection);
     }
@@ -234,8 +242,14 @@ async fn scratch_is_enforced_and_a_pass_makes_do_with_it() {
     assert_eq!(pairs, job.expected());
 
     let rows = Sides { left: vec![0], right: vec![] };
-    let outside =
-        Pull { job: JOB, partitions: Span::single(0), rows, keys: Sides::default(), filter: None };
+    let outside = Pull {
+        job: JOB,
+        partitions: Span::single(0),
+        rows,
+        keys: Sides::default(),
+        filter: None,
+        level: Default::default(),
+    };
     let mut connection = dial(&harness.security, &worker).await;
     connection.send(&DataRequest::Pull(outside)).await.unwrap();
     assert_eq!(connection.recv::<Piece>().await.unwrap(), Piece::End(Err(Fault::Missing)));

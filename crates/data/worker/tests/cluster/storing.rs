@@ -68,7 +68,10 @@ async fn answer(connection: &mut Connection) -> Result<Vec<u8>, Fault> {
         match soon(connection.recv()).await.unwrap() {
             Piece::Bytes(piece) => bytes.extend(piece),
             Piece::End(outcome) => return outcome.map(|()| bytes),
-            Piece::Block { .. } | Piece::Dropped { .. } | Piece::KeyRows(_) => {
+            Piece::Block { .. }
+            | Piece::Dropped { .. }
+            | Piece::KeyRows(_)
+            | Piece::Train { .. } => {
                 panic!("a block came in place of a file")
             }
         }
@@ -307,7 +310,14 @@ async fn the_data_port_refuses_bad_bytes_bad_paths_and_lesser_roles() {
     assert_eq!(sample.write(&mut reader).await, Err(Fault::Forbidden));
 
     let (rows, keys) = Default::default();
-    let pull = Pull { job: JOB, partitions: Span::single(0), rows, keys, filter: None };
+    let pull = Pull {
+        job: JOB,
+        partitions: Span::single(0),
+        rows,
+        keys,
+        filter: None,
+        level: Default::default(),
+    };
     client.send(&DataRequest::Pull(pull)).await.unwrap();
     assert_eq!(answer(&mut client).await, Err(Fault::Forbidden));
     sample.bytes[1000] ^= 1;

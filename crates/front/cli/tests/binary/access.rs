@@ -154,7 +154,14 @@ fn the_files_of_a_job_that_has_not_committed_are_not_served() {
     let (location, stats) = (Location::Store(segment), stats_of(&path));
 
     let (rows, keys) = Default::default();
-    let pull = Pull { job: segment.job, partitions: Span::single(0), rows, keys, filter: None };
+    let pull = Pull {
+        job: segment.job,
+        partitions: Span::single(0),
+        rows,
+        keys,
+        filter: None,
+        level: Default::default(),
+    };
     for caller in reader_and_client(&cluster) {
         caller.assert_refused(0, &location, stats);
         assert_eq!(caller.ask(0, DataRequest::Pull(pull.clone()), &[]), (0, Err(Fault::Forbidden)));

@@ -32,7 +32,14 @@ impl Caller<'_> {
             let mut connection = self.security.connect(&self.address(node), purpose).await?;
             if is_worker {
                 let (job, (rows, keys)) = (lazyjoin_model::JobId(1), Default::default());
-                let pull = Pull { job, partitions: Span::single(0), rows, keys, filter: None };
+                let pull = Pull {
+                    job,
+                    partitions: Span::single(0),
+                    rows,
+                    keys,
+                    filter: None,
+                    level: Default::default(),
+                };
                 connection.send(&DataRequest::Pull(pull)).await?;
                 connection.recv::<Piece>().await?;
             } else {

@@ -1,29 +1,25 @@
 //! Turns some partitions of many runs into blocks, a bounded amount at a time.
 //!
 //! Each step first *gathers* the cells of the next few partitions from every run into one buffer,
-//! and then decodes each partition's rows and encodes them again as blocks. Rows from many runs thus
-//! share a block, which compresses far better than the few rows of one cell could.
+//! and then makes `blocks` of each partition's pieces. Rows from many runs thus share a block, which
+//! compresses far better than the few rows of one cell could.
+
+mod blocks;
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lazyjoin_model::{RowChecksum, Side, Span};
+use lazyjoin_model::{BlockLevel, RowChecksum, Side, Span};
 
-use crate::block::{self, BLOCK_BYTES_MAX, Block, Content, Subject};
-use crate::column::hash::row_hashes;
-use crate::column::{Batch, SLOT_BYTES, reserve};
+use crate::block::{self, BLOCK_BYTES_MAX, Block, Content};
+use crate::column::reserve;
 use crate::oversized::{self, OversizedScope};
-use crate::run::{Decoder, Run};
+use crate::run::Run;
 use crate::{KeyFilter, ResolvedJoin};
 
 /// The most that one read of a run asks for, unless a single granule is larger.
 const READ_BYTES: u64 = 256 << 10;
-
-thread_local! {
-    /// Kept between merges, because setting one up takes longer than encoding a small pull.
-    static ENCODER: std::cell::Cell<Option<block::Encoder>> = const { std::cell::Cell::new(None) };
-}
 
 /// Bytes that are kept in memory or on disk. Offsets count from the first of them.
 pub trait ReadAt: Send + Sync {
@@ -73,6 +69,7 @@ pub struct Merge {
     resolved: ResolvedJoin,
     side: Side,
     content: Content,
+    level: BlockLevel,
     runs: Vec<StoredRun>,
     /// The sources whose rows are wanted, in the order in which a block lists their rows.
     sources: Vec<RunSource>,
@@ -96,7 +93,7 @@ struct Position {
 /// Cells that have been copied out of their runs.
 #[derive(Default)]
 struct Gathered {
-    rows: Vec<u8>,
+    bytes: Vec<u8>,
     cells: Vec<GatheredCell>,
     origins: Vec<MergedCells>,
     /// Where gathering stopped, if it ran out of room.
@@ -107,8 +104,8 @@ struct GatheredCell {
     partition: u32,
     /// A position in [`Merge::sources`].
     rank: u32,
-    /// A range of [`Gathered::rows`].
-    rows: Range<u32>,
+    /// A range of [`Gathered::bytes`].
+    piece: Range<u32>,
 }
 
 impl Merge {
@@ -128,6 +125,7 @@ impl Merge {
             resolved: resolved.clone(),
             side,
             content,
+            level: BlockLevel::Dense,
             runs,
             sources: Vec::new(),
             ranks: Vec::new(),
@@ -147,6 +145,11 @@ impl Merge {
             ranks[run][source] = Some(rank);
         }
         Merge { sources, ranks, ..self }
+    }
+
+    /// Blocks are dense unless this allows light ones. Even then, rows that gain very much by it are sent densely.
+    pub fn at_level(self, level: BlockLevel) -> Merge {
+        Merge { level, ..self }
     }
 
     /// Leaves out the rows that `filter` rules out.
@@ -200,7 +203,7 @@ impl Merge {
             }
             if !gathered.cells.is_empty() {
                 self.merged = std::mem::take(&mut gathered.origins);
-                let (blocks, dropped) = self.encode(gathered);
+                let (blocks, dropped) = blocks::make(self, gathered);
                 self.dropped += dropped;
                 return Ok(blocks);
             }
@@ -246,7 +249,7 @@ impl Merge {
             for granule in granules.clone() {
                 // A long row is merged by itself, so that nothing keeps its copies alive.
                 let is_long = run.is_long_row(granule);
-                if gathered.rows.len() + size_of_val(&*gathered.cells) >= bytes_max
+                if gathered.bytes.len() + size_of_val(&*gathered.cells) >= bytes_max
                     || (is_long && (span.len() > 1 || !gathered.cells.is_empty()))
                 {
                     gathered.stopped_at = Some(Position { run: position, granule });
@@ -269,7 +272,7 @@ impl Merge {
                 let cells_before = gathered.cells.len();
                 for cell in cells.filter(|cell| span.contains(cell.partition)) {
                     if let Some(rank) = self.ranks[position][cell.source as usize] {
-                        gathered.push(cell.partition, rank, cell.rows);
+                        gathered.push(cell.partition, rank, cell.piece);
                     }
                 }
                 let cells = (gathered.cells.len() - cells_before) as u16;
@@ -282,85 +285,13 @@ impl Merge {
         }
         Ok(gathered)
     }
-
-    /// Returns the blocks, and the checksum of the rows that the filter left out of them.
-    fn encode(&self, Gathered { mut rows, mut cells, .. }: Gathered) -> (Vec<Block>, RowChecksum) {
-        cells.sort_by_key(|cell| (cell.partition, cell.rank));
-        let kinds = self.resolved.kinds(self.side, self.content);
-        let (mut decoder, mut blocks) = (Decoder::new(kinds), Vec::new());
-        let mut encoder = ENCODER.take().unwrap_or_default();
-        let mut dropped = RowChecksum::default();
-        let mut emit = |subject, batch: &Batch, rows| {
-            match self.apply_filter(batch, rows, &mut dropped) {
-                None => blocks.push(encoder.encode(subject, batch, rows)),
-                Some(kept) if kept.rows() == 0 => {}
-                Some(kept) => blocks.push(encoder.encode(subject, &kept, kept.rows())),
-            };
-        };
-        let origin = |cell: &GatheredCell| {
-            let RunSource { run, source } = self.sources[cell.rank as usize];
-            (&self.runs[run].run, &self.runs[run].run.codecs[source])
-        };
-        let last_partition = cells.last().map(|cell| cell.partition);
-        for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
-            let subject =
-                Subject { side: self.side, content: self.content, partition: cells[0].partition };
-            let (typical_run, typical_codec) = origin(&cells[cells.len() / 2]);
-            let bytes: u64 = cells.iter().map(|cell| cell.rows.len() as u64).sum();
-            let rows_max = BLOCK_BYTES_MAX / (SLOT_BYTES * kinds.len()) / 2;
-            let rows_expected = (bytes * typical_run.rows() / typical_run.bytes()) as usize;
-            let rows_expected = (rows_expected * 9 / 8 + 4).min(rows_max);
-            decoder.expect(rows_expected, typical_codec);
-            for cell in cells {
-                let mut unread = cell.rows.start as usize..cell.rows.end as usize;
-                // The block is full, and the row that overfilled it begins the next.
-                while !decoder.decode(origin(cell).1, &rows, &mut unread) {
-                    let batch = decoder.batch();
-                    let before = batch.rows() - 1;
-                    emit(subject, batch, before);
-                    decoder.advance(before, 0);
-                    decoder.expect(rows_expected, typical_codec);
-                }
-            }
-            // Freed before the last block is encoded, which may be one very long row.
-            if Some(subject.partition) == last_partition {
-                rows = Vec::new();
-            }
-            let batch = decoder.batch();
-            let count = batch.rows();
-            emit(subject, batch, count);
-            decoder.advance(count, BLOCK_BYTES_MAX / 2);
-        }
-        ENCODER.set(Some(encoder));
-        (blocks, dropped)
-    }
-
-    /// Those of the first `rows` rows that pass the filter, or `None` if all of them do.
-    fn apply_filter(&self, batch: &Batch, rows: usize, dropped: &mut RowChecksum) -> Option<Batch> {
-        let admitted = self.filter.as_ref()?.admits(&batch.columns[..self.resolved.keys()], rows);
-        if !admitted.contains(&false) {
-            return None;
-        }
-        let mut kept = Batch::new(self.resolved.kinds(self.side, self.content));
-        for (row, hash_sum) in row_hashes(&batch.columns, 0..rows).into_iter().enumerate() {
-            if admitted[row] {
-                kept.columns
-                    .iter_mut()
-                    .zip(&batch.columns)
-                    .for_each(|(to, from)| to.push_from(from, row));
-            } else {
-                *dropped += RowChecksum { rows: 1, hash_sum };
-            }
-        }
-        Some(kept)
-    }
 }
 
 impl Gathered {
-    fn push(&mut self, partition: u32, rank: u32, rows: &[u8]) {
-        let start = self.rows.len() as u32;
-        reserve(&mut self.rows, rows.len());
-        self.rows.extend_from_slice(rows);
-        self.cells.push(GatheredCell { partition, rank, rows: start..self.rows.len() as u32 });
+    fn push(&mut self, partition: u32, rank: u32, piece: &[u8]) {
+        let start = self.bytes.len() as u32;
+        reserve(&mut self.bytes, piece.len());
+        self.bytes.extend_from_slice(piece);
+        self.cells.push(GatheredCell { partition, rank, piece: start..self.bytes.len() as u32 });
     }
 }

@@ -1,0 +1,285 @@
+//! Dictionaries of frequent strings, which rows keep from the Parquet reader to the join.
+//!
+//! A column's `data` may begin with a copy of a dictionary. A row whose place is that of an entry is
+//! *coded*, and any other is a *literal*, which may still equal an entry. So code that knows nothing
+//! of dictionaries stays right, and code that does can hash or copy a string once for all its rows.
+//!
+//! ```text
+//! data     [0] s h i p [1] r a i l [2] (padding) l i t e r a l s ...      [code: 2 bytes]
+//! ```
+//!
+//! Entry 0 is the empty string, at place 0. That is the word of a null too, so loops over codes need
+//! no branch for nulls.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use super::distinct::{Distinct, Numbering};
+use super::short::{self, PADDING};
+use super::{Column, Kind, Values, length_of, place, reserve, start_of};
+use crate::bits::width;
+
+/// If this many strings hardly repeat, no more are looked at.
+const TRIAL: usize = 512;
+
+/// Distinct strings, each with a small number as its code. It never changes.
+#[derive(Debug)]
+pub struct Dictionary {
+    data: Vec<u8>,
+    /// By code: the place of each entry in `data`, and its [`short::hash`].
+    places: Vec<u64>,
+    hashes: Vec<u64>,
+    numbering: Numbering,
+    length_max: usize,
+}
+
+/// Remembers a word for each entry of one dictionary, which is computed when it is first needed.
+#[derive(Clone, Default)]
+pub struct CodeMap {
+    of: Option<Arc<Dictionary>>,
+    words: Vec<u64>,
+    /// The codes that have a word, so that forgetting takes no longer than learning did.
+    known: Vec<u16>,
+}
+
+impl Dictionary {
+    pub const ENTRIES_MAX: usize = 8000;
+    /// About the memory of an entry, besides its bytes.
+    const ENTRY_BYTES: usize = 42;
+
+    /// A dictionary of the `strings` in `data`, and the place that each has in it. Codes are given in
+    /// order, from 1.
+    pub fn of(data: &[u8], strings: &[u64]) -> (Arc<Dictionary>, Vec<u64>) {
+        assert!(strings.len() < Self::ENTRIES_MAX, "a code would not fit");
+        let count = strings.len() + 1;
+        let bytes = strings.iter().map(|&it| length_of(it)).sum::<usize>() + 2 * count;
+        let mut ours = Vec::with_capacity(bytes + PADDING.len());
+        let (mut places, mut hashes) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut numbering = Numbering::with_capacity(count);
+        let mut enter = |&string: &u64| {
+            let hash = short::hash(data, string);
+            let equal = |code| short::equal(&ours, places[code], data, string);
+            let (code, is_new) = numbering.number(hash, equal);
+            if is_new {
+                places.push(place(ours.len(), length_of(string)));
+                hashes.push(hash);
+                short::append(data, string, &mut ours);
+                ours.extend_from_slice(&(code as u16).to_le_bytes());
+            }
+            places[code as usize]
+        };
+        enter(&0);
+        let entered = strings.iter().map(enter).collect();
+        ours.extend_from_slice(&PADDING);
+        let length_max = strings.iter().map(|&it| length_of(it)).max().unwrap_or(0);
+        (Arc::new(Dictionary { data: ours, places, hashes, numbering, length_max }), entered)
+    }
+
+    /// What a column that has this dictionary begins with.
+    pub fn data(&self) -> &[u8] {
+        &self.data
+    }
+
+    /// The place of each entry, by its code.
+    pub fn places(&self) -> &[u64] {
+        &self.places
+    }
+
+    pub fn length_max(&self) -> usize {
+        self.length_max
+    }
+
+    /// The code of the string at `place` in a column that has this dictionary, unless it is a literal.
+    #[inline(always)]
+    pub fn code(&self, place: u64) -> Option<usize> {
+        let end = start_of(place) + length_of(place);
+        let code = usize::from(u16::from_le_bytes(*self.data.get(end..end + 2)?.first_chunk()?));
+        (self.places.get(code) == Some(&place)).then_some(code)
+    }
+
+    /// The [`short::hash`] of the string at `place` in `data`, which begins with this dictionary.
+    #[inline(always)]
+    pub fn hash(&self, data: &[u8], place: u64) -> u64 {
+        match self.code(place) {
+            Some(code) => self.hashes[code],
+            None => short::hash(data, place),
+        }
+    }
+
+    /// The place of the entry that equals the string at `place` in any `data`.
+    #[inline(always)]
+    fn find(&self, data: &[u8], place: u64) -> Option<u64> {
+        let equal = |code| short::equal(&self.data, self.places[code], data, place);
+        Some(self.places[self.numbering.find(short::hash(data, place), equal)? as usize])
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let tables = 16 * self.places.capacity() + self.numbering.memory_bytes();
+        size_of::<Dictionary>() + self.data.capacity() + tables
+    }
+}
+
+/// A dictionary equals only itself. Comparing the entries would cost more than it could save.
+impl PartialEq for Dictionary {
+    fn eq(&self, other: &Dictionary) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl CodeMap {
+    /// Never a valid place.
+    const UNKNOWN: u64 = u64::MAX;
+
+    /// Prepares for the codes of `dictionary`, and forgets those of any other.
+    pub fn select(&mut self, dictionary: &Arc<Dictionary>) {
+        if self.of.as_ref() != Some(dictionary) {
+            self.clear();
+            self.words.resize(self.words.len().max(dictionary.places.len()), Self::UNKNOWN);
+            self.of = Some(dictionary.clone());
+        }
+    }
+
+    #[inline(always)]
+    pub fn get(&mut self, code: usize, compute: impl FnOnce() -> u64) -> u64 {
+        match self.words[code] {
+            Self::UNKNOWN => self.learn(code, compute),
+            word => word,
+        }
+    }
+
+    #[cold]
+    fn learn(&mut self, code: usize, compute: impl FnOnce() -> u64) -> u64 {
+        self.known.push(code as u16);
+        self.words[code] = compute();
+        self.words[code]
+    }
+
+    pub fn clear(&mut self) {
+        self.known.drain(..).for_each(|code| self.words[usize::from(code)] = Self::UNKNOWN);
+        self.of = None;
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        8 * self.words.capacity() + 2 * self.known.capacity()
+    }
+}
+
+impl Values {
+    /// The dictionary that `data` begins with.
+    pub fn dictionary(&self) -> Option<&Arc<Dictionary>> {
+        self.dictionary.as_ref()
+    }
+
+    /// Only for values that have no string bytes yet. [`Values::clear`] undoes it.
+    pub fn begin_with(&mut self, dictionary: &Arc<Dictionary>) {
+        assert!(self.data.is_empty(), "a dictionary must come first");
+        self.data.extend_from_slice(&dictionary.data);
+        self.dictionary = Some(dictionary.clone());
+    }
+
+    /// As [`Values::store`], but a string that the dictionary has is not copied.
+    #[inline(always)]
+    pub fn intern(&mut self, data: &[u8], at: u64) -> u64 {
+        if let Some(dictionary) = &self.dictionary
+            && let Some(entry) = dictionary.find(data, at)
+        {
+            return entry;
+        }
+        std::hint::select_unpredictable(length_of(at) == 0, 0, self.store(data, at))
+    }
+
+    /// The total length of the literals among the values from `start` on.
+    pub fn literal_bytes(&self, start: usize) -> usize {
+        let first = self.dictionary.as_ref().map_or(0, |it| it.data.len()) as u32;
+        let length = |&word: &u64| if start_of(word) as u32 >= first { length_of(word) } else { 0 };
+        if self.kind == Kind::Bytes { self.words[start..].iter().map(length).sum() } else { 0 }
+    }
+}
+
+impl Column {
+    /// Appends these `rows` of `source`. Strings are coded if this column's dictionary has them.
+    /// `copies` says where the entries of the source's dictionary went, and must be cleared with the column.
+    pub fn extend_from(&mut self, source: &Column, rows: &[u32], copies: &mut CodeMap) {
+        let (theirs, start) = (&source.values, self.len());
+        reserve(&mut self.nulls, rows.len());
+        reserve(&mut self.values.words, rows.len());
+        match source.has_nulls() {
+            true => self.nulls.extend(rows.iter().map(|&row| source.nulls[row as usize])),
+            false => self.nulls.resize(start + rows.len(), false),
+        }
+        let (mut words, all) = (std::mem::take(&mut self.values.words), theirs.words.as_slice());
+        words.extend(rows.iter().map(|&row| all[row as usize]));
+        if let Some(dictionary) = theirs.dictionary() {
+            copies.select(dictionary);
+            for word in &mut words[start..] {
+                let (ours, string) = (&mut self.values, *word);
+                *word = match dictionary.code(string) {
+                    Some(code) => copies.get(code, || ours.intern(&theirs.data, string)),
+                    None => ours.intern(&theirs.data, string),
+                };
+            }
+        } else if theirs.kind == Kind::Bytes {
+            for word in words[start..].iter_mut().filter(|word| **word != 0) {
+                *word = self.values.intern(&theirs.data, *word);
+            }
+        }
+        self.values.words = words;
+    }
+
+    /// The same rows with a dictionary of their own frequent strings, which takes about `bytes_max` of
+    /// memory at most. Returns `None` unless that leaves clearly fewer bytes in literals.
+    pub fn with_own_dictionary(&self, bytes_max: usize) -> Option<Column> {
+        let bytes_before = Some(self.values.literal_bytes(0)).filter(|&bytes| bytes > 0)?;
+        let (dictionary, _) =
+            Dictionary::of(&self.values.data, &frequent(&self.values, bytes_max)?);
+        let coded = self.with_dictionary(&dictionary);
+        let code_bytes = self.len() * width(dictionary.places.len() as u64) as usize / 8;
+        let bytes = coded.values.literal_bytes(0) + dictionary.data.len() + code_bytes;
+        (bytes < bytes_before / 4 * 3).then_some(coded)
+    }
+
+    /// The same strings, coded as far as `dictionary` has them.
+    pub fn with_dictionary(&self, dictionary: &Arc<Dictionary>) -> Column {
+        let mut coded = Column::new(Kind::Bytes);
+        coded.values.begin_with(dictionary);
+        coded.extend_from(self, &Vec::from_iter(0..self.len() as u32), &mut CodeMap::default());
+        coded
+    }
+}
+
+/// The places of the strings that repeat most, if at least half of all strings repeat. A dictionary
+/// that mostly misses is not worth a look-up for every row.
+fn frequent(values: &Values, mut room_bytes: usize) -> Option<Vec<u64>> {
+    let step = values.len().div_ceil((room_bytes / 8).max(TRIAL));
+    let (mut sample, mut sample_bytes) = (Vec::new(), 0);
+    for &word in values.words.iter().step_by(step) {
+        if (1..room_bytes / 16).contains(&length_of(word)) && sample_bytes < 4 * room_bytes {
+            sample_bytes += length_of(word);
+            sample.push(word);
+        }
+    }
+    let (trial, rest) = sample.split_at(sample.len().min(TRIAL));
+    let mut distinct = Distinct::new(Kind::Bytes, trial.len());
+    let mut numbers = distinct.number_all(values, trial);
+    if distinct.len() >= trial.len() - trial.len() / 64 {
+        return None;
+    }
+    numbers.extend(distinct.number_all(values, rest));
+    let mut counts = vec![(0, 0); distinct.len()];
+    for (&number, &place) in numbers.iter().zip(&sample) {
+        counts[number as usize] = (counts[number as usize].0 + 1, place);
+    }
+    // Where nearly all strings repeat, the others probably will too.
+    match 8 * counts.iter().filter(|&&(count, _)| count == 1).count() / sample.len() {
+        0 => {}
+        1..4 => counts.retain(|&(count, _)| count > 1),
+        _ => return None,
+    }
+    counts.sort_by_key(|&(count, _)| Reverse(count));
+    let places = counts.into_iter().map(|(_, place)| place).take(Dictionary::ENTRIES_MAX - 1);
+    let fits = |&place: &u64| {
+        let left = room_bytes.checked_sub(length_of(place) + Dictionary::ENTRY_BYTES);
+        left.inspect(|&left| room_bytes = left).is_some()
+    };
+    Some(places.filter(fits).collect())
+}

@@ -1,0 +1,132 @@
+//! What a worker's runs of one side of a join pass on to the next: their dictionaries and their frame.
+//!
+//! Both stay in memory for as long as any run uses them, and a light block must state each one that
+//! its pieces use. So they are kept while they suit the rows, and replaced only as often as the bytes
+//! of runs pay for that memory.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use lazyjoin_model::Side;
+
+use crate::Content;
+use crate::column::Batch;
+use crate::column::dictionary::Dictionary;
+use crate::piece::Frame;
+
+/// So many bytes of runs pay for one byte of memory.
+const RUN_BYTES_PER_BYTE: usize = 256;
+
+/// Those of one join, which its scans share.
+#[derive(Debug, Default)]
+pub struct Habits(Mutex<BTreeMap<(Side, Content), Arc<Habit>>>);
+
+#[derive(Debug, Default)]
+pub struct Habit {
+    /// Held while a run is reviewed, so that scans which begin together end up with one dictionary.
+    dictionaries: Mutex<Dictionaries>,
+    frames: Mutex<Frames>,
+}
+
+#[derive(Debug, Default)]
+struct Dictionaries {
+    columns: Vec<Reviewed>,
+    /// The rows of all runs so far, and how many there were when all columns were last reviewed.
+    rows: usize,
+    rows_at_review: usize,
+    /// The bytes of runs that must still pay for the dictionaries that have been made.
+    debt_bytes: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Reviewed {
+    dictionary: Option<Arc<Dictionary>>,
+    /// What was left in literals after the column's last review.
+    literal_bytes_per_row: f64,
+}
+
+#[derive(Debug, Default)]
+struct Frames {
+    latest: Option<Arc<Frame>>,
+    /// The bytes of runs that must still pay for the last frame that was not a widened one.
+    debt_bytes: usize,
+}
+
+impl Habits {
+    pub fn of(&self, side: Side, content: Content) -> Arc<Habit> {
+        lock(&self.0).entry((side, content)).or_default().clone()
+    }
+}
+
+impl Habit {
+    /// Gives the columns of an empty batch the latest dictionaries.
+    pub fn begin(&self, batch: &mut Batch) {
+        for (column, reviewed) in batch.columns.iter_mut().zip(&lock(&self.dictionaries).columns) {
+            reviewed.dictionary.iter().for_each(|it| column.values.begin_with(it));
+        }
+    }
+
+    /// Gives better dictionaries to the columns of a run whose literals have grown, and now and then
+    /// to any. All of them together take about `bytes_max`. Returns the memory of the new ones.
+    pub fn review(&self, batch: &mut Batch, bytes_max: usize) -> usize {
+        let (mut state, rows, mut new_bytes) = (lock(&self.dictionaries), batch.rows(), 0);
+        state.rows += rows;
+        if state.debt_bytes > RUN_BYTES_PER_BYTE * bytes_max {
+            return 0;
+        }
+        let are_all_due = state.rows > 4 * state.rows_at_review;
+        if are_all_due {
+            state.rows_at_review = state.rows;
+        }
+        state.columns.resize(batch.columns.len(), Reviewed::default());
+        let memory = |it: &Reviewed| it.dictionary.as_ref().map_or(0, |it| it.memory_bytes());
+        let mut used_bytes: usize = state.columns.iter().map(memory).sum();
+        for (column, reviewed) in batch.columns.iter_mut().zip(&mut state.columns) {
+            if let Some(latest) =
+                reviewed.dictionary.as_ref().filter(|_| column.values.dictionary().is_none())
+            {
+                *column = column.with_dictionary(latest);
+            }
+            let per_row = |bytes: usize| bytes as f64 / rows as f64;
+            let has_grown = per_row(column.values.literal_bytes(0))
+                > 1.25 * reviewed.literal_bytes_per_row + 0.25;
+            if !are_all_due && !has_grown {
+                continue;
+            }
+            used_bytes -= memory(reviewed);
+            if let Some(coded) =
+                column.with_own_dictionary(bytes_max.saturating_sub(used_bytes) / 4 * 3)
+            {
+                (reviewed.dictionary, *column) = (coded.values.dictionary().cloned(), coded);
+                new_bytes += memory(reviewed);
+            }
+            used_bytes += memory(reviewed);
+            reviewed.literal_bytes_per_row = per_row(column.values.literal_bytes(0));
+        }
+        state.debt_bytes += RUN_BYTES_PER_BYTE * new_bytes;
+        new_bytes
+    }
+
+    /// The latest frame, and whether the next must be that one, widened as need be.
+    pub fn frame(&self) -> (Option<Arc<Frame>>, bool) {
+        let state = lock(&self.frames);
+        (state.latest.clone(), state.debt_bytes > 0)
+    }
+
+    /// Notes a run of `run_bytes`, and its frame.
+    pub fn note_run(&self, run_bytes: usize, frame: &Arc<Frame>, is_widened: bool) {
+        let mut state = lock(&self.frames);
+        if !is_widened {
+            state.debt_bytes = RUN_BYTES_PER_BYTE * frame.memory_bytes(None);
+        }
+        (state.latest, state.debt_bytes) =
+            (Some(frame.clone()), state.debt_bytes.saturating_sub(run_bytes));
+        drop(state);
+        let mut state = lock(&self.dictionaries);
+        state.debt_bytes = state.debt_bytes.saturating_sub(run_bytes);
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

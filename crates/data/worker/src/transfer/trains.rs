@@ -1,0 +1,169 @@
+//! Measures whether this worker's links are faster than its processors, which decides the level of
+//! each pull's blocks. Time is an argument.
+//!
+//! Throughput cannot tell: dense pulls that wait for the processors leave the link idle, and would stay
+//! dense for ever. So the receiver times *trains*, which are bytes that their sender had ready all at
+//! once. A train is taken to begin no later than it can have, so every rate here is a lower bound, and
+//! a busy receiver, a busy sender or a long way can only make it lower. The best recent one counts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use lazyjoin_model::{KIB, MIB, WorkerId};
+
+use crate::pulling::PULLS_IN_FLIGHT;
+
+/// A shorter train says more about the round trip, or about a shaper's burst, than about the rate.
+pub const TRAIN_BYTES_MIN: u64 = 64 * KIB;
+/// The link's rate is measured over at least so many bytes, of so many of the latest trains.
+const WINDOW_BYTES_MIN: u64 = 4 * MIB;
+const TRAINS_KEPT: usize = 64;
+
+/// For each compute thread. From the first rate on, the bytes that a light block adds cross the link
+/// sooner than the processors could do the dense work. Pulls then stay light down to the second.
+const LIGHT_FROM_BYTES_PER_SECOND: f64 = 0.55e9 / 8.0;
+const LIGHT_UNTIL_BYTES_PER_SECOND: f64 = 0.42e9 / 8.0;
+
+/// A link is slow once so many trains in a row have not shown it to be fast, and so is a peer.
+const LINK_PATIENCE: u8 = 32;
+const PEER_PATIENCE: u8 = 6;
+
+pub struct Trains {
+    threads: f64,
+    /// The latest trains, in the order in which they ended.
+    recent: VecDeque<Train>,
+    /// How many more trains may fail to show that the link is fast. Zero means that it is slow.
+    patience: u8,
+    /// The peers whose latest trains were slow, and how many of those were.
+    slow_trains: BTreeMap<WorkerId, u8>,
+}
+
+#[derive(Clone)]
+pub struct Train {
+    pub bytes: u64,
+    pub time: Range<Instant>,
+}
+
+impl Trains {
+    /// For a worker that scans and joins on so many threads.
+    pub fn new(threads: usize) -> Trains {
+        let (recent, slow_trains) = Default::default();
+        Trains { threads: threads as f64, recent, patience: 0, slow_trains }
+    }
+
+    pub fn note(&mut self, from: WorkerId, train: Train) {
+        if train.bytes < TRAIN_BYTES_MIN {
+            return;
+        }
+        let per_thread = match self.is_link_fast() {
+            true => LIGHT_UNTIL_BYTES_PER_SECOND,
+            false => LIGHT_FROM_BYTES_PER_SECOND,
+        };
+        let rate = per_thread * self.threads;
+        // On a full link, even a fast peer gets only its share.
+        let seconds = (train.time.end - train.time.start).as_secs_f64();
+        if train.bytes as f64 >= seconds * rate / PULLS_IN_FLIGHT as f64 {
+            self.slow_trains.remove(&from);
+        } else {
+            let count = self.slow_trains.entry(from).or_default();
+            *count = count.saturating_add(1);
+        }
+        if self.recent.len() == TRAINS_KEPT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(train);
+        self.patience =
+            if self.reaches(rate) { LINK_PATIENCE } else { self.patience.saturating_sub(1) };
+    }
+
+    pub fn is_link_fast(&self) -> bool {
+        self.patience > 0
+    }
+
+    /// Whether the whole way from this peer is fast, with its own link and any uplinks.
+    pub fn is_fast_from(&self, peer: WorkerId) -> bool {
+        self.is_link_fast()
+            && self.slow_trains.get(&peer).is_none_or(|&count| count < PEER_PATIENCE)
+    }
+
+    /// Whether the trains that began since some moment came at this rate together, over the time in
+    /// which any of them was on its way.
+    fn reaches(&self, bytes_per_second: f64) -> bool {
+        let mut trains = Vec::from_iter(&self.recent);
+        trains.sort_by_key(|train| train.time.start);
+        // Stretches of time that do not overlap, the earliest last.
+        let (mut stretches, mut busy, mut bytes) =
+            (Vec::<Range<Instant>>::new(), Duration::ZERO, 0);
+        trains.iter().rev().any(|train| {
+            let Range { start, mut end } = train.time;
+            while let Some(joined) = stretches.pop_if(|next| next.start <= end) {
+                (busy, end) = (busy - (joined.end - joined.start), end.max(joined.end));
+            }
+            stretches.push(start..end);
+            (busy, bytes) = (busy + (end - start), bytes + train.bytes);
+            bytes >= WINDOW_BYTES_MIN && bytes as f64 >= bytes_per_second * busy.as_secs_f64()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A receiver of three threads.
+    struct Link {
+        trains: Trains,
+        now: Instant,
+    }
+
+    impl Link {
+        fn new() -> Link {
+            Link { trains: Trains::new(3), now: Instant::now() }
+        }
+
+        /// In each round, all `peers` send a MiB at once over a link of `gbit`, which is then idle for a while.
+        fn carry(&mut self, rounds: usize, peers: Range<u32>, gbit: f64) -> bool {
+            for _ in 0..rounds {
+                let seconds = (peers.len() as u64 * MIB) as f64 / (gbit * 1e9 / 8.0);
+                let time = self.now..self.now + Duration::from_secs_f64(seconds);
+                for peer in peers.clone() {
+                    self.trains.note(WorkerId(peer), Train { bytes: MIB, time: time.clone() });
+                }
+                self.now = time.end + Duration::from_millis(100);
+            }
+            self.trains.is_link_fast()
+        }
+    }
+
+    #[test]
+    fn a_link_is_judged_by_its_rate_however_idle_it_is_and_however_many_share_it() {
+        for peers in [0..1, 0..8] {
+            let is_fast = |gbit| Link::new().carry(50, peers.clone(), gbit);
+            assert_eq!([0.1, 1.0, 3.0, 25.0].map(is_fast), [false, false, true, true]);
+        }
+        assert!(!Link::new().carry(3, 0..1, 100.0), "a burst was taken for the rate");
+    }
+
+    #[test]
+    fn a_hiccup_changes_nothing_and_a_lasting_change_soon_does() {
+        let mut link = Link::new();
+        assert!(link.carry(5, 0..4, 3.0) && link.carry(5, 0..4, 0.1) && link.carry(50, 0..4, 1.5));
+        assert!(!link.carry(15, 0..4, 0.3));
+        assert!(!link.carry(50, 0..4, 1.5));
+        assert!(link.carry(1, 0..4, 3.0));
+    }
+
+    #[test]
+    fn only_a_slow_peer_is_pulled_densely_and_only_until_it_recovers() {
+        let mut link = Link::new();
+        let are_fast = |link: &Link| [0, 7, 99].map(|it| link.trains.is_fast_from(WorkerId(it)));
+        for _ in 0..10 {
+            link.carry(1, 0..7, 3.0);
+            link.carry(1, 7..8, 0.1);
+        }
+        assert_eq!(are_fast(&link), [true, false, true]);
+        link.carry(1, 0..8, 3.0);
+        assert_eq!(are_fast(&link), [true, true, true]);
+    }
+}
