@@ -70,6 +70,10 @@ pub struct Setup {
     pub realistic_store: bool,
     /// With this, all workers but so many are `--ephemeral`, and only those are victims. Only the testbed obeys it.
     pub stable_workers: Option<usize>,
+    /// Whether the input is the first night of the month, with its 60 folders of days. Only the testbed obeys it.
+    pub month: bool,
+    /// Whether the month's join runs with `--partition-by day`.
+    pub partitioned_by_day: bool,
     /// The speed of every worker's disk. Without this, the disks are not limited.
     pub disk: Option<DiskSpeed>,
 }
@@ -269,6 +273,8 @@ impl Default for Setup {
             in_s3: false,
             realistic_store: false,
             stable_workers: None,
+            month: false,
+            partitioned_by_day: false,
             disk: None,
         }
     }

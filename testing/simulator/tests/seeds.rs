@@ -72,7 +72,8 @@ fn a_job_is_in_its_table_exactly_if_it_has_committed_whatever_other_writers_do()
 
 #[test]
 fn every_promise_holds_for_joins_that_are_cut_by_groups() {
-    let paths = ["a task had only lone rows", "a pass slid", "Join committed"];
+    let paths =
+        ["only lone rows", "sifted: true", "sifted: false", "a pass slid", "Join committed"];
     keeps_every_promise(GROUP_SEEDS.start, 600, &paths);
 }
 

@@ -29,7 +29,7 @@ def expect(db, query):
         for part in DATE_PARTS:
             cut = "make_timestamp((epoch_ns(t) - (epoch_ns(t) % 1000 + 1000) % 1000) // 1000)"
             db.execute(f"CREATE MACRO {part}(t) AS CASE WHEN typeof(t) = 'TIMESTAMP_NS' THEN system.main.{part}({cut}) ELSE system.main.{part}(t) END")
-    left, right = (columns(db, table(query[side])) for side in ("left", "right"))
+    left, right = (columns(db, side_of(query, side)) for side in ("left", "right"))
     # Where the sides' keys differ in type the result may use either, so keys are compared in a type that holds both.
     common = columns(db, join({**query, "how": "full", "select": query["on"]}))
     widened = {key: common[key] for key in query["on"] if left[key] != right[key] and key in (query.get("select") or [key])}
@@ -38,14 +38,15 @@ def expect(db, query):
 
 def check(db, result, expected):
     """The ways in which the files in the folder `result` are wrong."""
+    relation = table(result, any(Path(result).glob("*=*/")))
     if not files(result):
         return ["it has no Parquet files"]
     if count_schemas(db, result) > 1:
         return ["its files differ in schema"]
-    found = columns(db, table(result))
+    found = columns(db, relation)
     if found.keys() != expected["columns"].keys():
         return [f"its columns are {sorted(found)}, not {sorted(expected['columns'])}"]
-    found = digest(db, table(result), expected["widened"])
+    found = digest(db, relation, expected["widened"])
     problems = [
         f"column {column} is {found['columns'][column]}, not {kind}"
         for column, kind in expected["columns"].items()
@@ -105,7 +106,7 @@ def count_schemas(db, folder):
 
 def join(query):
     left, right = (
-        f"(FROM {table(query[side])} WHERE {predicate or 'true'})" for side, predicate in zip(("left", "right"), query.get("predicates", [None, None]))
+        f"(FROM {side_of(query, side)} WHERE {predicate or 'true'})" for side, predicate in zip(("left", "right"), query.get("predicates", [None, None]))
     )
     select, keys = (", ".join(map(name, query.get(names, []))) for names in ("select", "on"))
     return f"(SELECT {select or '*'} FROM {left} l {query['how']} JOIN {right} r USING ({keys}))"
@@ -115,8 +116,12 @@ def columns(db, relation):
     return {column: kind for column, kind, *_ in db.execute(f"DESCRIBE FROM {relation}").fetchall()}
 
 
-def table(folder):
-    return f"read_parquet({files(folder)}, hive_partitioning = false)"
+def side_of(query, side):
+    return table(query[side], query.get("has_partition_columns", False))
+
+
+def table(folder, has_partition_columns=False):
+    return f"read_parquet({files(folder)}, hive_partitioning = {has_partition_columns})"
 
 
 def files(folder):

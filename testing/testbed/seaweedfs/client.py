@@ -38,7 +38,9 @@ def download(url, folder):
         uris = DeltaTable(url, storage_options={"allow_http": "true"}).file_uris()
     os.mkdir(folder)
     for number, uri in enumerate(uris):
-        fs.copy_files(uri.removeprefix("s3://"), f"{folder}/{number}.parquet", source_filesystem=s3)
+        partition = os.path.join(folder, *(name for name in uri.split("/") if "=" in name))
+        os.makedirs(partition, exist_ok=True)
+        fs.copy_files(uri.removeprefix("s3://"), f"{partition}/{number}.parquet", source_filesystem=s3)
 
 
 {"wait": wait, "upload": upload, "download": download}[sys.argv[1]](*sys.argv[2:])

@@ -32,6 +32,8 @@ pub struct Query {
     pub predicates: [Option<String>; 2],
     /// The result's columns. If this is empty, it has all of them.
     pub select: Vec<String>,
+    /// Whether folders such as `day=2027-01-01` give the tables columns.
+    pub has_partition_columns: bool,
 }
 
 /// A digest of the right answer to a query. It can be stored, and used for any number of results.
@@ -63,6 +65,7 @@ impl Query {
             how: how.into(),
             predicates,
             select,
+            has_partition_columns: false,
         }
     }
 

@@ -6,6 +6,7 @@
 
 use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId, are_pulls_tiny};
 
+use crate::ranges::{Offer, Request, with_hot_slice};
 use crate::state::JoinState;
 use crate::{Fleet, Step, View, racks};
 
@@ -55,7 +56,8 @@ impl Assigner {
         workers.into_iter().for_each(|worker| self.assign(worker, join, view, out));
     }
 
-    /// Gives the worker what it can take of its local hot set, and then one task of the shuffle.
+    /// Gives the worker what it can take of its local hot set, and then one task of the shuffle, or a
+    /// batch of tiny groups.
     pub fn assign(
         &mut self,
         worker: WorkerId,
@@ -63,8 +65,8 @@ impl Assigner {
         view: View,
         out: &mut Vec<Step>,
     ) {
-        while let Some(cover) = next_local_hot_task(worker, join, view) {
-            join.issue(worker, cover, view, out);
+        while let Some(offer) = next_local_hot_task(worker, join, view) {
+            join.issue(worker, offer, view, out);
         }
         if !is_due_shuffled_task(worker, join, view) {
             return;
@@ -73,10 +75,19 @@ impl Assigner {
         let share_bytes = forecast.unassigned_bytes / forecast.speed_total.max(1.0);
         let bytes =
             (task_bytes_for(worker, share_bytes, join, view) * speed).max(task_bytes_min(join));
-        let cover = self.next_cover(worker, bytes, join, view);
-        let cover = cover.and_then(|cover| fit(worker, cover, join, view));
-        let Some(cover) = cover else { return };
-        let cost = join.sizes.cost(cover);
+        let offers = match join.sizes.groups() {
+            Some(groups) => {
+                let (may_be_early, big) = (is_beyond_reserve(join), groups.edges.side);
+                Request { worker, bytes, may_be_early, big, join, view }.offers()
+            }
+            None => Vec::from_iter(self.next_cover(worker, bytes, join, view).map(|it| (it, None))),
+        };
+        let offers =
+            Vec::from_iter(offers.into_iter().map_while(|it| fit_offer(worker, it, join, view)));
+        if offers.is_empty() {
+            return;
+        }
+        let cost: f64 = offers.iter().map(|&(cover, _)| join.sizes.cost(cover)).sum();
         let is_due = if join.shares.are_fixed() {
             let quota = quota(worker, join, view);
             join.receivers[worker].assigned_bytes + cost.min(quota) / 4.0 <= quota
@@ -88,7 +99,7 @@ impl Assigner {
         if is_due || join.tasks.counted_len() == 0 || view.fleet.live().nth(1).is_none() {
             join.forecast.unassigned_bytes -= cost;
             join.forecast.assigned_bytes += cost;
-            join.issue(worker, cover, view, out);
+            offers.into_iter().for_each(|offer| join.issue(worker, offer, view, out));
         }
     }
 
@@ -106,9 +117,8 @@ impl Assigner {
         let (unassigned, shuffled) = (join.tasks.unassigned(), passes.clip(sizes.shuffled()));
         let preferred = racks::narrow(worker, shuffled, join, view);
         if !join.senders.is_scanned() {
-            let is_beyond_reserve = forecast.unassigned_bytes > forecast.input_bytes * RESERVE;
             let cover = || sizes.carve(unassigned.within(preferred), bytes, forecast.task_bytes);
-            return is_beyond_reserve.then(cover)?;
+            return is_beyond_reserve(join).then(cover)?;
         }
         let carve = |within| sizes.carve(unassigned.within(within), bytes, f64::INFINITY);
         while let Some(&partition) = self.hot_partitions.last() {
@@ -119,10 +129,12 @@ impl Assigner {
             };
         }
         let local_hot = join.local_hot.open_covers().into_iter().map(|cover| passes.clip(cover));
-        let rest = unassigned.shuffled().map(|it| passes.clip(it)).filter(|it| !it.is_empty());
-        (local_hot.chain([preferred]).find_map(carve))
-            .or_else(|| sizes.carve(rest, bytes, f64::INFINITY))
+        local_hot.chain([preferred, shuffled]).find_map(carve)
     }
+}
+
+fn is_beyond_reserve(join: &JoinState) -> bool {
+    join.forecast.unassigned_bytes > join.forecast.input_bytes * RESERVE
 }
 
 /// What the worker is to be given in all, if shares are fixed.
@@ -176,7 +188,7 @@ fn has_shuffle_begun(join: &JoinState, view: View) -> bool {
 }
 
 /// These tasks need little of the inbound link, so they do not wait until the worker is ready.
-fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option<Cover> {
+fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option<Offer> {
     let mut sets = join.local_hot.left_for(worker).peekable();
     sets.peek()?;
     let threads = view.fleet.capacity(worker)?.scans.max(2) as usize;
@@ -203,7 +215,7 @@ fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option
         let within = racks::narrow(worker, within, join, view);
         join.sizes.carve(join.tasks.unassigned().within(within), bytes, f64::INFINITY)
     })?;
-    fit(worker, cover, join, view)
+    fit_offer(worker, with_hot_slice(worker, cover, join, view), join, view)
 }
 
 /// The scanned part of a local hot set. Each such piece repeats the small table's rows, which is
@@ -246,11 +258,20 @@ fn task_bytes_for(worker: WorkerId, share_bytes: f64, join: &JoinState, view: Vi
 
 /// Cuts the cover down to the worker's room for blocks, unless its other tasks have taken that.
 pub(crate) fn fit(worker: WorkerId, cover: Cover, join: &JoinState, view: View) -> Option<Cover> {
+    fit_offer(worker, (cover, None), join, view).map(|(cover, _)| cover)
+}
+
+/// A task that must be cut loses its slice.
+fn fit_offer(worker: WorkerId, offer: Offer, join: &JoinState, view: View) -> Option<Offer> {
     let room = view.fleet.capacity(worker)?.block_bytes_max as f64 * BLOCK_ROOM_USED;
     let unwritten = join.tasks.of(worker).filter(|open| !open.is_written());
     let taken: f64 = unwritten.map(|open| open.cost.min(2.0 * open.task.bytes as f64)).sum();
-    Some(join.sizes.fit(cover, room))
-        .filter(|&it| taken == 0.0 || taken + join.sizes.bytes(it) <= room)
+    let bytes = |(cover, slice): Offer| match slice {
+        Some(_) => join.sizes.task_bytes(cover),
+        None => join.sizes.bytes(cover),
+    };
+    let offer = if bytes(offer) <= room { offer } else { (join.sizes.fit(offer.0, room), None) };
+    (taken == 0.0 || taken + bytes(offer) <= room).then_some(offer)
 }
 
 fn has_room(worker: WorkerId, join: &JoinState, view: View) -> bool {

@@ -61,7 +61,10 @@ impl Forecast {
 
     pub fn of(join: &JoinState, view: View) -> Forecast {
         let JoinState { sizes, tasks, local_hot, copies, shares, .. } = join;
-        let shuffled = tasks.unassigned().shuffled().map(|cover| sizes.cost(cover));
+        let shuffled = tasks
+            .unassigned()
+            .shuffled_within(view.ledger.extent().whole())
+            .map(|cover| sizes.cost(cover));
         let unassigned = shuffled.sum::<f64>() + local_hot.unassigned_bytes();
         let unassigned_bytes = unassigned - local_hot.kept_bytes_total();
         let open = tasks.counted().fold(Backlog::default(), |sum, it| sum + join.backlog_of(it));

@@ -23,6 +23,7 @@ mod local_hot;
 mod passes;
 mod plan;
 mod racks;
+mod ranges;
 mod report;
 mod resource_use;
 mod resources;

@@ -343,7 +343,7 @@ impl Schedule {
     fn cut_outgrown_tasks(&mut self, out: &mut Vec<Step>) {
         let is_outgrown = |join: &JoinState, open: &OpenTask| {
             let expected = join.forecast.task_bytes.max(open.task.bytes as f64);
-            open.is_fetching() && join.sizes.bytes(open.task.cover) > OUTGROWN * expected
+            open.is_fetching() && join.sizes.task_bytes(open.task.cover) > OUTGROWN * expected
         };
         self.tasks_cut += self.join.revoke_all(is_outgrown, "it has outgrown its estimate", out);
     }

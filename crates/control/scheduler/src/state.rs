@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Cover, JobId, JoinType, Plan, Policy, SegmentId, Sides, WorkerId};
+use lazyjoin_model::{JobId, JoinType, Plan, Policy, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::session::{JobOrder, Order, Task, Twin};
 
 use crate::forecast::{Backlog, Forecast};
 use crate::local_hot::LocalHotSets;
 use crate::passes::Passes;
 use crate::racks::{RackPlacement, twins};
+use crate::ranges::{Offer, Ranges};
 use crate::senders::{Senders, split_bytes};
 use crate::sizes::Sizes;
 use crate::tasks::{OpenTask, Stage, Tasks};
@@ -24,6 +25,7 @@ pub(crate) struct JoinState {
     pub senders: Senders,
     pub tasks: Tasks,
     pub local_hot: LocalHotSets,
+    pub ranges: Ranges,
     pub copies: Copies,
     pub racks: RackPlacement,
     pub receivers: ByWorker<Receiver>,
@@ -68,6 +70,7 @@ impl JoinState {
             senders: Senders::new(job, plan, view.tables),
             tasks: Tasks::new(Unassigned::new(plan, view.ledger.uncovered())),
             local_hot: LocalHotSets::new(plan),
+            ranges: Ranges::default(),
             copies: Copies::default(),
             racks: RackPlacement::new(plan, how, view),
             receivers: ByWorker::default(),
@@ -85,6 +88,7 @@ impl JoinState {
         }
         self.local_hot = self.local_hot.measured(self, view);
         self.forecast = Forecast::of(self, view);
+        self.ranges = self.ranges.measured(self, view);
         for worker in view.fleet.willing() {
             let is_fetching = self.tasks.of(worker).any(|open| open.unfetched_bytes() > 0.0);
             self.copies.set_fetching(worker, is_fetching);
@@ -93,18 +97,27 @@ impl JoinState {
     }
 
     /// Gives the worker a new task, and a partner its twin if that would spare the rack uplinks.
-    pub fn issue(&mut self, worker: WorkerId, cover: Cover, view: View, out: &mut Vec<Step>) {
+    pub fn issue(
+        &mut self,
+        worker: WorkerId,
+        (cover, slice): Offer,
+        view: View,
+        out: &mut Vec<Step>,
+    ) {
         self.local_hot.note_assigned(cover, self.sizes.cost(cover));
         let id = self.new_id();
+        // Twins pull their own rows, which only a local hot set can afford in place of a slice.
         let twin = twins::choose_worker(worker, cover, self, view)
+            .filter(|_| slice.is_none() || self.local_hot.is_local(worker, cover))
             .map(|worker| Twin { id: self.new_id(), worker });
         let task = Task {
             id,
             cover,
-            bytes: self.sizes.bytes(cover) as u64,
+            bytes: self.sizes.task_bytes(cover) as u64,
             result_rows_max: self.sizes.result_rows_max(cover, self.forecast.task_bytes),
             prefers_own_rack: self.senders.scans_everywhere(),
             twin,
+            slice: slice.filter(|_| twin.is_none()),
         };
         let second =
             twin.map(|it| (it.worker, Task { id: it.id, twin: Some(Twin { id, worker }), ..task }));
@@ -125,6 +138,9 @@ impl JoinState {
         self.receivers[worker].assigned_bytes += cost;
         let (is_local, stage_since) =
             (self.local_hot.is_local(worker, task.cover), view.fleet.now());
+        if !is_local {
+            self.ranges.note_opened(worker, &task, cost, self.sizes.local_hot());
+        }
         self.tasks.insert(OpenTask { task, worker, cost, is_local, stage, stage_since });
     }
 

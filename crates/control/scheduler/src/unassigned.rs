@@ -47,15 +47,22 @@ impl Unassigned {
     /// Disjoint covers that make up the free cells of `cover`. None crosses the edge of a group.
     /// Those of one group's shuffle, or of one local hot set, come in the order of their partitions.
     pub fn within(&self, cover: Cover) -> impl Iterator<Item = Cover> {
-        (self.areas_near(cover))
-            .flat_map(move |at| self.areas[at].free.covers_in(cover.partitions))
-            .map(move |free| free.intersect(cover))
-            .filter(|free| !free.is_empty())
+        self.free_among(self.areas_near(cover), cover)
     }
 
-    /// The free cells that are in nobody's local hot set.
-    pub fn shuffled(&self) -> impl Iterator<Item = Cover> {
-        self.areas[..self.shuffled_count].iter().flat_map(|area| area.free.covers())
+    /// The same, without the cells of local hot sets.
+    pub fn shuffled_within(&self, cover: Cover) -> impl Iterator<Item = Cover> {
+        self.free_among(self.areas_near(cover).take_while(|&at| at < self.shuffled_count), cover)
+    }
+
+    fn free_among(
+        &self,
+        areas: impl Iterator<Item = usize>,
+        cover: Cover,
+    ) -> impl Iterator<Item = Cover> {
+        (areas.flat_map(move |at| self.areas[at].free.covers_in(cover.partitions)))
+            .map(move |free| free.intersect(cover))
+            .filter(|free| !free.is_empty())
     }
 
     /// The free cells of the first partition that has any, across the edges of local hot sets.

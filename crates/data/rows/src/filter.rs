@@ -20,12 +20,14 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::block::Decoder;
 use crate::column::hash::key_hashes;
-use crate::column::{Batch, Column};
+use crate::column::{Batch, Column, reserve};
 use crate::oversized::{self, OversizedScope};
 use crate::{BlockHandle, ExecContext, JoinError, Merge, ResolvedJoin, StoredBlock};
 
 /// With these parameters, about one absent key in a hundred is a false positive.
 const BITS_PER_KEY: u64 = 10;
+/// A filter of few keys is tested against very many rows, so up to this size it gets twice the bits.
+const GENEROUS_BYTES_MAX: u64 = 32 << 10;
 const HASHES: u32 = 6;
 
 pub struct KeyFilter {
@@ -57,6 +59,37 @@ impl KeyFilter {
             }
         }
         Ok(KeyFilter { seed, bits })
+    }
+
+    /// As [`KeyFilter::of`], for keys that repeat. It is `None` if they are more than `keys_max`, or if
+    /// a block is unreadable.
+    pub fn of_distinct(
+        resolved: &ResolvedJoin,
+        blocks: &[StoredBlock<impl BlockHandle>],
+        seed: u64,
+        keys_max: usize,
+    ) -> Option<KeyFilter> {
+        let _oversized = OversizedScope::open(&oversized::MERGES, Merge::memory_bytes(0));
+        let (mut decoder, mut hashes) = (Decoder::default(), Vec::new());
+        let deduplicate = |hashes: &mut Vec<u64>| {
+            hashes.sort_unstable();
+            hashes.dedup();
+            Some(hashes.len() as u64).filter(|_| hashes.len() <= keys_max)
+        };
+        for block in blocks {
+            let (batch, rows) = decode(resolved, block, &mut decoder).ok()?;
+            reserve(&mut hashes, rows);
+            hashes.extend(key_hashes(&batch.columns[..resolved.keys()], 0..rows, seed));
+            if hashes.len() > keys_max + keys_max / 8 {
+                deduplicate(&mut hashes)?;
+            }
+        }
+        let keys = deduplicate(&mut hashes)?;
+        let generous_bytes = KeyFilter::bytes_for(2 * keys).min(GENEROUS_BYTES_MAX);
+        let bytes = KeyFilter::bytes_for(keys).max(generous_bytes);
+        let mut bits = BloomFilter::with_num_bits(8 * (bytes as usize - 8)).hashes(HASHES);
+        hashes.into_iter().for_each(|hash| _ = bits.insert_hash(hash));
+        Some(KeyFilter { seed, bits })
     }
 
     /// Fails unless the filter that is encoded in `bytes` admits every key of `side` in `blocks`. If it

@@ -43,6 +43,7 @@ mod filter;
 mod folders;
 mod footer;
 mod guard;
+mod indexed;
 mod input;
 mod join;
 mod layout;
@@ -73,6 +74,7 @@ pub use footer::{
     check_columns_fit, json_memory_bytes, make_footer_safe, parse_footer, parse_schema,
 };
 pub use guard::{expects_panic, guarded};
+pub use indexed::{Indexed, index};
 pub use input::{
     Description, DiskFile, FileError, Origin, PageSpiller, Prefetched, Remote, bounded_batches,
     cancellable, describe, describe_remote, describe_with, page_spiller_in_memory, stats_estimator,

@@ -6,6 +6,7 @@
 //! takes all of a partition's blocks from it in one read, however small they are.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
@@ -49,6 +50,8 @@ pub struct Spools {
 pub struct Spool {
     spools: Arc<Spools>,
     counters: Counters,
+    /// Whether its blocks are those of [`lazyjoin_rows::index`].
+    pub is_indexed: AtomicBool,
     /// Never held across a read or a write.
     state: Mutex<State>,
 }
@@ -138,7 +141,8 @@ impl Spools {
             appended_at: Some(Instant::now()),
             read_buffer: None,
         });
-        let spool = Arc::new(Spool { spools: self.clone(), counters, state });
+        let spool =
+            Arc::new(Spool { spools: self.clone(), counters, is_indexed: false.into(), state });
         let mut open = lock(&self.open);
         open.retain(|other| other.strong_count() > 0);
         open.push(Arc::downgrade(&spool));
@@ -373,6 +377,10 @@ impl Handle {
 impl BlockHandle for Handle {
     fn bytes(&self) -> u64 {
         self.bytes.into()
+    }
+
+    fn is_indexed(&self) -> bool {
+        self.spool.is_indexed.load(Ordering::Relaxed)
     }
 
     /// Blocks if the bytes are on scratch.

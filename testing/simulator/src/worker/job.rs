@@ -35,6 +35,7 @@ pub struct Job {
     pub pass: Span,
     pub runs: BTreeMap<SplitId, Runs>,
     pub tasks: BTreeMap<SegmentId, OpenTask>,
+    pub slices: BTreeMap<SegmentId, Pulled>,
     pub traffic: Traffic,
     pub lacks_scratch: bool,
 }
@@ -49,11 +50,16 @@ pub struct Runs {
 
 pub struct OpenTask {
     pub task: Task,
-    /// The input that has been pulled so far.
-    pub read: Sides<Vec<FilePart>>,
-    pub block_bytes: u64,
+    pub pulled: Pulled,
     pub is_fetched: bool,
     pub written: Option<Written>,
+}
+
+/// The input that has been pulled so far, for a task or a slice.
+#[derive(Default)]
+pub struct Pulled {
+    pub read: Sides<Vec<FilePart>>,
+    pub block_bytes: u64,
 }
 
 pub enum PullError {
@@ -102,12 +108,15 @@ impl Job {
                 if self.tasks.values().any(|open| open.task.cover.overlaps(task.cover)) {
                     env.count("path: a worker was given cells that it already had".into());
                 }
+                if let Some(slice) = task.slice {
+                    env.count(format!("path: a slice was sifted: {}", slice.is_sifted));
+                }
                 let extent = self.descriptor.extent;
                 if extent.splits.left > 0 && extent.splits_read(task.cover, Side::Left).is_empty() {
                     env.count("path: a task had only lone rows".into());
                 }
-                let (read, block_bytes, is_fetched, written) = Default::default();
-                let open = OpenTask { task, read, block_bytes, is_fetched, written };
+                let (pulled, is_fetched, written) = Default::default();
+                let open = OpenTask { task, pulled, is_fetched, written };
                 assert!(self.tasks.insert(task.id, open).is_none(), "a task was given twice");
                 pulling.task(task);
             }
@@ -196,8 +205,8 @@ impl Job {
     ) -> Result<Written, Fault> {
         let (descriptor, open) =
             (&self.descriptor, self.tasks.get_mut(&id).expect("a task outlives its local work"));
-        let block_bytes = open.block_bytes;
-        let (cover, read) = (open.task.cover, std::mem::take(&mut open.read));
+        let block_bytes = open.pulled.block_bytes;
+        let (cover, read) = (open.task.cover, std::mem::take(&mut open.pulled.read));
         let sum = |side: Side, of: fn(&FilePart, Span, &JobDescriptor) -> f64| -> f64 {
             read[side].iter().map(|file_part| of(file_part, cover.partitions, descriptor)).sum()
         };

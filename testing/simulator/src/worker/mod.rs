@@ -344,8 +344,8 @@ impl Process {
                 self.transfers.pulling.open(descriptor.job, descriptor.extent, descriptor.spec.how);
                 self.transfers.pulling.set_racks(descriptor.job, &descriptor.racks);
                 let pass = Span::new(0, descriptor.extent.partitions);
-                let (runs, tasks, traffic, lacks_scratch) = Default::default();
-                let job = Job { descriptor, pass, runs, tasks, traffic, lacks_scratch };
+                let (runs, tasks, slices, traffic, lacks_scratch) = Default::default();
+                let job = Job { descriptor, pass, runs, tasks, slices, traffic, lacks_scratch };
                 self.jobs.entry(job.descriptor.job).or_insert(job);
             }
             Order::Job(id, order) => match (self.jobs.get_mut(&id), order) {
@@ -423,6 +423,11 @@ impl Process {
     }
 
     fn fail_task(&mut self, id: SegmentId, fault: Fault, env: &mut Environment) {
+        if self.transfers.pulling.is_slice(id) {
+            let members = Vec::from_iter(self.transfers.pulling.members_of(id));
+            return members.into_iter().for_each(|it| self.fail_task(it, fault.clone(), env));
+        }
+        self.transfers.pulling.discard_slices(id.job);
         env.count(format!("path: a task failed: {}", variant(&fault)));
         self.release(id);
         self.emit(Event::Job(id.job, JobEvent::TaskFailed(id, fault)), env);
@@ -478,7 +483,7 @@ impl Process {
                 }
                 env.history.record_joined(&hardware.disk.store[&id].content, env.now);
                 let open = self.open_task(id).expect("a task outlives its local work");
-                (open.written, open.block_bytes) = (Some(written), 0);
+                (open.written, open.pulled.block_bytes) = (Some(written), 0);
                 self.transfers.release(id);
                 Event::Job(id.job, JobEvent::Written(id, written))
             }
@@ -576,12 +581,25 @@ impl Process {
         for notice in self.transfers.poll(me, &self.jobs, env) {
             let event = match notice {
                 Notice::Fetched(id) => {
+                    let slice = self.transfers.pulling.slice_of(id);
+                    let shared = slice.map(|it| self.jobs[&id.job].slices[&it].read.clone());
                     let open = self.open_task(id).expect("a fetched task is open");
+                    for side in Side::BOTH {
+                        open.pulled.read[side]
+                            .extend(shared.iter().flat_map(|it| it[side].clone()));
+                    }
                     open.is_fetched = true;
-                    let activity =
-                        Activity::computing(ActivityKind::Join(id), open.block_bytes, hardware);
+                    let activity = Activity::computing(
+                        ActivityKind::Join(id),
+                        open.pulled.block_bytes,
+                        hardware,
+                    );
                     self.activities.push(activity);
                     Event::Job(id.job, JobEvent::Fetched(id))
+                }
+                Notice::DropSlice(id) => {
+                    self.jobs.values_mut().for_each(|job| _ = job.slices.remove(&id));
+                    continue;
                 }
                 Notice::ReadyForTask(job) => Event::Job(job, JobEvent::ReadyForTask),
             };
@@ -695,13 +713,18 @@ impl Process {
         mut payload: Payload,
         hardware: &Hardware,
     ) -> Result<(), Fault> {
-        let open = self.open_task(id).expect("a task outlives its pulls");
+        let job = self.jobs.get_mut(&id.job).expect("a job outlives its pulls");
+        let open = match self.transfers.pulling.is_slice(id) {
+            true => job.slices.entry(id).or_default(),
+            false => &mut job.tasks.get_mut(&id).expect("a task outlives its pulls").pulled,
+        };
         open.block_bytes += payload.bytes as u64;
         for side in Side::BOTH {
             open.read[side].append(&mut payload.file_parts[side]);
         }
-        let tasks = self.jobs.values().flat_map(|job| job.tasks.values());
-        match tasks.map(|open| open.block_bytes).sum::<u64>()
+        let tasks = self.jobs.values().flat_map(|job| job.tasks.values().map(|it| &it.pulled));
+        let slices = self.jobs.values().flat_map(|job| job.slices.values());
+        match tasks.chain(slices).map(|open| open.block_bytes).sum::<u64>()
             > hardware.spec.capacity.block_bytes_max
         {
             true => Err(Fault::ScratchFull),

@@ -46,6 +46,7 @@ pub struct Transfers {
 pub enum Notice {
     Fetched(SegmentId),
     ReadyForTask(JobId),
+    DropSlice(SegmentId),
 }
 
 pub struct Transfer {
@@ -117,13 +118,18 @@ impl Transfers {
         while let Some(action) = self.pulling.poll(env.instant()) {
             match action {
                 Action::Start { id, task, from, pull, .. } => {
-                    let cover = jobs[&task.job].tasks[&task].task.cover;
+                    let asker = self.pulling.members_of(task).next().unwrap_or(task);
+                    let cover = jobs[&task.job].tasks[&asker].task.cover;
+                    let cover = Cover { partitions: pull.partitions, ..cover };
                     self.open.push(Transfer::new(task, from, Request::Pull(id, pull, cover)));
                 }
                 Action::Abandon(id) => {
                     self.open.retain(|it| !matches!(it.request, Request::Pull(of, ..) if of == id));
                 }
                 Action::Fetched(id) => notices.push(Notice::Fetched(id)),
+                // There are no keys to sift by, so the slice comes whole.
+                Action::Sift(slice) => self.pulling.stop_holding_back(slice),
+                Action::DropSlice(slice) => notices.push(Notice::DropSlice(slice)),
                 Action::ReadyForTask(job) => notices.push(Notice::ReadyForTask(job)),
             }
         }

@@ -34,6 +34,6 @@ pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
 pub use scans::{Sample, Scan, Scanned};
 pub use stored::{ALLOWED_FILES_MAX, Access, Link, StoredCopy};
-pub use tasks::{Task, Twin, Written};
+pub use tasks::{SIFTED_KEYS_MAX, Slice, Task, Twin, Written};
 
 pub use crate::sources::{RackPreference, SourceList, Sources};

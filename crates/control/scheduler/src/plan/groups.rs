@@ -8,11 +8,11 @@ use super::{Draft, task_bytes};
 use crate::senders::split_bytes;
 
 /// A cut that is optional must leave tasks, and so files, of at least this part of the ordinary size.
-const TASK_PART_MIN: f64 = 1.0 / 8.0;
+pub(crate) const TASK_PART_MIN: f64 = 1.0 / 8.0;
 
 /// Each group's keys are looked up in the whole small table. All those passes may come to this many
 /// times the big table.
-const PASSES_OVER_BIG_MAX: u64 = 1;
+const PASSES_OVER_BIG_MAX: u64 = 32;
 
 pub(super) struct Cut {
     pub side: Side,

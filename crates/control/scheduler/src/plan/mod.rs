@@ -14,6 +14,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::session::{Capacity, Scan};
 
 use self::groups::Cut;
+pub(crate) use self::groups::TASK_PART_MIN;
 use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
 use crate::racks::is_worth_cutting;
 use crate::senders::split_bytes;
@@ -313,6 +314,7 @@ impl<'a> Draft<'a> {
         // To tell which of its rows stand alone, one worker would need every key of the big side.
         !self.how.emits_alone(self.big_side().other())
             && self.cut.as_ref().is_none_or(|cut| cut.side == self.big_side())
+            && !self.only_dirty[self.big_side()].contains(&true)
             && self.policy == Policy::Lazy
             && self.workers() > 1
             && self.share_bytes() >= LOCAL_HOT_SHARE_BYTES_MIN

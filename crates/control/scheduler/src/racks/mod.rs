@@ -99,5 +99,5 @@ pub(crate) fn awaits_second_scans(worker: WorkerId, join: &JoinState, view: View
     join.senders.scans_everywhere()
         && can_join_twice(join, view)
         && !join.senders.has_scanned_all(worker)
-        && join.tasks.unassigned().shuffled().next().is_some()
+        && join.tasks.unassigned().shuffled_within(join.sizes.shuffled()).next().is_some()
 }

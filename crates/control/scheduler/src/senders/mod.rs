@@ -207,6 +207,10 @@ impl Senders {
                 }
             }
         }
+        // New files go first, so that they can be joined while old ones are searched for dirty rows.
+        let can_wait =
+            |&at: &usize| self.splits[at].split.only_dirty && !self.splits[at].is_begun();
+        self.workers.values_mut().for_each(|it| it.queue.make_contiguous().sort_by_key(can_wait));
     }
 
     /// Keeps one scan waiting at the worker beyond those that it can run.

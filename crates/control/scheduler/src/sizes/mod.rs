@@ -6,6 +6,7 @@
 //! both are.
 
 mod excess;
+mod groups;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
+pub(crate) use self::groups::{GroupSize, GroupSizes};
 
 /// A hot partition is not cut so finely that all its pieces cost more than this many times the whole.
 const GRID_REPEATS_MAX: f64 = 4.0;
@@ -22,6 +24,8 @@ const RESULT_ROWS_SLACK: f64 = 4.0 * REPEAT_DISCOUNT;
 const REPEAT_DISCOUNT: f64 = 4.0;
 /// A smaller result is quicker to write than to cut.
 const RESULT_ROWS_MIN: f64 = 200_000.0;
+/// A guess at the part of a table that its keys are.
+const KEY_PART: f64 = 0.25;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sizes {
@@ -29,6 +33,7 @@ pub(crate) struct Sizes {
     /// The shuffled partitions and the local hot partitions, which differ in size.
     kinds: [Span; 2],
     sides: Sides<Axis>,
+    groups: Option<GroupSizes>,
     hot: BTreeMap<u32, Hot>,
     bytes_per_row: f64,
     /// The cost of the tasks written so far, and the bytes of their segments.
@@ -50,6 +55,7 @@ struct Axis {
     even_bytes: [f64; 2],
     /// The part of the rows that the plan expects to pass the predicate.
     passing_part: f64,
+    row_bytes: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,14 +75,17 @@ impl Sizes {
             }
             let noted = vec![false; split_bytes[side].len()];
             let passing_part = plan.estimates[side].row_part();
-            Axis { bytes_before, noted, passing_part, ..Axis::default() }
+            let rows = plan.estimates[side].stored_rows.max(1) as f64;
+            let row_bytes = (bytes_before[noted.len()] / rows).max(0.01);
+            Axis { bytes_before, noted, passing_part, row_bytes, ..Axis::default() }
         });
         let bytes = sides.left.total() + sides.right.total();
         let rows = plan.estimates.left.stored_rows + plan.estimates.right.stored_rows;
         let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
-        Sizes { extent, kinds, sides, hot, bytes_per_row, written_cost, written_bytes }
+        let groups = GroupSizes::new(plan, &split_bytes[crate::local_hot::cut_side(plan)]);
+        Sizes { extent, kinds, sides, groups, hot, bytes_per_row, written_cost, written_bytes }
     }
 
     pub fn note_result(&mut self, cost: f64, result_bytes: u64) {
@@ -103,6 +112,9 @@ impl Sizes {
         let by_kind = [shipped - local_hot, local_hot];
         axis.noted_bytes += bytes;
         axis.shipped_bytes += shipped;
+        if let Some(groups) = self.groups.as_mut().filter(|groups| groups.edges.side == side) {
+            groups.note_scanned(index, shipped);
+        }
         axis.even_bytes = [0, 1].map(|kind| axis.even_bytes[kind] + by_kind[kind]);
         for &(partition, run_bytes) in &scanned.heavy {
             let kind = usize::from(self.kinds[1].contains(partition));
@@ -119,6 +131,10 @@ impl Sizes {
     pub fn note_too_large(&mut self, cover: Cover, rows: u64) {
         let pairs = self.side_bytes(cover, Side::Left) * self.side_bytes(cover, Side::Right);
         let is_alone = cover.partitions.len() == 1;
+        // To try each partition alone would take as many tasks in every group.
+        if !is_alone && self.groups.as_mut().is_some_and(|groups| groups.note_too_large(cover)) {
+            return;
+        }
         let found = if is_alone {
             rows as f64 * self.bytes_per_row / REPEAT_DISCOUNT / pairs.max(1.0)
         } else {
@@ -130,27 +146,64 @@ impl Sizes {
         }
     }
 
-    /// What a task over `cover` must receive.
+    pub fn groups(&self) -> Option<&GroupSizes> {
+        self.groups.as_ref()
+    }
+
+    pub fn group(&self, cover: Cover) -> Option<&GroupSize> {
+        self.groups()?.of(cover)
+    }
+
+    pub fn row_bytes(&self, side: Side) -> f64 {
+        self.sides[side].row_bytes
+    }
+
+    /// What a task over `cover` must receive. In a group, that is only its share of the small table.
+    pub fn task_bytes(&self, cover: Cover) -> f64 {
+        let Some((groups, size)) = self.groups().zip(self.group(cover)) else {
+            return self.bytes(cover);
+        };
+        let big_bytes = self.side_bytes(cover, groups.edges.side);
+        let (even, excess) = self.even_and_excess(cover, groups.edges.side.other());
+        big_bytes + (even * size.bytes / groups.total_bytes.max(1.0)).min(big_bytes) + excess
+    }
+
+    /// The size of all the rows in `cover`.
     pub fn bytes(&self, cover: Cover) -> f64 {
         self.side_bytes(cover, Side::Left) + self.side_bytes(cover, Side::Right)
     }
 
     /// What it must receive or, if that is known to be more, yield.
     pub fn cost(&self, cover: Cover) -> f64 {
-        let sides = Sides::from_fn(|side| self.side_bytes(cover, side));
+        let pairs = || self.side_bytes(cover, Side::Left) * self.side_bytes(cover, Side::Right);
         let hot = self.hot.get(&cover.partitions.start).filter(|_| cover.partitions.len() == 1);
-        let yield_per_pair = hot.and_then(|hot| hot.yield_per_pair).unwrap_or(0.0);
-        (sides.left + sides.right).max(sides.left * sides.right * yield_per_pair)
+        let yielded = hot.and_then(|hot| hot.yield_per_pair).map_or(0.0, |each| pairs() * each);
+        self.task_bytes(cover).max(yielded)
     }
 
-    pub fn side_bytes(&self, cover: Cover, side: Side) -> f64 {
+    pub fn side_bytes(&self, mut cover: Cover, side: Side) -> f64 {
+        let is_cut = self.groups().is_some_and(|groups| groups.edges.side == side);
+        // The task of the lone rows pulls only this side's keys.
+        let has_only_keys = is_cut && cover.splits[side] == Span::single(self.extent.splits[side]);
+        if has_only_keys {
+            cover.splits[side].start = 0;
+        }
+        let (even, excess) = self.even_and_excess(cover, side);
+        (even + excess) * if has_only_keys { KEY_PART } else { 1.0 }
+    }
+
+    /// The side's bytes that are spread evenly over the partitions, and those that hot ones have besides.
+    fn even_and_excess(&self, cover: Cover, side: Side) -> (f64, f64) {
         let (axis, splits) = (&self.sides[side], self.extent.splits_read(cover, side));
         let width = |kind: Span| {
             f64::from(cover.partitions.intersect(kind).len()) / f64::from(kind.len().max(1))
         };
-        let evidence_bytes = axis.evidence_bytes();
+        let group = self.groups().filter(|it| it.edges.side == side).and_then(|it| it.of(cover));
+        let part = group.map_or(axis.passing_part, |it| it.bytes / it.stored_bytes.max(1.0));
+        let evidence_bytes =
+            if group.is_some() { axis.shipped_bytes } else { axis.evidence_bytes() };
         if evidence_bytes == 0.0 || splits.is_empty() {
-            return axis.bytes(splits) * axis.passing_part * width(self.extent.whole().partitions);
+            return (axis.bytes(splits) * part * width(self.extent.whole().partitions), 0.0);
         }
         let excess = |hot: &Hot| match splits.len() == self.extent.splits[side] {
             true => hot.excess[side].total_bytes(),
@@ -160,7 +213,10 @@ impl Sizes {
         // What has not been scanned is taken to be like what has.
         let even = |kind: usize| width(self.kinds[kind]) * axis.even_bytes[kind].max(0.0);
         let even = axis.bytes(splits) * (even(0) + even(1));
-        (even + excess * axis.total()) / evidence_bytes
+        match group {
+            Some(_) => (even * part / evidence_bytes, excess),
+            None => (even / evidence_bytes, excess * axis.total() / evidence_bytes),
+        }
     }
 
     /// The most rows that a task over `cover` may yield, where `ordinary` is an ordinary task's
@@ -176,6 +232,10 @@ impl Sizes {
     /// The cells that are in nobody's local hot set.
     pub fn shuffled(&self) -> Cover {
         Cover { partitions: self.kinds[0], ..self.extent.whole() }
+    }
+
+    pub fn local_hot(&self) -> Span {
+        self.kinds[1]
     }
 
     /// The partitions in `pass` that are larger than `bytes`, the largest last.
@@ -195,13 +255,24 @@ impl Sizes {
     pub fn carve(
         &self,
         mut free: impl Iterator<Item = Cover>,
-        bytes: f64,
+        mut bytes: f64,
         pass_over: f64,
     ) -> Option<Cover> {
         let is_wanted =
             |at: &u32| !self.hot.contains_key(at) || self.partition_cost(*at) <= pass_over;
-        let (free, start) =
+        let (mut free, start) =
             free.find_map(|free| Some((free, free.partitions.iter().find(is_wanted)?)))?;
+        if let Some(group) = self.group(free) {
+            free.partitions = group.narrowed(Span::new(start, free.partitions.end));
+            // Here a few tasks take it all, so they are made equal, or the last would give a tiny file.
+            let tasks = (self.cost(free) / bytes).round();
+            let mut hot = self.hot.range(free.partitions.iter());
+            if tasks <= 1.0 && hot.all(|(_, hot)| hot.yield_per_pair.is_none()) {
+                return Some(free);
+            } else if tasks > 1.0 {
+                bytes = self.cost(free) / tasks;
+            }
+        }
         let single = |at| Cover { partitions: Span::single(at), ..free };
         let is_suspect = |at| self.hot.get(&at).is_some_and(|hot| hot.yield_per_pair.is_some());
 

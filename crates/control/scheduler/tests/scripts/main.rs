@@ -29,6 +29,7 @@ fn held_task(script: &Script, serial: u32, partition: u32) -> Task {
         bytes: 10 * MIB,
         result_rows_max: u64::MAX,
         prefers_own_rack: false,
+        slice: None,
         twin: None,
     }
 }

@@ -5,12 +5,13 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lazyjoin_model::{RowChecksum, Sides};
+use lazyjoin_model::{RowChecksum, Side, Sides};
 
 use super::JoinError;
 use crate::block::{Decoder, Subject};
 use crate::column::Batch;
 use crate::column::hash::row_hashes;
+use crate::indexed::{WantedKeys, gather};
 use crate::{Content, ExecContext, ResolvedJoin};
 
 /// The input of a join. A block is named by its index in the sorted list.
@@ -21,14 +22,23 @@ pub struct Blocks<'a> {
     /// Fetches the bytes of the block with a given index.
     read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
     decoder: Decoder,
+    wanted: Option<Wanted>,
     pub context: ExecContext<'a>,
     /// The checksum of the rows that have been decoded so far.
     pub input_checksums: Sides<RowChecksum>,
 }
 
+/// The keys for which the present partition's indexed blocks are read.
+struct Wanted {
+    keys: WantedKeys,
+    /// The blocks of the other side whose keys are yet to be added.
+    unseen: Range<usize>,
+}
+
 struct Listed {
     subject: Subject,
     rows: u32,
+    is_indexed: bool,
     /// Blocks of keys begin with this set, because they are in no checksum.
     checksummed: bool,
 }
@@ -43,21 +53,41 @@ pub struct Partition {
 impl<'a> Blocks<'a> {
     pub fn new(
         resolved: &'a ResolvedJoin,
-        sorted: impl Iterator<Item = (Subject, u32)>,
+        sorted: impl Iterator<Item = (Subject, u32, bool)>,
         read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
         context: ExecContext<'a>,
     ) -> Blocks<'a> {
-        let list = |(subject, rows): (Subject, u32)| Listed {
+        let list = |(subject, rows, is_indexed): (Subject, u32, bool)| Listed {
+            is_indexed,
             subject,
             rows,
             checksummed: subject.content == Content::Keys,
         };
         let (listed, decoder) = (sorted.map(list).collect(), Decoder::default());
-        Blocks { resolved, listed, read, decoder, context, input_checksums: Sides::default() }
+        Blocks {
+            resolved,
+            listed,
+            read,
+            decoder,
+            wanted: None,
+            context,
+            input_checksums: Sides::default(),
+        }
     }
 
-    /// The partition whose first block is at `start`.
-    pub fn partition_at(&self, start: usize) -> Option<Partition> {
+    /// Begins the partition whose first block is at `start`.
+    pub fn partition_at(&mut self, start: usize) -> Option<Partition> {
+        let partition = self.find_partition(start)?;
+        let has_indexed =
+            |&side: &Side| self.listed[partition.rows[side].clone()].iter().any(|it| it.is_indexed);
+        self.wanted = Side::BOTH.into_iter().find(has_indexed).map(|side| {
+            let unseen = partition.rows[side.other()].clone();
+            Wanted { keys: WantedKeys::for_rows(self.rows(unseen.clone())), unseen }
+        });
+        Some(partition)
+    }
+
+    fn find_partition(&self, start: usize) -> Option<Partition> {
         let partition = self.listed.get(start)?.subject.partition;
         let find = |side, content| {
             let sought = (partition, side, content);
@@ -89,8 +119,11 @@ impl<'a> Blocks<'a> {
         if self.context.is_cancelled() {
             return Err(JoinError::Cancelled);
         }
+        if self.listed[block].is_indexed {
+            return self.gather(block, out);
+        }
         let bytes = (self.read)(block).map_err(JoinError::Read)?;
-        let Listed { subject, rows, checksummed } = &mut self.listed[block];
+        let Listed { subject, rows, checksummed, .. } = &mut self.listed[block];
         let appended = out.rows()..out.rows() + *rows as usize;
         if self.decoder.decode(*subject, &bytes, out) != Some(appended.len()) {
             return Err(JoinError::Corrupt { side: subject.side, partition: subject.partition });
@@ -100,7 +133,30 @@ impl<'a> Blocks<'a> {
             self.input_checksums[subject.side] +=
                 hashes.map(|hash_sum| RowChecksum { rows: 1, hash_sum }).sum();
         }
+        if let Some(Wanted { keys, unseen }) = &mut self.wanted
+            && unseen.clone().next() == Some(block)
+        {
+            keys.insert(out, self.resolved.keys(), appended.clone());
+            unseen.start += 1;
+        }
         Ok(appended)
+    }
+
+    /// Appends those rows of an indexed block that may have a match. The join has usually built on the
+    /// other side already, and otherwise that is decoded once more.
+    fn gather(&mut self, block: usize, out: &mut Batch) -> Result<Range<usize>, JoinError> {
+        for other in self.wanted.as_ref().map_or(0..0, |wanted| wanted.unseen.clone()) {
+            self.decode(other)?;
+        }
+        let (bytes, start) = ((self.read)(block).map_err(JoinError::Read)?, out.rows());
+        let Listed { subject, rows, checksummed, .. } = &mut self.listed[block];
+        let wanted = &self.wanted.as_ref().expect("its partition has begun").keys;
+        let checksum = gather(&bytes, *rows as usize, wanted, out)
+            .ok_or(JoinError::Corrupt { side: subject.side, partition: subject.partition })?;
+        if !std::mem::replace(checksummed, true) {
+            self.input_checksums[subject.side] += checksum;
+        }
+        Ok(start..out.rows())
     }
 
     pub fn decode(&mut self, block: usize) -> Result<Batch, JoinError> {

@@ -68,6 +68,12 @@ pub trait BlockHandle {
     /// The block's encoded size.
     fn bytes(&self) -> u64;
     fn read(&self) -> io::Result<Bytes>;
+
+    /// Whether [`crate::index`] has made the block. A join then takes only the rows that may match, so it
+    /// must not be one that emits that side's rows alone.
+    fn is_indexed(&self) -> bool {
+        false
+    }
 }
 
 impl BlockHandle for Bytes {
@@ -222,7 +228,7 @@ fn with_blocks<H: BlockHandle, T>(
     work: impl FnOnce(Blocks<'_>) -> T,
 ) -> T {
     stored.sort_by_key(|block| (block.partition, block.side, block.content));
-    let listed = stored.iter().map(|it| (it.subject(), it.rows));
+    let listed = stored.iter().map(|it| (it.subject(), it.rows, it.handle.is_indexed()));
     let mut read = |index: usize| {
         crate::oversized::admit_merges();
         crate::oversized::load(stored[index].handle.bytes() as usize);

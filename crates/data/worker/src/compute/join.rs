@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
-use lazyjoin_model::{RowChecksum, SegmentId, Side, Sides};
+use lazyjoin_model::{RowChecksum, SegmentId, Side, Sides, Span};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Written;
 use lazyjoin_rows::{
     BlockHandle, ExecContext, JoinError, JoinInput, Joined, KeyFilter, ResolvedJoin, Scratch,
 };
 
-use super::Steps;
+use super::{SharedSlice, Steps};
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::objects::{Destination, upload_pieces};
@@ -32,7 +32,10 @@ pub struct JoinWork {
     pub serial: u64,
     pub resolved: ResolvedJoin,
     pub input: JoinInput<Handle>,
-    pub filtered_out: Option<FilteredOut>,
+    pub partitions: Span,
+    /// It has the blocks of the side that `input` lacks.
+    pub slice: Option<Arc<SharedSlice>>,
+    pub filtered_out: Option<Arc<FilteredOut>>,
     pub steps: Steps,
     /// The table in object storage to which the segment goes, in place of the store.
     pub destination: Option<Destination>,
@@ -49,12 +52,15 @@ pub struct FilteredOut {
 
 impl JoinWork {
     /// The workspace is free for the next join while this one's segment is synced or uploaded.
-    pub async fn run(self, node: Arc<Node>) -> Result<Written, Fault> {
+    pub async fn run(mut self, node: Arc<Node>) -> Result<Written, Fault> {
+        if let Some(slice) = self.slice.take() {
+            slice.add_to(&mut self, &node).await?;
+        }
         let (segment, blocks, shared) = (self.segment, self.input.blocks.len(), node.clone());
         let block_bytes: u64 = self.input.blocks.iter().map(|block| block.handle.bytes()).sum();
         let block_rows: u64 = self.input.blocks.iter().map(|block| u64::from(block.rows)).sum();
         let (mut filtered_out, queued) = (Sides::<RowChecksum>::default(), Instant::now());
-        if let Some(FilteredOut { side, rows, .. }) = self.filtered_out {
+        if let Some(&FilteredOut { side, rows, .. }) = self.filtered_out.as_deref() {
             filtered_out[side] = rows;
         }
         let (destination, steps) = (self.destination.clone(), self.steps.clone());
@@ -92,8 +98,8 @@ impl JoinWork {
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let context = ExecContext { memory_bytes, cancelled, steps: &self.steps };
-        if let Some(FilteredOut { side, filter, _memory, .. }) = self.filtered_out {
-            KeyFilter::verify(&filter, &self.resolved, side.other(), &self.input.blocks, context)
+        if let Some(FilteredOut { side, filter, .. }) = self.filtered_out.as_deref() {
+            KeyFilter::verify(filter, &self.resolved, side.other(), &self.input.blocks, context)
                 .map_err(join_fault)?;
         }
         let (resolved, scratch) = (&self.resolved, &|| new_scratch(node));

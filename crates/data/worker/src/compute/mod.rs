@@ -6,6 +6,7 @@ pub mod isolation;
 mod join;
 mod scan;
 mod scan_file;
+mod slice;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -15,6 +16,7 @@ pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 pub use scan::{ScanOutcome, ScanWork, for_question, resolve, sample, size_estimate};
 pub use scan_file::{file_fault, page_spiller};
+pub use slice::SharedSlice;
 
 /// How many batches a scan or a join has processed, by which the leader tells long work from hung
 /// work. It is zero until the work has a thread.

@@ -1,7 +1,8 @@
 //! The Bloom filter of one task, by which senders leave out the big side's rows that match nothing.
 //!
 //! It can be built only once the task has every row and key of the small side. Until then, the task's
-//! pulls of the big side are held back. [`crate::filtering`] decides whether that is worth it.
+//! pulls of the big side are held back. [`crate::filtering`] decides whether that is worth it. A sifted
+//! slice has a filter too, with the sides exchanged.
 //!
 //! ```text
 //!   Unwanted <--> AwaitingKeys --> Building --> Ready
@@ -12,8 +13,8 @@ use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use lazyjoin_model::{SegmentId, TINY_PULL_BYTES};
-use lazyjoin_protocol::session::Task;
-use lazyjoin_rows::{KeyFilter, StoredBlock};
+use lazyjoin_protocol::session::{SIFTED_KEYS_MAX, Task};
+use lazyjoin_rows::{KeyFilter, ResolvedJoin, StoredBlock};
 
 use super::context::Context;
 use super::job::JobInfo;
@@ -49,6 +50,7 @@ impl Filter {
         // Twins must join the very same rows, and each filter lets other strays through.
         let is_requested = matches!(self, Filter::Unwanted)
             && task.twin.is_none()
+            && task.slice.is_none()
             && is_large_enough
             && is_shuffled
             && context.pulling.hold_back(task.id, info.descriptor.big_side);
@@ -89,9 +91,30 @@ impl Filter {
         }
         let (resolved, seed) = (resolved.clone(), RandomState::new().hash_one(()));
         let build = move || Some(KeyFilter::of(&resolved, &small, seed).ok()?.to_bytes());
+        *self = Filter::building(id, build, context);
+    }
+
+    /// The filter of a slice, which admits the keys in `blocks`.
+    pub fn sifting(
+        slice: SegmentId,
+        blocks: Vec<StoredBlock<Handle>>,
+        resolved: &ResolvedJoin,
+        context: &mut Context,
+    ) -> Filter {
+        let (resolved, seed) = (resolved.clone(), RandomState::new().hash_one(()));
+        let build = move || {
+            Some(KeyFilter::of_distinct(&resolved, &blocks, seed, SIFTED_KEYS_MAX)?.to_bytes())
+        };
+        Filter::building(slice, build, context)
+    }
+
+    fn building(
+        id: SegmentId,
+        build: impl FnOnce() -> Option<Bytes> + Send + 'static,
+        context: &mut Context,
+    ) -> Filter {
         let label = move |bytes| Done::Job(id.job, JobDone::Filter(id, bytes));
-        let _spawned = context.spawner.spawn(context.node.merges.run(build), label);
-        *self = Filter::Building { _spawned };
+        Filter::Building { _spawned: context.spawner.spawn(context.node.merges.run(build), label) }
     }
 
     pub fn finish(&mut self, task: SegmentId, bytes: Option<Bytes>, context: &mut Context) {

@@ -15,6 +15,7 @@
 
 mod context;
 mod copies;
+mod fetching;
 mod filter;
 mod job;
 mod outbox;
@@ -405,6 +406,13 @@ impl Dispatcher {
                     let Job { info, tasks, .. } =
                         self.jobs.get_mut(&task.job).expect("its job is open");
                     tasks.start_join(task, info, context);
+                }
+                Action::Sift(slice) => {
+                    let job = self.jobs.get_mut(&slice.job).expect("its job is open");
+                    job.tasks.sift(slice, &job.info, context);
+                }
+                Action::DropSlice(slice) => {
+                    self.jobs.values_mut().for_each(|job| job.tasks.drop_slice(slice))
                 }
                 Action::ReadyForTask(job) => context.report(job, JobEvent::ReadyForTask),
             }

@@ -12,30 +12,31 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use lazyjoin_model::{
-    FileStats, LARGE_CLUSTER_WORKERS_MIN, RowChecksum, SegmentId, Sides, WorkerId,
-};
+use lazyjoin_model::{FileStats, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{JobEvent, Task, Written};
-use lazyjoin_rows::{Content, JoinInput, StoredBlock};
+use lazyjoin_rows::{Content, JoinInput};
 use lazyjoin_wire::Meter;
 use tokio::task::Id;
 
 use super::context::Context;
+use super::fetching::{Fetched, Fetching};
 use super::filter::Filter;
 use super::job::JobInfo;
 use super::spawner::{Done, JobDone, Spawned};
-use crate::compute::{FilteredOut, JoinWork, Steps};
+use crate::compute::{JoinWork, SharedSlice, Steps};
 use crate::filtering::{FilterStats, Verdict};
 use crate::pulling::{Outcome, PullId};
-use crate::spool::{Handle, Spool, SpoolWriter};
+use crate::spool::SpoolWriter;
 use crate::traffic::ReceivedBytes;
 use crate::transfer::{self, Delivery, Peer, TransferError};
 
 #[derive(Default)]
 pub struct Tasks {
     open: BTreeMap<SegmentId, OpenTask>,
+    arriving_slices: BTreeMap<SegmentId, Fetching>,
+    slices: BTreeMap<SegmentId, Arc<SharedSlice>>,
     pulls: BTreeMap<PullId, RunningPull>,
     filter_stats: FilterStats,
 }
@@ -49,18 +50,6 @@ enum Stage {
     Fetching(Fetching),
     Joining { spawned: Spawned, received: ReceivedBytes, steps: Steps },
     Written(Written),
-}
-
-struct Fetching {
-    /// Joins start in the order in which their tasks arrived.
-    serial: u64,
-    spool: Arc<Spool>,
-    /// Those of the pulls that have completed.
-    blocks: Vec<StoredBlock<Handle>>,
-    received: ReceivedBytes,
-    filter: Filter,
-    /// The big side's rows that senders left out because of the filter.
-    filtered_out: RowChecksum,
 }
 
 /// The fields of [`crate::pulling::Action::Start`].
@@ -88,16 +77,15 @@ impl Tasks {
             }
             return;
         }
-        let stage = Stage::Fetching(Fetching {
-            serial: context.next_serial(),
-            spool: context.node.spools.open(info.counters.clone()),
-            blocks: Vec::new(),
-            received: ReceivedBytes::new(info.counters.clone()),
-            filter: Filter::Unwanted,
-            filtered_out: RowChecksum::default(),
-        });
+        let stage = Stage::Fetching(Fetching::new(info.descriptor.big_side, info, context));
         self.open.insert(task.id, OpenTask { task, stage });
         context.pulling.task(task);
+        if let Some((id, slice)) = context.pulling.slice_of(task.id).zip(task.slice)
+            && !self.slices.contains_key(&id)
+        {
+            let begin = || Fetching::new(slice.side, info, context);
+            self.arriving_slices.entry(id).or_insert_with(begin);
+        }
         self.review_filters(info, context);
     }
 
@@ -141,11 +129,11 @@ impl Tasks {
 
     pub fn start_pull(&mut self, order: PullOrder, info: &JobInfo, context: &mut Context) {
         let PullOrder { id, task, from, mut pull, weight } = order;
-        let fetching =
-            fetching(&mut self.open, task).expect("a pull starts while its task is fetched");
-        let big_side = info.descriptor.big_side;
-        let wants_big_side = !pull.rows[big_side].is_empty();
-        pull.filter = fetching.filter.bytes().filter(|_| wants_big_side).map(|it| (big_side, it));
+        let fetching = self.fetching(task).expect("a pull starts while its task is fetched");
+        let side = fetching.filtered_side;
+        let wants_its_rows = !pull.rows[side].is_empty();
+        pull.filter = fetching.filter.bytes().filter(|_| wants_its_rows).map(|it| (side, it));
+        let wants_big_side = !pull.rows[info.descriptor.big_side].is_empty();
         // A pull of the small side alone is too short to say anything about a link. In a large
         // cluster it counts all the same, because there enough of them can overload a sender.
         let is_measured = wants_big_side || context.cluster_workers() >= LARGE_CLUSTER_WORKERS_MIN;
@@ -184,13 +172,13 @@ impl Tasks {
         }
         let outcome = match outcome {
             Ok(Delivery { blocks, bytes, dropped, received }) => {
-                let fetching = fetching(&mut self.open, task).expect("a task outlives its pulls");
-                if let Some(dropped) = dropped {
+                if let Some(dropped) = dropped.filter(|_| !context.pulling.is_slice(task)) {
                     let kept = blocks.iter().filter(|it| it.content == Content::Rows);
                     self.filter_stats
                         .note_pull(dropped.rows, kept.map(|it| u64::from(it.rows)).sum());
-                    fetching.filtered_out += dropped;
                 }
+                let fetching = self.fetching(task).expect("a task outlives its pulls");
+                fetching.filtered_out += dropped.unwrap_or_default();
                 fetching.blocks.extend(blocks);
                 fetching.received.absorb(received);
                 Outcome::Whole { bytes }
@@ -227,6 +215,26 @@ impl Tasks {
         }
     }
 
+    /// Builds a slice's filter from the keys of its members.
+    pub fn sift(&mut self, slice: SegmentId, info: &JobInfo, context: &mut Context) {
+        let mut blocks = Vec::new();
+        for member in context.pulling.members_of(slice) {
+            blocks.extend_from_slice(&self.fetching(member).expect("it awaits the slice").blocks);
+        }
+        match (self.fetching(slice), &info.resolved) {
+            (Some(it), Ok(resolved)) => {
+                it.filter = Filter::sifting(slice, blocks, resolved, context)
+            }
+            (_, Err(fault)) => self.fail(slice, fault.clone(), context),
+            (None, _) => unreachable!("{slice} has arrived unsifted"),
+        }
+    }
+
+    pub fn drop_slice(&mut self, slice: SegmentId) {
+        self.arriving_slices.remove(&slice);
+        self.slices.remove(&slice);
+    }
+
     pub fn finish_filter(
         &mut self,
         id: SegmentId,
@@ -234,7 +242,7 @@ impl Tasks {
         info: &JobInfo,
         context: &mut Context,
     ) {
-        if let Some(fetching) = fetching(&mut self.open, id) {
+        if let Some(fetching) = self.fetching(id) {
             fetching.filter.finish(id, bytes, context);
             self.review_filters(info, context);
         }
@@ -248,18 +256,15 @@ impl Tasks {
             Ok(resolved) => resolved.clone(),
             Err(fault) => return self.fail(id, fault.clone(), context),
         };
-        let Fetching { serial, spool, mut blocks, received, filter, filtered_out } = fetched;
-        spool.mark_fetched();
-        // Within a partition, the join then reads blocks in the order in which they were spilled.
-        blocks.sort_unstable_by_key(|block| block.handle.first_piece);
+        let (serial, steps) = (fetched.serial, Steps::default());
+        let Fetched { blocks, received, filtered_out } = fetched.finish();
+        let slice = context.pulling.slice_of(id).map(|slice| {
+            let arrived = self.arriving_slices.remove(&slice).map(|it| it.into_slice(info));
+            self.slices.extend(arrived.map(|it| (slice, it)));
+            self.slices[&slice].clone()
+        });
+        let filtered_out = slice.as_ref().map_or(filtered_out, |it| it.filtered_out.clone());
         let owns = Sides::from_fn(|side| info.descriptor.extent.owns(task.cover, side));
-        let (side, steps) = (info.descriptor.big_side, Steps::default());
-        let filtered_out = match filter {
-            Filter::Ready { bytes, memory } if filtered_out.rows > 0 => {
-                Some(FilteredOut { side, rows: filtered_out, filter: bytes, _memory: memory })
-            }
-            _ => None,
-        };
         let work = JoinWork {
             segment: id,
             serial,
@@ -270,6 +275,8 @@ impl Tasks {
                 result_rows_max: task.result_rows_max,
                 is_reproducible: task.twin.is_some(),
             },
+            partitions: task.cover.partitions,
+            slice,
             filtered_out,
             steps: steps.clone(),
             destination: info.destination.clone(),
@@ -302,16 +309,25 @@ impl Tasks {
         }
     }
 
+    /// Of a task or a slice.
+    fn fetching(&mut self, id: SegmentId) -> Option<&mut Fetching> {
+        match self.open.get_mut(&id) {
+            Some(OpenTask { stage: Stage::Fetching(fetching), .. }) => Some(fetching),
+            _ => self.arriving_slices.get_mut(&id),
+        }
+    }
+
+    /// Fails a task, or all the members of a slice.
     fn fail(&mut self, id: SegmentId, fault: Fault, context: &mut Context) {
+        if context.pulling.is_slice(id) {
+            let members = Vec::from_iter(context.pulling.members_of(id));
+            return members.into_iter().for_each(|it| self.fail(it, fault.clone(), context));
+        }
+        if !matches!(fault, Fault::TooLarge { .. } | Fault::StorageUnavailable(_)) {
+            context.pulling.discard_slices(id.job);
+        }
         tracing::debug!(task = %id, %fault, "a task failed");
         self.release(id, context);
         context.report(id.job, JobEvent::TaskFailed(id, fault));
-    }
-}
-
-fn fetching(open: &mut BTreeMap<SegmentId, OpenTask>, id: SegmentId) -> Option<&mut Fetching> {
-    match &mut open.get_mut(&id)?.stage {
-        Stage::Fetching(fetching) => Some(fetching),
-        _ => None,
     }
 }

@@ -11,10 +11,11 @@
 //! ```
 //!
 //! `task_fetch` tracks those states and groups the waiting splits by sender, `peer_health` says which
-//! senders to avoid, and `policy` chooses among the rest.
+//! senders to avoid, and `policy` chooses among the rest. `slices` lets tasks share their small side.
 
 mod peer_health;
 mod policy;
+mod slices;
 mod task_fetch;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{
-    Extent, JobId, JoinType, LARGE_CLUSTER_WORKERS_MIN, Racks, SegmentId, Side, SplitId, WorkerId,
+    Extent, JobId, JoinType, LARGE_CLUSTER_WORKERS_MIN, Racks, SegmentId, Side, Span, SplitId,
+    WorkerId,
 };
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Arrival, Sources, Task};
@@ -33,6 +35,7 @@ pub use peer_health::Outcome;
 use peer_health::PeerHealth;
 use policy::{Choice, Policy};
 pub use policy::{OPEN_TASKS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
+use slices::OpenSlice;
 use task_fetch::{Batch, Routes, TaskFetch};
 
 /// A pull is a straggler once it has lasted twice as long as a typical one, and at least this long, at
@@ -50,6 +53,7 @@ pub enum Action {
     /// To be answered with [`Pulling::finish`], unless the pull is abandoned first.
     Start {
         id: PullId,
+        /// The id of a task, or of a slice.
         task: SegmentId,
         from: WorkerId,
         pull: Pull,
@@ -62,6 +66,10 @@ pub enum Action {
     Fetched(SegmentId),
     /// The leader is to be asked for another task. This is said once for each task that arrives.
     ReadyForTask(JobId),
+    /// The slice's members have all their keys. It is held back until its filter is built from those.
+    Sift(SegmentId),
+    /// No task will use the slice any more.
+    DropSlice(SegmentId),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +93,7 @@ pub struct Pulling {
     jobs: BTreeMap<JobId, Job>,
     /// Oldest first. A task stays until it is released, since its blocks take room until then.
     tasks: Vec<TaskFetch>,
+    slices: Vec<OpenSlice>,
     pulls: BTreeMap<PullId, PullInFlight>,
     health: PeerHealth,
     typical: Option<TypicalPull>,
@@ -127,6 +136,7 @@ impl Pulling {
             me: WorkerId(u32::MAX),
             jobs: BTreeMap::new(),
             tasks: Vec::new(),
+            slices: Vec::new(),
             pulls: BTreeMap::new(),
             health: PeerHealth::default(),
             typical: None,
@@ -162,6 +172,7 @@ impl Pulling {
     pub fn close(&mut self, job: JobId) {
         self.drop_tasks(|task| task.job == job);
         self.jobs.remove(&job);
+        self.close_slices();
     }
 
     /// A new pass has begun, so no split has a source until the leader names one again.
@@ -224,12 +235,23 @@ impl Pulling {
         self.reroute_if_health_changed();
         let Some(job) = self.jobs.get_mut(&task.id.job) else { return };
         job.may_ask_for_task = true;
+        let slice = task.slice.filter(|slice| slice.serves(task.cover, job.extent, job.how));
+        let mut own = task;
+        slice.iter().for_each(|slice| own.cover.splits[slice.side] = Span::new(0, 0));
+        let slice = slice.map(|slice| self.enter_slice(task, slice));
+        self.begin_fetch(own, slice);
+    }
+
+    fn begin_fetch(&mut self, task: Task, slice: Option<SegmentId>) {
+        let job = &self.jobs[&task.id.job];
         let mut fetch = TaskFetch::new(task, job.extent, job.how, self.me, &job.routes.racks);
+        fetch.slice = slice;
         fetch.route_all(&job.routes, &self.health);
-        if fetch.is_fetched() {
-            self.actions.push_back(Action::Fetched(task.id));
-        }
+        let is_fetched = fetch.is_fetched();
         self.tasks.push(fetch);
+        if is_fetched {
+            self.note_fetched(task.id);
+        }
     }
 
     /// Starts no more of the task's pulls of `side` until [`Pulling::stop_holding_back`]. Returns false, and
@@ -289,7 +311,7 @@ impl Pulling {
         let fetch = find(&mut self.tasks, pull.task);
         fetch.receive(pull.batch, bytes);
         if fetch.is_fetched() {
-            self.actions.push_back(Action::Fetched(pull.task));
+            self.note_fetched(pull.task);
         }
     }
 
@@ -299,7 +321,7 @@ impl Pulling {
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<Action> {
-        if let Some(action) = self.actions.pop_front() {
+        if let Some(action) = self.actions.pop_front().or_else(|| self.review_slices()) {
             return Some(action);
         }
         self.health.expire(now);
@@ -342,11 +364,20 @@ impl Pulling {
         self.health.unreachable(now, awaited).filter(|&peer| peer != self.me).collect()
     }
 
-    /// The fraction that has arrived of each task that is not yet fetched.
+    /// The fraction that has arrived of each task that is not yet fetched. A slice on its way counts for half.
     pub fn progress(&self) -> impl Iterator<Item = Arrival> {
-        self.tasks.iter().filter(|fetch| !fetch.is_fetched()).map(|fetch| {
+        let arrival = |fetch: &TaskFetch| {
             let pulls = self.pulls.values().filter(|pull| pull.task == fetch.task.id);
             fetch.arrival(pulls.map(|pull| (&pull.batch, pull.bytes)))
+        };
+        self.tasks.iter().filter(|fetch| !self.is_slice(fetch.task.id)).filter_map(move |fetch| {
+            let Some(slice) = self.tasks.iter().find(|it| Some(it.task.id) == fetch.slice) else {
+                return (!fetch.is_fetched()).then(|| arrival(fetch));
+            };
+            let (own, shared) = (arrival(fetch), arrival(slice));
+            let is_first = self.members_of(shared.id).next() == Some(own.id);
+            let bytes = own.bytes + if is_first { shared.bytes } else { 0 };
+            Some(Arrival { fraction: own.fraction.midpoint(shared.fraction), bytes, ..own })
         })
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lazyjoin_model::{Extent, JoinType, Racks, Side, Sides, Span, SplitId, WorkerId};
+use lazyjoin_model::{Extent, JoinType, Racks, SegmentId, Side, Sides, Span, SplitId, WorkerId};
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Arrival, RackPreference, Sources, Task};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -126,6 +126,8 @@ pub struct Batch {
 /// expected, since only the size of each whole split is known.
 pub struct TaskFetch {
     pub task: Task,
+    /// The slice that brings its other side. `task` is then without that side.
+    pub slice: Option<SegmentId>,
     pub preference: Option<RackPreference>,
     /// The splits whose whole rows are wanted. Of any other wanted split, only the keys are.
     read: Sides<Span>,
@@ -165,6 +167,7 @@ impl TaskFetch {
         let wanted = waiting.map(|splits| splits.iter().filter(|&&wanted| wanted).count() as u32);
         TaskFetch {
             task,
+            slice: None,
             preference: RackPreference::of(&task, me, racks),
             read,
             wanted_count: wanted.left + wanted.right,

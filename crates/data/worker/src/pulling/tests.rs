@@ -2,6 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Cover, Extent, JobId, JoinType, MIB, SegmentId, Side, Sides, Span, SplitId};
+use lazyjoin_protocol::session::Slice;
 use proptest::prelude::*;
 
 use super::policy::{PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
@@ -20,6 +21,9 @@ struct Script {
     in_flight: BTreeMap<PullId, (u64, u32, Pull)>,
     fetched: Vec<u64>,
     task_requests: usize,
+    /// What the next tasks name.
+    slice: Option<Slice>,
+    slice_actions: Vec<Action>,
 }
 
 impl Script {
@@ -35,8 +39,17 @@ impl Script {
         let extent = Extent { partitions: 100, splits: Sides { left, right } };
         pulling.begin_session(WorkerId(me));
         pulling.open(JOB, extent, how);
-        let (in_flight, fetched) = Default::default();
-        Script { pulling, extent, now: Instant::now(), in_flight, fetched, task_requests: 0 }
+        let (in_flight, fetched, slice, slice_actions) = Default::default();
+        Script {
+            pulling,
+            extent,
+            now: Instant::now(),
+            in_flight,
+            fetched,
+            task_requests: 0,
+            slice,
+            slice_actions,
+        }
     }
 
     /// Worker 0 receives, and each of the workers from 1 to `peers` has one left split.
@@ -65,6 +78,7 @@ impl Script {
             bytes,
             result_rows_max: u64::MAX,
             prefers_own_rack: false,
+            slice: self.slice,
             twin: None,
         });
         self.wait(Duration::ZERO);
@@ -87,6 +101,7 @@ impl Script {
                 }
                 Action::Abandon(id) => drop(self.in_flight.remove(&id).unwrap()),
                 Action::Fetched(task) => self.fetched.push(task.serial),
+                Action::Sift(_) | Action::DropSlice(_) => self.slice_actions.push(action),
                 Action::ReadyForTask(_) => self.task_requests += 1,
             }
         }
@@ -442,4 +457,70 @@ fn a_side_that_is_held_back_is_pulled_only_once_it_is_released() {
     assert!(!script.pulling.hold_back(id, Side::Left));
     assert_eq!(script.end(1, WHOLE).1.rows, Sides { left: vec![0], right: vec![] });
     assert_eq!(script.fetched, [1]);
+}
+
+/// Peers 1 and 2 each have a left split, and peer 3 has the right one, of which tasks share a slice.
+fn sharing(how: JoinType, is_sifted: bool) -> Script {
+    let mut script = Script::new(0, how, 2, 1);
+    (0..2).for_each(|index| script.source(Side::Left, index, &[index + 1]));
+    script.source(Side::Right, 0, &[3]);
+    let partitions = script.extent.whole().partitions;
+    script.slice = Some(Slice { side: Side::Right, partitions, bytes: MIB, is_sifted });
+    script
+}
+
+fn task_at(script: &mut Script, serial: u64, left: u32) {
+    let mut cover = Cover { partitions: script.slice.unwrap().partitions, ..script.extent.whole() };
+    cover.splits.left = Span::single(left);
+    script.task_over(serial, MIB, cover);
+}
+
+#[test]
+fn a_kept_slice_outlives_the_task_that_began_it_until_two_others_are_used() {
+    let mut script = sharing(JoinType::Inner, false);
+    let release =
+        |script: &mut Script, serial| script.pulling.release(SegmentId { job: JOB, serial });
+    task_at(&mut script, 1, 0);
+    task_at(&mut script, 2, 1);
+    script.end(2, WHOLE);
+    release(&mut script, 1);
+    assert!(script.fetched.is_empty());
+    assert!(script.pulling.progress().map(|it| it.id.serial).eq([2]));
+    script.end(3, WHOLE);
+    release(&mut script, 2);
+    task_at(&mut script, 3, 0);
+    assert_eq!(script.peers(), [1]);
+    script.end(1, WHOLE);
+    release(&mut script, 3);
+    assert_eq!(script.fetched, [2, 3]);
+
+    for (serial, dropped) in [(4, 0), (5, 1)] {
+        script.slice.as_mut().unwrap().partitions = Span::single(serial as u32);
+        task_at(&mut script, serial, 0);
+        assert_eq!(script.slice_actions.len(), dropped);
+    }
+}
+
+#[test]
+fn a_slice_is_sifted_once_for_the_tasks_that_it_has_and_serves_no_later_one() {
+    let mut script = sharing(JoinType::Inner, true);
+    task_at(&mut script, 1, 0);
+    task_at(&mut script, 2, 1);
+    script.end(1, WHOLE);
+    assert_eq!((script.peers(), script.slice_actions.len()), (vec![2], 0));
+    script.end(2, WHOLE);
+    let [Action::Sift(slice)] = script.slice_actions[..] else { panic!("it is not sifted") };
+    task_at(&mut script, 3, 0);
+    script.pulling.stop_holding_back(slice);
+    script.end(1, WHOLE);
+    script.end(3, WHOLE);
+    assert_eq!(script.fetched, [1, 2]);
+    assert!(matches!(script.slice_actions[1], Action::Sift(other) if other != slice));
+}
+
+#[test]
+fn a_task_that_emits_lone_rows_ignores_a_slice() {
+    let mut script = sharing(JoinType::Right, true);
+    task_at(&mut script, 1, 2);
+    assert_eq!(script.end(3, WHOLE).0, 1);
 }

@@ -93,6 +93,7 @@ impl Job {
             bytes: MIB,
             result_rows_max: u64::MAX,
             prefers_own_rack: false,
+            slice: None,
             twin: None,
         }
     }

@@ -158,7 +158,8 @@ impl<'a> Comparison<'a> {
         let checker = &self.checker;
         let bytes = size.input_per_worker.0 * size.workers as u64;
         let files = size.files_per_worker * size.workers;
-        let recipe = Recipe { source: options.source, bytes, files, seed };
+        let recipe =
+            Recipe { source: options.source, is_month: scenario.setup.month, bytes, files, seed };
         let test_data =
             &recipe.load_or_generate(&round.data_dir, &options.how, checker, !options.no_check)?;
         let join = TimedJoin {

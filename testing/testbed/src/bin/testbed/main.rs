@@ -124,7 +124,10 @@ enum Command {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Generate { dir, bytes, files, source, seed } => {
-            describe(&test_data::Recipe { source, bytes: bytes.0, files, seed }.generate(&dir)?);
+            describe(
+                &test_data::Recipe { source, is_month: false, bytes: bytes.0, files, seed }
+                    .generate(&dir)?,
+            );
         }
         Command::GenerateMonth { dir, month, night, step } => {
             let mut folder = month.in_folder(&dir)?;

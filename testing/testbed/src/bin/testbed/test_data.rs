@@ -7,7 +7,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
+use bytesize::ByteSize;
+use lazyjoin_testbed::data::{Dataset, Keys, Month, Nightly, ParcelFiles};
 use lazyjoin_testbed::{Checker, Expected, Query, Reference};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -28,6 +29,8 @@ pub struct Source {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Recipe {
     pub source: Source,
+    /// Takes the month in place of `source`.
+    pub is_month: bool,
     pub bytes: u64,
     pub files: usize,
     pub seed: u64,
@@ -48,8 +51,14 @@ impl Source {
 
 impl Recipe {
     pub fn generate(&self, dir: &Path) -> Result<Dataset> {
-        let Self { source, bytes, files, seed } = *self;
+        let Self { source, is_month, bytes, files, seed } = *self;
         Ok(match source.tpch {
+            _ if is_month => {
+                let parcel_files = ParcelFiles::Rewritten;
+                Month { bytes: ByteSize(bytes), files, parcel_files, seed }
+                    .in_folder(dir)?
+                    .go_to(0)?
+            }
             true => tpch::generate(dir, bytes, files)?,
             false => Nightly { bytes, files, keys: source.keys, seed }.generate(dir)?,
         })
@@ -65,14 +74,16 @@ impl Recipe {
     ) -> Result<TestData> {
         // The TPC-H rows do not depend on the seed, so all seeds share them.
         let seed = if self.source.tpch { 0 } else { self.seed };
-        let name = format!("{}-{}B-{}files-seed{seed}", self.source.name(), self.bytes, self.files);
+        let source = if self.is_month { "month".into() } else { self.source.name() };
+        let name = format!("{source}-{}B-{}files-seed{seed}", self.bytes, self.files);
         let dir = std::path::absolute(cache_dir)?.join(name);
         fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let lock = File::create(dir.join("lock"))?;
         lock.lock()?;
 
         let data: Dataset = cached(&dir, "data", || self.generate(&dir))?;
-        let query = Query::of(&data, how);
+        let mut query = Query::of(&data, how);
+        query.has_partition_columns = self.is_month;
         let reference =
             cached(&dir, &format!("{how}-reference"), || Ok(checker.reference(&query)?))?;
         let expected = with_digest

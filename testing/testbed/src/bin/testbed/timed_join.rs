@@ -119,6 +119,7 @@ impl TimedJoin<'_> {
 
         let mut args = vec!["--how", &self.options.how, "--placement", self.placement];
         args.extend(setup.copies_across_machines.then_some("--copies-across=machines"));
+        args.extend(setup.partitioned_by_day.then_some("--partition-by=day"));
         args.extend(self.options.join_arg.iter().map(String::as_str));
         let into = if setup.in_s3 { SeaweedFs::url(RESULT) } else { RESULT.into() };
         let join = || {
@@ -286,14 +287,7 @@ impl TimedJoin<'_> {
     fn check(&self, result: &Path) -> Result<Option<u64>> {
         let Some(expected) = &self.test_data.expected else { return Ok(None) };
         self.checker.check(result, expected)?;
-        let mut bytes = 0;
-        for entry in fs::read_dir(result)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "parquet") {
-                bytes += path.metadata()?.len();
-            }
-        }
-        Ok(Some(bytes))
+        parquet_bytes(result).map(Some)
     }
 
     /// Times `join` while the faults are injected. `join` returns the engine's summary, and `disk` is a folder on the nodes' disk.
@@ -370,4 +364,12 @@ fn disk_operations(dir: &Path) -> Option<u64> {
         fs::read_to_string(path).ok()?.split_whitespace().flat_map(str::parse).collect();
     let (reads, writes) = (figures.first()?, figures.get(4)?);
     Some(reads + writes)
+}
+
+fn parquet_bytes(path: &Path) -> Result<u64> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.map(|entry| parquet_bytes(&entry?.path())).sum();
+    }
+    let is_parquet = path.extension().is_some_and(|extension| extension == "parquet");
+    Ok(if is_parquet { path.metadata()?.len() } else { 0 })
 }
