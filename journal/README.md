@@ -101,6 +101,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A month of changing tables](the-month.md)
 - [Refresh, a design: the algebra, and what a night costs](refresh.md)
 - [Refresh, a design: state, safety and the order of work](refresh-plan.md)
+- [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [The layout of a result, a design](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)

@@ -45,7 +45,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-pub use check::{Bounds, Checked, Counterexample, check};
+pub use check::{Bounds, Checked, Counterexample, check, check_refreshes};
 pub use departure::DEPARTURE_SEEDS;
 pub use full_disks::FULL_DISK_SEEDS;
 pub use groups::GROUP_SEEDS;

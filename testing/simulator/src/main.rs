@@ -11,7 +11,7 @@ use lazyjoin_model::Outcome;
 use lazyjoin_simulator::scale::{
     Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate, project, rehearse,
 };
-use lazyjoin_simulator::{Bounds, check, in_parallel, run, run_script, sweep};
+use lazyjoin_simulator::{Bounds, check, check_refreshes, in_parallel, run, run_script, sweep};
 
 /// Runs the real leader on a virtual clock.
 #[derive(Parser)]
@@ -45,6 +45,9 @@ enum Command {
         /// Under the rule that copies are in two racks, and not only on two machines
         #[arg(long)]
         across_racks: bool,
+        /// Explores refreshes and the deletion of files instead
+        #[arg(long)]
+        refreshes: bool,
     },
     /// Projects a calm scenario, and then these, with modelled workers
     Scale {
@@ -87,7 +90,8 @@ fn main() -> ExitCode {
                 Err(error) => (format!("{error:#}"), false),
             }
         }
-        Command::Check { faults, changes, across_racks } => {
+        Command::Check { faults, changes, across_racks, refreshes } => {
+            let check = if refreshes { check_refreshes } else { check };
             match check(Bounds { faults, changes, across_racks }, threads) {
                 Ok(checked) => (checked.to_string(), true),
                 Err(counterexample) => (counterexample.to_string(), false),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazyjoin_model::Outcome;
 use lazyjoin_simulator::scale::{Scenario, Setting, calibrate, project};
-use lazyjoin_simulator::{Bounds, check};
+use lazyjoin_simulator::{Bounds, check, check_refreshes};
 
 #[test]
 fn no_order_of_events_makes_the_ledger_commit_a_wrong_result() {
@@ -13,6 +13,15 @@ fn no_order_of_events_makes_the_ledger_commit_a_wrong_result() {
         let bounds = Bounds { faults, changes, across_racks };
         let checked = check(bounds, threads).unwrap_or_else(|broken| panic!("{broken}"));
         assert!(checked.commits > 0, "{checked}");
+    }
+}
+
+#[test]
+fn no_order_of_events_deletes_a_file_that_a_refreshed_table_needs() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    for (faults, changes) in [(2, 0), (1, 1)] {
+        let checked = check_refreshes(Bounds { faults, changes, across_racks: false }, threads);
+        assert!(checked.unwrap_or_else(|broken| panic!("{broken}")).commits > 0);
     }
 }
 

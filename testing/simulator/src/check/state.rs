@@ -1,18 +1,16 @@
 //! One state of the model check, the moves from it, and the promises that each must keep.
 
-use std::hash::{Hash, Hasher};
-
 use lazyjoin_catalog::{Catalog, Command, JobCommand};
 use lazyjoin_ledger::{Accepted, Confirmation, Entry, Ledger};
 use lazyjoin_model::{
-    Failure, Incarnation, JobId, JobRequest, Outcome, Part, Partitioning, Plan, Redundancy, Schema,
-    SegmentId, Side, Sides, Span, Split, SplitId, SplitTotals, Table, Work, WorkerId,
+    Failure, Incarnation, JobId, JobRequest, Outcome, Part, Partitioning, Plan, Schema, SegmentId,
+    Side, Sides, Span, Split, SplitId, SplitTotals, Table, Work, WorkerId,
 };
 
-use super::Bounds;
 use super::truth::{Flaw, JOIN, PAIRS, PLACES, TASKS, Truth, row_checksum, segment, segment_id};
+use super::{Bounds, Model, fingerprint_of};
 
-const INPUT: JobId = JobId(1);
+pub const INPUT: JobId = JobId(1);
 /// A redo leaves only the tasks from this one on.
 const REDO_SERIAL_MIN: u8 = 1;
 
@@ -74,24 +72,7 @@ impl State {
             let work = Work::Load { digest: Default::default() };
             Box::new(JobRequest::new(name, into, stall_timeout, work))
         };
-        let splits = Sides::from_fn(|_| {
-            vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false }]
-        });
-        let inputs = Sides::from_fn(|_| INPUT);
-        let redundancy =
-            if left.across_racks { Redundancy::TwoRacks } else { Redundancy::TwoMachines };
-        let partitioning = Partitioning::plain(0, 2);
-        let (result, estimates) = (Schema::default(), Sides::default());
-        let plan = Plan {
-            inputs,
-            result,
-            partitioning,
-            splits,
-            estimates,
-            local_hot_sets: None,
-            stage: None,
-            groups: None,
-        };
+        let (redundancy, plan) = (left.redundancy(), plan());
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [
             Command::Job(JobCommand::Submit {
@@ -117,21 +98,23 @@ impl State {
         }
         State { catalog, truth }
     }
+}
+
+impl Model for State {
+    type Move = Move;
 
     /// The count of commands applied is left out, since nothing here depends on it. So is the
     /// truth, once the job has ended and been judged.
-    pub fn fingerprint(&self) -> u128 {
-        let mut hasher = Bytes(Vec::with_capacity(1024));
-        (self.catalog.roster(), self.catalog.jobs(), self.catalog.tables()).hash(&mut hasher);
-        self.ledger().map(|_| &self.truth).hash(&mut hasher);
-        xxhash_rust::xxh3::xxh3_128(&hasher.0)
+    fn fingerprint(&self) -> u128 {
+        let (catalog, truth) = (&self.catalog, self.ledger().map(|_| &self.truth));
+        fingerprint_of((catalog.roster(), catalog.jobs(), catalog.tables(), truth))
     }
 
-    pub fn has_committed(&self) -> bool {
+    fn has_committed(&self) -> bool {
         matches!(self.outcome(), Some(Outcome::Committed(_)))
     }
 
-    pub fn moves(&self) -> Vec<Move> {
+    fn moves(&self) -> Vec<Move> {
         let mut moves = vec![Move::Scan, Move::Cancel];
         moves.extend(self.commits().into_iter().map(Move::Commit));
         let (can_fail, can_change) = (self.truth.left.faults > 0, self.truth.left.changes > 0);
@@ -165,20 +148,7 @@ impl State {
         moves
     }
 
-    /// The sets of confirmations to try a commit with. Until the ledger covers every cell, only the
-    /// newest are tried, to keep the search small.
-    fn commits(&self) -> Vec<[Option<Confirmation>; 3]> {
-        let is_complete = self.ledger().is_some_and(|ledger| ledger.uncovered().is_empty());
-        let [a, b, c] = self.truth.confirmations.each_ref().map(|given| {
-            let newest_first = given.iter().rev().copied().map(Some).chain([None]);
-            Vec::from_iter(newest_first.take(if is_complete { usize::MAX } else { 1 }))
-        });
-        let pairs = a.iter().flat_map(|&a| b.iter().map(move |&b| (a, b)));
-        pairs.flat_map(|(a, b)| c.iter().map(move |&c| [a, b, c])).collect()
-    }
-
-    /// Returns whether the move had any effect, or the promise that it broke.
-    pub fn make(&mut self, step: Move) -> Result<bool, &'static str> {
+    fn make(&mut self, step: Move) -> Result<bool, &'static str> {
         let had_ended = self.outcome().is_some();
         let must_commit = matches!(step, Move::Commit(given) if self.deserves_commit(given));
         let has_changed = self.apply(step)?;
@@ -199,6 +169,20 @@ impl State {
             (Move::Commit(_), false) if must_commit => Err("a sound commit was refused"),
             _ => Ok(has_changed),
         }
+    }
+}
+
+impl State {
+    /// The sets of confirmations to try a commit with. Until the ledger covers every cell, only the
+    /// newest are tried, to keep the search small.
+    fn commits(&self) -> Vec<[Option<Confirmation>; 3]> {
+        let is_complete = self.ledger().is_some_and(|ledger| ledger.uncovered().is_empty());
+        let [a, b, c] = self.truth.confirmations.each_ref().map(|given| {
+            let newest_first = given.iter().rev().copied().map(Some).chain([None]);
+            Vec::from_iter(newest_first.take(if is_complete { usize::MAX } else { 1 }))
+        });
+        let pairs = a.iter().flat_map(|&a| b.iter().map(move |&b| (a, b)));
+        pairs.flat_map(|(a, b)| c.iter().map(move |&c| [a, b, c])).collect()
     }
 
     fn apply(&mut self, step: Move) -> Result<bool, &'static str> {
@@ -363,15 +347,22 @@ impl State {
     }
 }
 
-/// A hasher that only collects its input, since hashing that in one piece is much quicker.
-struct Bytes(Vec<u8>);
-
-impl Hasher for Bytes {
-    fn write(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
-    }
-
-    fn finish(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&self.0)
+/// A join of [`INPUT`] with itself, in two partitions.
+pub fn plan() -> Plan {
+    let splits = Sides::from_fn(|_| {
+        vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false }]
+    });
+    let inputs = Sides::from_fn(|_| INPUT);
+    let partitioning = Partitioning::plain(0, 2);
+    let (result, estimates) = (Schema::default(), Sides::default());
+    Plan {
+        inputs,
+        result,
+        partitioning,
+        splits,
+        estimates,
+        local_hot_sets: None,
+        stage: None,
+        groups: None,
     }
 }

@@ -102,22 +102,19 @@ impl Truth {
     }
 
     pub fn enrolment(&self, worker: u8) -> Command {
-        let place = self.places[worker as usize].map(|place| place.to_string());
-        let site = match self.left.across_racks {
-            true => Site { machine: worker.to_string(), rack: place, ..Site::default() },
-            false => Site {
-                machine: place.expect("every worker has a machine"),
-                rack: None,
-                ..Site::default()
-            },
-        };
-        let incarnation = Incarnation(self.workers[worker as usize].incarnation.into());
-        Command::Worker(WorkerCommand::Enrol(WorkerRecord {
-            address: address(worker.into()),
-            site,
-            incarnation,
-        }))
+        let (place, it) = (self.places[worker as usize], self.workers[worker as usize]);
+        enrolment(worker, place, it.incarnation, self.left)
     }
+}
+
+pub fn enrolment(worker: u8, place: Option<u8>, incarnation: u8, bounds: Bounds) -> Command {
+    let place = place.map(|place| place.to_string());
+    let site = match bounds.across_racks {
+        true => Site { machine: worker.to_string(), rack: place, ..Site::default() },
+        false => Site { machine: place.expect("every worker has a machine"), ..Site::default() },
+    };
+    let (address, incarnation) = (address(worker.into()), Incarnation(incarnation.into()));
+    Command::Worker(WorkerCommand::Enrol(WorkerRecord { address, site, incarnation }))
 }
 
 pub fn segment_id(task: u8) -> SegmentId {

@@ -21,6 +21,7 @@ use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
 
 use super::recopying::Recopying;
+use super::refresh::{may_start_over, reachability};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer};
 use crate::progress::stall_timer::StallTimer;
@@ -46,6 +47,8 @@ pub(crate) struct Adoption {
     /// The most copies that have been confirmed at once.
     confirmed_max: usize,
     recopying: Recopying,
+    /// Set once some file has been lost, so that the refresh must join in full.
+    pub is_abandoned: bool,
 }
 
 struct Adopted {
@@ -98,14 +101,31 @@ impl Adoption {
         }
         let table = Table::of_record(job, schema, &record, |it| renamed.get(it));
         let table = table.expect("no vector has more rows than its file");
-        let (record, (holders, confirmed_max, recopying)) = (record.into(), Default::default());
-        Adoption { table, record, summary, timer, files, holders, confirmed_max, recopying }
+        let (record, (holders, confirmed_max, recopying, is_abandoned)) =
+            (record.into(), Default::default());
+        Adoption {
+            table,
+            record,
+            summary,
+            timer,
+            files,
+            holders,
+            confirmed_max,
+            recopying,
+            is_abandoned,
+        }
     }
 
     /// Commits if every file has enough confirmed copies. Otherwise it asks for the missing links, and
     /// for copies in place of those that are not to be expected.
     pub fn review(&mut self, cluster: &mut Director) {
-        let Some(job) = cluster.catalog().jobs().running(self.table.job) else { return };
+        let job = cluster.catalog().jobs().running(self.table.job);
+        let Some(job) = job.filter(|_| !self.is_abandoned) else { return };
+        if may_start_over(job) && self.has_lost_file(cluster.observer()) {
+            self.is_abandoned = true;
+            let topic = Topic::Job(job.id, Subject::Files);
+            return cluster.outbox.cancel_questions(|it| *it == topic);
+        }
         let (catalog, fleet, rule) = (cluster.catalog(), &*cluster.fleet, job.redundancy);
         let (roster, now) = (catalog.roster(), fleet.now());
         let (mut due, mut steps) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -124,7 +144,7 @@ impl Adoption {
                 due.entry(holder).or_default().push(*link);
                 let is_expected =
                     self.holders.entry(holder).or_default().is_expected_to_confirm(now);
-                expected.extend((is_expected && fleet.takes_work(holder)).then_some(holder));
+                expected.extend((is_expected && !fleet.is_disk_stalled(holder)).then_some(holder));
             }
             if !confirmed.is_empty() && !roster.spreads(rule, expected) {
                 self.recopying.copies.want(link.to, link.stats, rule, confirmed.clone());
@@ -140,6 +160,13 @@ impl Adoption {
             Some(file) if self.timer.has_expired(now) => self.give_up(file, rule, cluster),
             Some(_) => due.into_iter().for_each(|(holder, links)| self.ask(holder, links, cluster)),
         }
+    }
+
+    fn has_lost_file(&self, cluster: Observer) -> bool {
+        let unconfirmed = self.files.values().filter(|file| file.confirmed.is_empty());
+        !unconfirmed
+            .map(|it| source(it.link.from, cluster.catalog().tables()))
+            .all(reachability(cluster))
     }
 
     fn ask(&mut self, worker: WorkerId, mut links: Vec<Link>, cluster: &mut Director) {

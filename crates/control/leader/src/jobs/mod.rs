@@ -335,6 +335,7 @@ impl Jobs {
                 }
                 Runner::Finishing(finishing) => !finishing.is_current(cluster.catalog()),
                 Runner::Publishing(publishing) => !publishing.is_current(cluster.catalog()),
+                Runner::Adoption(adoption) => adoption.is_abandoned,
                 _ => false,
             };
             if is_over && let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {

@@ -3,8 +3,8 @@
 
 use lazyjoin_catalog::{Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
-    Change, Failure, JobId, JobRequest, Location, Plan, Reason, Refreshed, StagePlan, Summary,
-    TableFile, Work, WorkerId, WorkerState,
+    Change, Failure, JobId, JobRequest, Location, Plan, Reason, Record, Refreshed, StagePlan,
+    Summary, TableFile, Work, WorkerId, WorkerState,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
@@ -94,6 +94,14 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
             }
             Some((_, failure)) => return Err(Failure::clone(failure)),
         };
+        let next = match next {
+            Next::Commit(it)
+                if may_start_over(job) && has_lost_file(it.record.clone(), cluster) =>
+            {
+                Next::Follow(Course::in_full(Reason::Damaged, &inputs).into())
+            }
+            next => next,
+        };
         Ok((next, course.map(|course| course.describe(base))))
     })
 }
@@ -107,18 +115,34 @@ fn may_be_due_to(base: &Result<Base, Reason>, purpose: Purpose, failure: &Failur
             || !base.table.all_files().all(base.is_reachable))
 }
 
+/// Tells whether a file can be read, or is worth waiting for.
+pub(super) fn reachability(cluster: Observer<'_>) -> impl Fn(&TableFile) -> bool {
+    let fleet = cluster.fleet;
+    // When most workers are away, waiting for them is better than joining everything again.
+    let is_outage = 2 * fleet.live().count() < cluster.catalog().roster().iter().count();
+    let may_serve = move |&holder: &WorkerId| is_outage || fleet.state(holder) != WorkerState::Down;
+    move |file| matches!(file.location, Location::Object(_)) || file.holders.iter().any(may_serve)
+}
+
+/// Whether the loss of a file would start a full join. That happens once, so that the job ends.
+pub(super) fn may_start_over(job: &Job) -> bool {
+    job.refresh.iter().flat_map(|it| &it.course).all(|it| it.full != Some(Reason::Damaged))
+}
+
+fn has_lost_file(mut record: Record, cluster: Observer) -> bool {
+    let (tables, is_reachable) = (cluster.catalog().tables(), reachability(cluster));
+    let mut files =
+        record.locations_mut().filter_map(|it| tables.version(it.segment()?.job)?.file_at(it));
+    !files.all(is_reachable)
+}
+
 fn with_base<T>(
     base: Result<(&Version, bool), Reason>,
     cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
 ) -> T {
     let fleet = cluster.fleet;
-    // When most workers are away, waiting for them is better than joining everything again.
-    let is_outage = 2 * fleet.live().count() < cluster.catalog().roster().iter().count();
-    let may_serve = |&holder: &WorkerId| is_outage || fleet.state(holder) != WorkerState::Down;
-    let is_reachable = |file: &TableFile| {
-        matches!(file.location, Location::Object(_)) || file.holders.iter().any(may_serve)
-    };
+    let is_reachable = reachability(cluster);
     let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
     let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
     then(&base.map(|(version, is_current)| {

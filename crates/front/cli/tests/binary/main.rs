@@ -64,6 +64,7 @@ mod random_tables;
 mod reading;
 mod records_of_drops;
 mod recovering;
+mod refreshed_tables;
 mod refreshing;
 mod replacing;
 mod restoring;

@@ -22,7 +22,7 @@ use crate::harness::{Shell, cluster, copy_folder, wait_until};
 use crate::samples;
 
 /// The exit code, and the rows that a plain Arrow reader finds.
-fn cat(shell: &Shell, line: &str) -> (Option<i32>, Result<usize, ArrowError>) {
+pub fn cat(shell: &Shell, line: &str) -> (Option<i32>, Result<usize, ArrowError>) {
     let output = shell.command(line).output().unwrap();
     let batches = StreamReader::try_new(Cursor::new(output.stdout), None).unwrap();
     (output.status.code(), batches.map(|batch| Ok(batch?.num_rows())).sum())
