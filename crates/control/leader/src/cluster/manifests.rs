@@ -89,7 +89,7 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         );
     }
     let mut table = version.table.clone();
-    for file in &mut table.files {
+    for file in table.all_files_mut() {
         file.holders.retain(|&holder| catalog.roster()[holder].site.keeps_tables());
     }
     Manifest {

@@ -29,7 +29,7 @@ pub(crate) fn gone_workers(cluster: Observer) -> BTreeSet<WorkerId> {
     let mut gone = BTreeSet::from_iter(gone.map(|(worker, _)| worker));
     if gone.iter().any(|&it| catalog.roster()[it].site.keeps_tables()) {
         // The last holders of a file stay, so that readers can be told which workers are missing.
-        let files = catalog.tables().versions().flat_map(|it| &it.table.files);
+        let files = catalog.tables().versions().flat_map(|it| it.table.needed_files());
         for file in files.filter(|file| file.holders.iter().all(|&it| is_down(it))) {
             gone.retain(|worker| !file.holders.contains(worker));
         }

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use lazyjoin_model::{SegmentId, Table, TableFile};
-use lazyjoin_testbed::{Cluster, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use lazyjoin_wire::Role;
 use serde_json::{Value, json};
 
@@ -87,13 +87,13 @@ struct Nights {
 impl Nights {
     /// After the first night.
     fn new(workers: usize) -> Nights {
-        Nights::with(workers, FAILING_LINKS)
+        Nights::with(spec(workers), FAILING_LINKS)
     }
 
-    fn with(workers: usize, library: &str) -> Nights {
+    fn with(spec: ClusterSpec, library: &str) -> Nights {
         let shell = Shell::empty();
         let env = shell.preload(library, "LINKS").into_iter();
-        let spec = env.fold(spec(workers), |spec, (name, value)| spec.with_env(&name, value));
+        let spec = env.fold(spec, |spec, (name, value)| spec.with_env(&name, value));
         let cluster = Cluster::start(spec).unwrap();
         let mut nights = Nights { shell: shell.on(&cluster), cluster, night: 4 };
         (0..5).for_each(|day| nights.write_day(day));
@@ -329,8 +329,16 @@ fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
 }
 
 #[test]
+fn nothing_hidden_depends_on_an_ephemeral_worker() {
+    let mut nights = Nights::with(ClusterSpec { stable_workers: 2, ..spec(4) }, FAILING_LINKS);
+    nights.pass_night();
+    (2..4).for_each(|worker| nights.cluster.kill(Node::Worker(worker)));
+    nights.pass_night();
+}
+
+#[test]
 fn links_are_synced_before_the_commit() {
-    let mut nights = Nights::with(2, WATCHED_SYNCS);
+    let mut nights = Nights::with(spec(2), WATCHED_SYNCS);
     nights.pass_night();
     let names = nights.shell.names();
     assert!(names.contains(&format!("after-{}", nights.table("out").job)));
