@@ -148,6 +148,17 @@ def test_an_interrupt_leaves_the_job_and_no_process(cluster: Cluster, client: Cl
         assert (client.job("j").state, children()) == ("running", others)
 
 
+def test_a_refresh_says_what_it_did(client: Client) -> None:
+    def refresh(where: str) -> str | None:
+        options = JoinOptions(how="left", right_where=where, refresh=True)
+        summary = client.join("scans", "parcels", on="id", into="out", **options)
+        assert summary.rows == SCANS and summary.refresh_reason
+        return summary.refresh
+
+    kinds = [refresh(where) for where in ("id >= 0", "id >= 0", "id > 5")]
+    assert kinds == ["full", "unchanged", "incremental"]
+
+
 def test_a_partitioned_delta_table_is_created_and_changed(cluster: Cluster, client: Client) -> None:
     table = cluster.shared / "out"
 

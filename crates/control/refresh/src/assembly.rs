@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazyjoin_ledger::StoredVector;
 use lazyjoin_model::{
     Change, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side, Split, SplitId,
-    StageKind, StageTotals,
+    StageTotals,
 };
 
 use crate::stages::lone_classes;
@@ -49,7 +49,7 @@ pub(crate) fn check_tally(course: &Course, tally: &Finished) -> Result<(), Reaso
 /// Rows would be lost or doubled if any scan had no set, or another than the rest.
 fn check_same_set(strike: &Finished, join: Option<&Finished>) -> Result<(), Reason> {
     let scans = [strike].into_iter().chain(join).flat_map(|stage| {
-        let is_strike = stage.plan.stage.as_ref().is_some_and(|it| it.kind == StageKind::Strike);
+        let is_strike = !stage.purpose.makes_rows();
         let scans = Side::BOTH.into_iter().flat_map(|side| totals(stage, side));
         scans.filter(move |(split, _)| is_strike || split.only_dirty)
     });
