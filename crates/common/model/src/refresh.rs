@@ -38,6 +38,9 @@ pub struct Files {
     pub files: Vec<ResultFile>,
     /// The rows that are not struck, and the sum of their classes.
     pub live: RowChecksum,
+    /// The most rows that one refresh has added, and their bytes. They show what a row need take.
+    #[serde(default)]
+    pub largest_batch: (u64, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -22,8 +22,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("DataRequest", digest::<DataRequest>(), 3291065661),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 923732874),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 955054519),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3657690331),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3588710116),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -97,7 +97,7 @@ fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
     let Record { groups, lone, .. } = record;
     let mut parts = Vec::from_iter(groups.iter_mut().map(|group| &mut group.files).chain([lone]));
     let lone = parts.len() - 1;
-    let mut homes = BTreeMap::new();
+    let (mut homes, mut batches) = (BTreeMap::new(), vec![(0, 0); parts.len()]);
     for segment in join.ledger.segments().map(|accepted| &accepted.segment) {
         require(segment.classes.rows == segment.stats.rows)?;
         let home = join.ledger.group_of(segment.cover).map_or(lone, |group| group as usize);
@@ -109,6 +109,8 @@ fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
     {
         let home = *homes.get(segment).ok_or(Reason::Mismatch)?;
         parts[home].files.push(ResultFile { file: file.location.clone(), vector: None });
+        batches[home] = (batches[home].0 + file.stats.rows, batches[home].1 + file.stats.bytes);
+        parts[home].largest_batch = parts[home].largest_batch.max(batches[home]);
     }
     require(join.table.rows() == join.ledger.segments().map(|it| it.segment.stats.rows).sum())
 }

@@ -18,7 +18,7 @@ mod inputs;
 mod stages;
 mod waste;
 
-use lazyjoin_model::{Change, Files, Location, Reason, Record, ResultFile, Table, TableFile};
+use lazyjoin_model::{Change, Files, Location, Reason, Record, Table, TableFile};
 
 pub use assembly::assemble;
 pub use course::{Course, Member, Part};
@@ -103,12 +103,5 @@ impl Base<'_> {
     fn has_all(&self, files: &Files) -> bool {
         let vectors = files.files.iter().flat_map(|it| &it.vector).map(|it| &it.file);
         files.files.iter().map(|it| &it.file).chain(vectors).all(|it| self.has(it))
-    }
-
-    /// The file's rows, live or struck.
-    fn stored_rows(&self, file: &ResultFile) -> u64 {
-        let with_deleted =
-            |it: &TableFile| it.stats.rows + it.deletes.iter().map(|it| it.rows()).sum::<u64>();
-        self.file(&file.file).map_or(0, with_deleted)
     }
 }

@@ -1,7 +1,7 @@
 //! Chooses the parts of a result to join again only because struck rows and small files have made them
 //! larger than they need be.
 
-use lazyjoin_model::{Files, ResultFile};
+use lazyjoin_model::Files;
 
 use crate::Base;
 
@@ -53,15 +53,11 @@ struct Size {
 }
 
 impl Size {
-    /// The files that are not much smaller than the largest show what a row need take.
     fn of(files: &Files, struck: f64, base: &Base) -> Size {
-        let bytes = |it: &ResultFile| base.file(&it.file).map_or(0, |file| file.stats.bytes);
-        let largest = files.files.iter().map(bytes).max().unwrap_or(0);
-        let large = || files.files.iter().filter(|&it| bytes(it) >= largest / 2);
-        let large_rows = large().map(|it| base.stored_rows(it)).sum::<u64>();
-        let row_bytes = large().map(bytes).sum::<u64>() as f64 / large_rows.max(1) as f64;
-        let needed = files.live.rows as f64 * row_bytes;
-        let stored = files.files.iter().map(bytes).sum::<u64>() as f64;
+        let (rows, bytes) = files.largest_batch;
+        let needed = files.live.rows as f64 * bytes as f64 / rows.max(1) as f64;
+        let stored = files.files.iter().filter_map(|it| base.file(&it.file));
+        let stored = stored.map(|file| file.stats.bytes).sum::<u64>() as f64;
         Size { needed, wasted: (stored - needed).max(0.0) + struck * needed }
     }
 }

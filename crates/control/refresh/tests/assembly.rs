@@ -2,9 +2,9 @@
 
 use lazyjoin_ledger::{Entry, Ledger, Segment};
 use lazyjoin_model::{
-    FileStats, JobId, JoinSpec, JoinType, Location, Part, Partitioning, Plan, Reason, Redundancy,
-    ResultFile, Roster, RowChecksum, Schema, SegmentId, Side, Sides, Split, SplitId, SplitTotals,
-    StageTotals, Table, TableFile, Groups,
+    FileStats, Groups, JobId, JoinSpec, JoinType, Location, Part, Partitioning, Plan, Reason,
+    Redundancy, ResultFile, Roster, RowChecksum, Schema, SegmentId, Side, Sides, Split, SplitId,
+    SplitTotals, StageTotals, Table, TableFile,
 };
 use lazyjoin_refresh::{Base, Course, Finished, Inputs, Next, Purpose, Stages, next};
 
@@ -45,7 +45,8 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         stage: None,
         groups: Some(Groups::new(Side::Left, JoinType::Inner, &[0])),
     };
-    let mut ledger = Ledger::new(plan.extent(), Redundancy::ObjectStore).cut_by(plan.groups.clone());
+    let mut ledger =
+        Ledger::new(plan.extent(), Redundancy::ObjectStore).cut_by(plan.groups.clone());
     let mut enter = |entry| ledger.enter(entry, &Roster::default()).unwrap();
     for side in Side::BOTH {
         let totals = SplitTotals { stage: Some(found[side]), ..SplitTotals::default() };
@@ -54,7 +55,10 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
     let (id, table) = (SegmentId { job: JobId(job), serial: 0 }, table(job, 1));
     let (cover, stats, classes) = (plan.extent().whole(), table.files[0].stats, rows(1, 3));
     let (input_checksums, matched_rows) = Default::default();
-    enter(Entry::Accept(Segment { id, cover, stats, input_checksums, matched_rows, classes }, Vec::new()));
+    enter(Entry::Accept(
+        Segment { id, cover, stats, input_checksums, matched_rows, classes },
+        Vec::new(),
+    ));
     (plan, ledger, table, [id])
 }
 
@@ -64,7 +68,7 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     found[0].right.digest_sum = INDEX_SUM;
     let (kept, struck) = (rows(9999, 100), rows(1, 3));
     found[1].left = StageTotals { set: SET, kept, struck, dead_rows: 1, ..StageTotals::default() };
-    found[2].left.set = SET;
+    (found[1].right.set, found[2].left.set) = (SET, SET);
     tamper(&mut found);
 
     let (spec, big) = (JoinSpec::new(Vec::new(), JoinType::Inner), table(1, 10_000));
@@ -78,7 +82,7 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     (record.index, record.index_sum) = (vec![result.hidden[0].location.clone()], INDEX_SUM);
     let group = &mut record.groups[0].files;
     group.files.push(ResultFile { file: result.files[0].location.clone(), vector: None });
-    group.live = kept + struck;
+    (group.live, group.largest_batch) = (kept + struck, (10_000, 10_000));
 
     let (record, table, is_reachable) = (&record, &result, &|_: &_| true);
     let base = Ok(Base { record, table, is_current: true, is_reachable, set_max: u64::MAX });
@@ -111,7 +115,7 @@ fn any_wrong_sum_starts_a_full_join() {
         ("a file has lost a row", |it| it[1].left.kept.rows -= 1),
         ("a vector has a row too many", |it| it[1].left.dead_rows += 1),
         ("the join had another set", |it| it[2].left.set += 1),
-        ("no scan had a set", |it| (it[1].left.set, it[2].left.set) = (0, 0)),
+        ("no scan had a set", |it| [it[1].left.set, it[1].right.set, it[2].left.set] = [0; 3]),
     ];
     for (fault, tamper) in faults {
         assert_eq!(night(tamper), Err(Reason::Mismatch), "{fault}");

@@ -119,7 +119,8 @@ fn may_be_due_to(base: &Result<Base, Reason>, purpose: Purpose, failure: &Failur
 pub(super) fn reachability(cluster: Observer<'_>) -> impl Fn(&TableFile) -> bool {
     let fleet = cluster.fleet;
     // When most workers are away, waiting for them is better than joining everything again.
-    let is_outage = 2 * fleet.live().count() < cluster.catalog().roster().iter().count();
+    let stable = || cluster.catalog().roster().stable();
+    let is_outage = 2 * stable().filter(|&it| fleet.is_live(it)).count() < stable().count();
     let may_serve = move |&holder: &WorkerId| is_outage || fleet.state(holder) != WorkerState::Down;
     move |file| matches!(file.location, Location::Object(_)) || file.holders.iter().any(may_serve)
 }
