@@ -174,9 +174,11 @@ impl Nights {
         stores.filter(|store| store.exists()).flat_map(|store| parquet_files(&store)).collect()
     }
 
-    fn lose(&self, file: &TableFile) {
+    fn lose(&self, files: &[TableFile]) {
         self.cluster.workers().for_each(|node| self.cluster.kill(node));
-        let is_copy = |path: &&PathBuf| file.location.segment() == Some(segment_at(path));
+        let is_copy = |path: &&PathBuf| {
+            files.iter().any(|it| it.location.segment() == Some(segment_at(path)))
+        };
         self.stored().iter().filter(is_copy).for_each(|path| fs::remove_file(path).unwrap());
         start(&self.cluster, self.cluster.workers());
     }
@@ -281,8 +283,8 @@ fn hidden_files_and_the_record_survive_a_repair_a_recovery_and_a_retirement() {
 #[test]
 fn a_table_that_has_lost_its_index_is_still_read_and_is_then_joined_in_full() {
     let mut nights = Nights::new(2);
-    nights.lose(&nights.table("out").hidden[0]);
-    wait_until(|| nights.table("out").hidden[0].holders.is_empty());
+    nights.lose(&nights.table("out").hidden);
+    wait_until(|| nights.table("out").hidden.iter().all(|file| file.holders.is_empty()));
     wait_until(|| nights.shell.json("tables")["tables"][0]["files_unavailable"] == 0);
     nights.check("out", QUERY);
     nights.change();
@@ -321,7 +323,8 @@ fn the_files_of_a_holder_that_dies_before_it_links_are_copied_before_the_commit(
 fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
     let mut nights = Nights::new(2);
     let refresh = nights.hold_at_adoption();
-    nights.lose(nights.table("out").files.iter().rfind(|file| file.stats.rows > 100).unwrap());
+    // Any one of them might be in a group that this refresh compacts, and so not be needed.
+    nights.lose(&nights.table("out").files);
     nights.allow_links();
     assert_eq!(refresh.exits(0).json().unwrap()["refresh"], "full");
     nights.wait_until_tidy();
