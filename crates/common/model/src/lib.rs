@@ -38,6 +38,7 @@ mod resource_use;
 mod roster;
 mod row_checksum;
 mod side;
+mod sieve;
 mod span;
 mod stage;
 mod summary;
@@ -95,6 +96,7 @@ pub use roster::{
 };
 pub use row_checksum::{RowChecksum, SplitTotals};
 pub use side::{Side, Sides};
+pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;
 pub use stage::{Emits, StageKind, StagePlan, StageTotals, VECTORS_HEADER};
 pub use summary::{MISSED_DEADLINE, MatchCounts, Phases, Summary, Traffic, WorkerShare};

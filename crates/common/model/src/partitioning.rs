@@ -33,6 +33,8 @@ pub struct KeySample {
     pub null_rows: u64,
     /// The keys that came more than once, and how often.
     pub repeated: Vec<(Fingerprint, u32)>,
+    /// If a narrow range of the hash was asked for, the hash of each key in it.
+    pub narrow: Vec<u32>,
 }
 
 impl Partitioning {

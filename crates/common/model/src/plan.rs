@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Estimate, Extent, Groups, JobId, Part, Partitioning, Schema, Side, Sides, Span, StagePlan,
-    WorkerId,
+    Estimate, Extent, Groups, JobId, Part, Partitioning, Schema, Side, Sides, Sieve, Span,
+    StagePlan, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Plan {
     /// Present if the join is a stage of a refresh.
     #[serde(default)]
     pub stage: Option<StagePlan>,
+    #[serde(default)]
+    pub sieve: Option<Sieve>,
     /// Present if there are local hot partitions.
     pub local_hot_sets: Option<LocalHotPartitions>,
     /// Present if the result is cut by groups.

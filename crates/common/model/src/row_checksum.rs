@@ -5,7 +5,7 @@ use std::ops::{Add, AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
-use crate::StageTotals;
+use crate::{SieveTotals, StageTotals};
 
 /// A count of rows, and the wrapping sum of their hashes. XOR would not do, since equal rows would
 /// cancel out.
@@ -59,4 +59,6 @@ pub struct SplitTotals {
     /// Present if the split was read for a stage of a refresh, and not as any join reads it.
     #[serde(default)]
     pub stage: Option<StageTotals>,
+    #[serde(default)]
+    pub sieve: Option<SieveTotals>,
 }

@@ -46,6 +46,9 @@ pub enum DataRequest {
     /// Only for the nodes' keys. Answered by one [`Inspected`](crate::recovery::Inspected), and no
     /// end.
     Inspect(Inspection),
+    /// Only for the nodes' keys. Answered by a split's keys for its job's sieve, as bytes, and an end.
+    /// Empty pieces come meanwhile. A worker that is not asked as a holder asks the holders.
+    SieveKeys { job: JobId, split: u32, is_holder: bool },
 }
 
 /// Flow control for a read: lets the sender send this many more bytes.

@@ -16,14 +16,14 @@ fn messages_change_only_with_the_protocol_version() {
         ("Response", digest::<Response>(), 750912534),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
-        ("RetainedWork", digest::<RetainedWork>(), 523190905),
-        ("Order", digest::<Order>(), 2215291311),
-        ("Event", digest::<Event>(), 731034605),
-        ("DataRequest", digest::<DataRequest>(), 3291065661),
+        ("RetainedWork", digest::<RetainedWork>(), 270168934),
+        ("Order", digest::<Order>(), 584482932),
+        ("Event", digest::<Event>(), 962660344),
+        ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3657690331),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3588710116),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 395610372),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1979747942),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

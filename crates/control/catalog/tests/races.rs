@@ -27,12 +27,13 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         local_hot_sets: None,
         splits: Sides::default(),
         stage: None,
+        sieve: None,
     });
     Command::Job(JobCommand::Submit {
         job: JobId(job),
         request,
         redundancy: Redundancy::TwoMachines,
-        plan,
+        plan: plan.map(Box::new),
     })
 }
 

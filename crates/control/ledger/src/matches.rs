@@ -3,7 +3,7 @@
 //! The counts come only from accepted segments and logged totals. So a task that was repeated or
 //! abandoned is never counted, and a new leader finds the same numbers. Nothing depends on them.
 
-use lazyjoin_model::{JoinType, MatchCounts, Side, SplitId};
+use lazyjoin_model::{JoinType, MatchCounts, Side, SieveTotals, SplitId};
 
 use crate::Ledger;
 
@@ -30,6 +30,9 @@ impl Ledger {
         }
         for index in 0..extent.splits[side] {
             let totals = self.totals(SplitId { side, index })?;
+            if let Some(SieveTotals::Used { has_predicate: true, .. }) = totals.sieve {
+                return None;
+            }
             rows = rows.checked_add(totals.shipped.rows)?.checked_add(totals.dropped_null_keys)?;
         }
         Some(MatchCounts { matched, unmatched: rows.checked_sub(matched)? })
@@ -53,8 +56,13 @@ mod tests {
         let mut enter = |entry| ledger.enter(entry, &Roster::default()).unwrap();
         let shipped = RowChecksum { rows: 10, hash_sum: 0 };
         for (side, index) in [(Side::Left, 0), (Side::Left, 1), (Side::Right, 0)] {
-            let totals =
-                SplitTotals { shipped, dropped_rows: 5, dropped_null_keys: 1, stage: None };
+            let totals = SplitTotals {
+                shipped,
+                dropped_rows: 5,
+                dropped_null_keys: 1,
+                stage: None,
+                sieve: None,
+            };
             enter(Entry::Totals(SplitId { side, index }, totals));
         }
         for (serial, left, right) in

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{RowChecksum, Side, SplitId, SplitTotals};
+use lazyjoin_model::{RowChecksum, Side, SieveTotals, SplitId, SplitTotals};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ledger, Rejection};
@@ -20,6 +20,8 @@ pub enum Mismatch {
         shipped.rows, shipped.hash_sum, input_checksums.rows, input_checksums.hash_sum
     )]
     Intake { side: Side, shipped: RowChecksum, input_checksums: RowChecksum },
+    #[error("rows of {0} were skipped by other keys than those of the other table")]
+    Sieve(SplitId),
 }
 
 impl Ledger {
@@ -42,7 +44,18 @@ impl Ledger {
                 return Err(Mismatch::Intake { side, shipped, input_checksums }.into());
             }
         }
-        Ok(())
+        Side::BOTH.into_iter().try_for_each(|side| Ok(self.check_sieves(side)?))
+    }
+
+    fn check_sieves(&self, side: Side) -> Result<(), Mismatch> {
+        let found = |side: Side| self.totals[side].iter().map(|totals| totals.as_ref()?.sieve);
+        let given = found(side.other()).try_fold(0, |all: u64, found| match found {
+            Some(SieveTotals::Gave(sum)) => Some(all.wrapping_add(sum)),
+            _ => None,
+        });
+        let is_wrong = |it| matches!(it, Some(SieveTotals::Used { sum, .. }) if Some(sum) != given);
+        let wrong = found(side).position(is_wrong);
+        wrong.map_or(Ok(()), |index| Err(Mismatch::Sieve(SplitId { side, index: index as u32 })))
     }
 
     fn shipped(&self, side: Side) -> Result<RowChecksum, Rejection> {
@@ -70,5 +83,33 @@ impl Ledger {
             *input_checksums += change;
             Some(*input_checksums)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::{Extent, Redundancy, Sides};
+
+    use super::*;
+
+    #[test]
+    fn a_sieve_must_have_had_the_keys_of_every_split() {
+        let reconcile = |sum| {
+            let extent = Extent { partitions: 1, splits: Sides { left: 1, right: 2 } };
+            let mut ledger = Ledger::new(extent, Redundancy::ObjectStore);
+            let used = SieveTotals::Used { sum, has_predicate: false };
+            let found = [
+                (Side::Left, 0, used),
+                (Side::Right, 0, SieveTotals::Gave(3)),
+                (Side::Right, 1, SieveTotals::Gave(4)),
+            ];
+            for (side, index, sieve) in found {
+                let totals = SplitTotals { sieve: Some(sieve), ..SplitTotals::default() };
+                ledger.record(SplitId { side, index }, totals).unwrap();
+            }
+            ledger.reconcile()
+        };
+        assert_eq!(reconcile(7), Ok(()));
+        assert!(matches!(reconcile(3), Err(Rejection::Mismatch(Mismatch::Sieve(_)))));
     }
 }

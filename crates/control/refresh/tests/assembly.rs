@@ -44,6 +44,7 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         local_hot_sets: None,
         stage: None,
         groups: Some(Groups::new(Side::Left, JoinType::Inner, &[0])),
+        sieve: None,
     };
     let mut ledger =
         Ledger::new(plan.extent(), Redundancy::ObjectStore).cut_by(plan.groups.clone());

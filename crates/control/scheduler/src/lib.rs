@@ -42,7 +42,7 @@ use lazyjoin_protocol::session::Order;
 
 pub use copies::Copies;
 pub use fleet::Fleet;
-pub use plan::Draft;
+pub use plan::{Draft, Survey};
 pub use report::some_of;
 pub use schedule::Schedule;
 pub use shares::Shares;

@@ -132,6 +132,7 @@ mod tests {
             groups: None,
             local_hot_sets: Some(LocalHotPartitions { side: Side::Right, owners: owners.into() }),
             stage: None,
+            sieve: None,
         }
     }
 

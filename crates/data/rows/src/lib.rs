@@ -57,6 +57,7 @@ mod resolved;
 mod run;
 mod scan;
 mod schema;
+mod sieve;
 mod simd;
 mod sums;
 mod thrift;
@@ -111,6 +112,7 @@ pub use schema::{
     declare, evolved_column, logical_type, merge_schema_into, plain_variant, scalar_text,
     self_describing_nodes, unify,
 };
+pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The smallest `memory_bytes` for which [`scan()`] and [`join()`] promise to stay within their budget.

@@ -74,10 +74,7 @@ async fn fetch<T>(
                 Some(checked) => return Ok(checked),
                 None => Fault::Changed.to_string(),
             },
-            Ok(Some(Err(TransferError::Broken(reason)))) => reason,
-            Ok(Some(Err(TransferError::Refused(fault) | TransferError::Local(fault)))) => {
-                fault.to_string()
-            }
+            Ok(Some(Err(error))) => error.into_reason(),
         };
     }
 }

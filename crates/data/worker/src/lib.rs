@@ -47,6 +47,7 @@ mod runs;
 mod scratch;
 mod serve;
 mod session;
+mod sieve;
 mod spool;
 mod store;
 mod sums;

@@ -23,6 +23,7 @@ use crate::outflow::Outflow;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::runs::Runs;
+use crate::sieve::Sieves;
 use crate::spool::Spools;
 use crate::store::Store;
 use crate::sums::SumsCache;
@@ -54,6 +55,7 @@ pub struct Node {
     pub authorizer: Authorizer,
     pub sums: SumsCache,
     pub class_sets: ClassSets,
+    pub sieves: Sieves,
     pub runs: Arc<Runs>,
     pub spools: Arc<Spools>,
     pub connections: Connections,
@@ -112,6 +114,7 @@ impl Node {
             witness: Witness::load(disk.clone())?,
             members: Members::new(disk.clone()),
             class_sets: ClassSets::default(),
+            sieves: Sieves::default(),
             sums: SumsCache::new(budget.sums_bytes),
             spools: Arc::new(Spools::new(budget.blocks, runs.clone(), disk.clone())),
             runs,

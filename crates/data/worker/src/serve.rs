@@ -33,6 +33,7 @@ use crate::inspection::inspect;
 use crate::node::{Node, Notice};
 use crate::reader::{CheckedReader, READ_BYTES};
 use crate::runs::Encoder;
+use crate::sieve;
 use crate::transfer::{IDLE_MAX, IncomingFile, TRAIN_BYTES_MIN};
 
 /// Several for each worker of the largest cluster.
@@ -52,6 +53,7 @@ const OUTSIDER_REQUEST_BYTES_MAX: usize = 24 << 10;
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// While it computes checksums, the worker sends an empty piece after this many reads.
 const READS_PER_KEEPALIVE: usize = 16;
+const KEEPALIVE_GAP: Duration = Duration::from_millis(500);
 
 /// Serves until it is dropped.
 pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
@@ -144,6 +146,9 @@ impl DataConnection {
             DataRequest::Chunk { location, stats, index, ranges } => {
                 self.chunk(location, stats, index, &ranges).await
             }
+            DataRequest::SieveKeys { job, split, is_holder } => {
+                self.send_when_ready(sieve::serve(self.node.clone(), job, split, is_holder)).await
+            }
             DataRequest::Write { segment, stats } => {
                 let file = IncomingFile::new(self.node.clone(), segment, stats);
                 return self.receive(Some(file)).await;
@@ -167,6 +172,7 @@ impl DataConnection {
             (Role::Node, DataRequest::Inspect(_)) => return Ok(()),
             (Role::Node, _) => return self.node.authorizer.await_revocations().await,
             (_, DataRequest::Pull(_) | DataRequest::ReadRange { .. } | DataRequest::Inspect(_))
+            | (_, DataRequest::SieveKeys { .. })
             | (Role::Reader, DataRequest::Write { .. }) => return Err(Fault::Forbidden),
             (Role::Client, DataRequest::Write { segment, .. }) => Access::Upload(segment.job),
             (
@@ -285,6 +291,21 @@ impl DataConnection {
             }
         }
         Ok(())
+    }
+
+    /// Sends empty pieces until then, by which it also finds that the receiver has hung up.
+    async fn send_when_ready(
+        &mut self,
+        bytes: impl Future<Output = Result<Bytes, Fault>>,
+    ) -> Served {
+        let mut bytes = std::pin::pin!(bytes);
+        loop {
+            if let Ok(bytes) = timeout(KEEPALIVE_GAP, &mut bytes).await {
+                return Ok(self.queue_bytes(bytes?).await?);
+            }
+            self.connection.queue(&Piece::Bytes(Bytes::new()))?;
+            self.flush().await?;
+        }
     }
 
     /// Sends one piece of a file, which only the receiver can check once it has them all.

@@ -335,7 +335,12 @@ impl State {
             if plan.is_some() { Work::Join(join) } else { Work::Load { digest: Checksum(0) } };
         let request = JobRequest::new(job.to_string(), into.into(), Default::default(), work);
         let request = JobRequest { replace: true, refresh: plan.is_some(), ..request }.into();
-        JobCommand::Submit { job, request, redundancy: self.left.redundancy(), plan }
+        JobCommand::Submit {
+            job,
+            request,
+            redundancy: self.left.redundancy(),
+            plan: plan.map(Box::new),
+        }
     }
 }
 

@@ -86,7 +86,7 @@ impl State {
                 job: JOIN,
                 request: request("out"),
                 redundancy,
-                plan: Some(plan),
+                plan: Some(plan.into()),
             }),
         ];
         let (confirmations, workers, is_scanned, corrupt, discarded) = Default::default();
@@ -364,5 +364,6 @@ pub fn plan() -> Plan {
         local_hot_sets: None,
         stage: None,
         groups: None,
+        sieve: None,
     }
 }

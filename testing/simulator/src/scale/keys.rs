@@ -48,7 +48,7 @@ impl Popularity {
         let mut repeated = Vec::from_iter(counts.filter(|&(_, count)| count > 1));
         repeated.sort_by_key(|&(_, count)| Reverse(count));
         repeated.truncate(keys_max);
-        KeySample { rows, null_rows: rows / 100, repeated }
+        KeySample { rows, null_rows: rows / 100, repeated, narrow: Default::default() }
     }
 
     pub fn weigh(&self, partitioning: &Partitioning) -> Weights {

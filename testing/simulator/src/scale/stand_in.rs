@@ -227,6 +227,7 @@ impl StandIn {
                 dropped_rows: shipped.rows / 100,
                 dropped_null_keys: 0,
                 stage: None,
+                sieve: None,
             },
             run_bytes: run_bytes(1.0),
             local_hot_run_bytes: run_bytes(

@@ -37,7 +37,12 @@ pub fn answer(
             // Half of all joins find a popular key, with up to all of the rows.
             let count = (wanted.seed % 2000).saturating_sub(1000) as u32;
             let repeated = vec![(lazyjoin_model::Fingerprint::of(wanted.seed), count)];
-            Answer::Sampled(lazyjoin_model::KeySample { rows: 1000, null_rows: 0, repeated })
+            Answer::Sampled(lazyjoin_model::KeySample {
+                rows: 1000,
+                null_rows: 0,
+                repeated,
+                narrow: Default::default(),
+            })
         }),
         Question::Inventory(job) => hardware.try_read(env).map(|()| {
             let stored =

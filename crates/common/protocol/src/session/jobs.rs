@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Extent, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides, Span,
-    SplitId, StagePlan, TableFile,
+    Extent, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides, Sieve,
+    Span, SplitId, StagePlan, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,14 @@ pub struct JobDescriptor {
     pub planned_result: Option<Schema>,
     /// Present for a stage of a refresh. `spec.how` is then [`StagePlan::scheduled_as`].
     pub stage: Option<StageDescriptor>,
+    pub sieve: Option<SieveDescriptor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SieveDescriptor {
+    pub plan: Sieve,
+    /// Every split of the side whose keys it has, with the workers to ask for those.
+    pub splits: Vec<(Scan, Vec<WorkerId>)>,
 }
 
 /// A stage's plan, and the files of the two sets that it names.

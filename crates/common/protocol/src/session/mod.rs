@@ -28,11 +28,13 @@ pub use events::Event;
 pub use heartbeat::{Arrival, Computation, DOWN_AFTER, Flow, Heartbeat, HeartbeatTimes, Usage};
 pub use hello::{Capacity, Hello, HelloReply};
 pub use inputs::{Described, DescribedFile};
-pub use jobs::{JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, StageDescriptor};
+pub use jobs::{
+    JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, SieveDescriptor, StageDescriptor,
+};
 pub use orders::Order;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
-pub use scans::{Sample, Scan, Scanned};
+pub use scans::{NarrowKeys, Sample, Scan, Scanned};
 pub use stored::{ALLOWED_FILES_MAX, Access, Link, StoredCopy};
 pub use tasks::{SIFTED_KEYS_MAX, Slice, Task, Twin, Written};
 

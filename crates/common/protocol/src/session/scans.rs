@@ -1,8 +1,8 @@
 //! Reading splits into runs, and sampling them for a plan.
 
 use lazyjoin_model::{
-    Deletes, FileStats, JoinSpec, Location, Part, PartitionValues, Schema, Sides, Span, SplitId,
-    SplitTotals, TableFile,
+    Deletes, FileStats, JoinSpec, Location, Part, PartitionValues, Schema, Sides, Span, Split,
+    SplitId, SplitTotals, Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,27 @@ pub struct Scan {
     pub only_dirty: bool,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
+}
+
+impl Scan {
+    /// For whole rows, from where the table has the file.
+    pub fn of(split: SplitId, Split { file, part, only_dirty }: Split, table: &Table) -> Scan {
+        let file = &table.files[file as usize];
+        let (deletes, vector_file) =
+            (table.deletes_of(file), table.vector_file_of(file).cloned().map(Box::new));
+        let TableFile { location, stats, partition_values, .. } = file.clone();
+        Scan {
+            split,
+            location,
+            stats,
+            partition_values,
+            deletes,
+            vector_file,
+            part,
+            only_dirty,
+            keys_only: false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,4 +66,12 @@ pub struct Sample {
     pub seed: u64,
     pub scan: Scan,
     pub keys_max: u32,
+    pub narrow: Option<NarrowKeys>,
+}
+
+/// Asks a sample of about `rows_max` rows for the keys whose hash is at most `hash_max`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NarrowKeys {
+    pub hash_max: u32,
+    pub rows_max: u32,
 }

@@ -17,7 +17,7 @@ use crate::{Catalog, Denial, Job, Refresh, Version, intents, is_recoverable, wit
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobCommand {
     /// Starts a job. A join comes with its plan.
-    Submit { job: JobId, request: Box<JobRequest>, redundancy: Redundancy, plan: Option<Plan> },
+    Submit { job: JobId, request: Box<JobRequest>, redundancy: Redundancy, plan: Option<Box<Plan>> },
     /// Records a job that could not start as failed, unless its name is known.
     Refuse { job: JobId, request: Box<JobRequest>, failure: Failure },
     /// Makes an entry in a join's ledger.
@@ -80,7 +80,7 @@ impl Catalog {
         use JobCommand::*;
         match command {
             Submit { job, request, redundancy, plan } => {
-                self.submit(job, *request, redundancy, plan)?
+                self.submit(job, *request, redundancy, plan.map(|it| *it))?
             }
             Refuse { job, request, failure } => {
                 self.jobs

@@ -96,6 +96,7 @@ pub(crate) enum Inquiry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PlanQuestion {
     SizeEstimate(Side),
+    Survey(Side),
     Sample,
 }
 

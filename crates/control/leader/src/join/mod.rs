@@ -22,12 +22,13 @@ use lazyjoin_catalog::{Denial, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
-    Extent, Failure, JobId, JoinSpec, JoinType, Policy, Roster, SegmentId, Sides, StagePlan,
-    Summary, Table, Work, WorkerId,
+    Extent, Failure, JobId, JoinSpec, JoinType, Plan, Policy, Roster, SegmentId, Sides, Sieve,
+    SplitId, StagePlan, Summary, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
-    Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob, StageDescriptor,
+    Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob, Scan, SieveDescriptor,
+    StageDescriptor,
 };
 use lazyjoin_scheduler::{Schedule, Step, View};
 use rand::Rng;
@@ -90,6 +91,7 @@ impl Join {
             job,
             spec: JoinSpec { how, ..request.spec.clone() },
             stage,
+            sieve: join.plan.sieve.map(|sieve| describe_sieve(sieve, &join.plan, view)),
             schemas: view.tables.map(|table| table.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
@@ -102,8 +104,8 @@ impl Join {
         let segments = view.ledger.segments().len();
         let (local_hot, popular) =
             (descriptor.partitioning.local_hot(), descriptor.partitioning.popular.len());
-        let name = &running.request.name;
-        tracing::info!(%job, name, extent = ?descriptor.extent, ?local_hot, popular, %policy, segments, "a join starts");
+        let (name, has_sieve) = (&running.request.name, descriptor.sieve.is_some());
+        tracing::info!(%job, name, extent = ?descriptor.extent, ?local_hot, popular, has_sieve, %policy, segments, "a join starts");
         let history = History::new(running, cluster.observer());
         let mut join = Join {
             job,
@@ -398,4 +400,16 @@ fn scans_min(tables: Sides<&Table>, extent: Extent, roster: &Roster) -> u32 {
     let Sides { left, right } = extent.splits;
     let of_both = share(left + right, scanners.left.union(&scanners.right).count());
     of_both.max(share(left, scanners.left.len())).max(share(right, scanners.right.len()))
+}
+
+fn describe_sieve(sieve: Sieve, plan: &Plan, view: View) -> SieveDescriptor {
+    let (side, live) = (sieve.side.other(), Vec::from_iter(view.fleet.live()));
+    let (table, mut readers) = (view.tables[side], live.iter().cycle());
+    let splits = plan.splits[side].iter().zip(0..).map(|(&split, index)| {
+        let mut holders = table.files[split.file as usize].holders.clone();
+        // One worker reads an object's keys for all, since they are smaller once they are hashed.
+        holders.extend(readers.next().filter(|_| table.is_in_object_storage()));
+        (Scan::of(SplitId { side, index }, split, table), holders)
+    });
+    SieveDescriptor { plan: sieve, splits: splits.collect() }
 }

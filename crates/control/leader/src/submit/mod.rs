@@ -308,7 +308,12 @@ impl Submission {
         let plan = self.check(cluster.observer())?.map(|planned| planned.plan);
         let redundancy = self.redundancy(cluster.observer())?;
         let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
-        match cluster.log.apply(JobCommand::Submit { job, request, redundancy, plan }) {
+        match cluster.log.apply(JobCommand::Submit {
+            job,
+            request,
+            redundancy,
+            plan: plan.map(Box::new),
+        }) {
             Ok(()) => {
                 jobs.add(job, cluster.catalog());
                 Ok(())

@@ -1,8 +1,8 @@
-//! Plans a join, after its [`Analysis`] and two quick rounds of questions about its tables.
+//! Plans a join, after its [`Analysis`] and some quick rounds of questions about its tables.
 //!
 //! First, *size estimates* find how much a predicate or a selection leaves of each side, and so
-//! which side is the big one. Then *samples* find that side's popular keys. Both only improve the
-//! plan, so neither is waited for long, and whatever is wrong with the request or a file is
+//! which side is the big one. Then *samples* find that side's popular keys, and a *survey* whether
+//! few of its rows match, which may take one more round. All only improve the plan, so none is waited for long, and whatever is wrong with the request or a file is
 //! reported later.
 
 use std::sync::Arc;
@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    Estimate, Failure, JobId, JobRequest, JoinRequest, KeySample, PartitionField, Plan, Side,
-    Sides, Table, WorkerId,
+    Estimate, Failure, JobId, JobRequest, JoinRequest, JoinType, KeySample, PartitionField, Plan,
+    Side, Sides, Table, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
 use lazyjoin_rows::SMALL_FILE_BYTES;
-use lazyjoin_scheduler::Draft;
+use lazyjoin_scheduler::{Draft, Survey};
 
 use super::analysis::{Analysis, Analyzed, Resolution};
 use crate::cluster::outbox::{Inquiry, PlanQuestion, Topic};
@@ -42,6 +42,7 @@ pub(crate) struct Planning {
     analysis: Option<AnalysisState>,
     size_estimates: Sides<Vec<Estimate>>,
     samples: Vec<KeySample>,
+    surveying: Surveying,
     /// How a predicate failed on some row that was estimated.
     bad_row: Option<(Side, String)>,
     round: Option<Round>,
@@ -70,6 +71,16 @@ struct Round {
     until: Duration,
 }
 
+/// The survey's first questions go out with those for samples, and any others in a round of their own.
+#[derive(Default)]
+struct Surveying {
+    found: Survey,
+    /// How many of its questions have no answer yet, and how many are not waited for.
+    unanswered: usize,
+    spared: usize,
+    is_all_asked: bool,
+}
+
 /// A plan, and what it was made from.
 pub(crate) struct Planned<'a> {
     pub plan: Plan,
@@ -89,6 +100,7 @@ impl Planning {
             analysis: None,
             size_estimates,
             samples,
+            surveying: Surveying::default(),
             bad_row,
             round,
         }
@@ -108,8 +120,24 @@ impl Planning {
             let now = cluster.fleet.now();
             let (is_sampling, answers_wanted) = match self.round {
                 Some(round) if round.answers_wanted > 0 && now < round.until => return false,
-                Some(round) if round.is_sampling || !self.wants_samples => return true,
-                Some(_) => (true, self.ask_for_samples(join, cluster)),
+                Some(_) if !self.wants_samples => return true,
+                Some(round) if round.is_sampling && now >= round.until => return true,
+                Some(round)
+                    if round.is_sampling && self.surveying.unanswered > self.surveying.spared =>
+                {
+                    return false;
+                }
+                Some(_) if self.surveying.is_all_asked => return true,
+                Some(round) if round.is_sampling => {
+                    self.surveying.is_all_asked = true;
+                    self.ask_for_survey(join, cluster);
+                    (true, 0)
+                }
+                Some(_) => {
+                    self.ask_for_survey(join, cluster);
+                    self.surveying.is_all_asked = self.surveying.unanswered == 0;
+                    (true, self.ask_for_samples(join, cluster))
+                }
                 None => (false, self.ask_for_size_estimates(join, cluster)),
             };
             let until = now + round_time(join, cluster.catalog());
@@ -136,6 +164,13 @@ impl Planning {
     }
 
     pub fn hear(&mut self, asked: PlanQuestion, answer: Answer) {
+        if let PlanQuestion::Survey(side) = asked {
+            self.surveying.unanswered = self.surveying.unanswered.saturating_sub(1);
+            if let Answer::Sampled(sample) = answer {
+                self.surveying.found.note(side, sample);
+            }
+            return;
+        }
         let is_sample = asked == PlanQuestion::Sample;
         let Some(round) = self.round.as_mut().filter(|it| it.is_sampling == is_sample) else {
             return;
@@ -171,7 +206,10 @@ impl Planning {
         join: &JoinRequest,
         cluster: Observer<'a>,
     ) -> Result<Planned<'a>, Failure> {
-        let (draft, resolved) = self.draft(join, cluster)?;
+        let (mut draft, resolved) = self.draft(join, cluster)?;
+        if self.surveying.is_all_asked {
+            draft.note_survey(&self.surveying.found, self.seed);
+        }
         let plan = draft.plan(resolved.result.clone(), self.seed, &self.samples);
         Ok(Planned { plan, resolved, draft })
     }
@@ -205,6 +243,32 @@ impl Planning {
         (count * SAMPLES_PERCENT_MIN).div_ceil(100)
     }
 
+    fn ask_for_survey(&mut self, join: &JoinRequest, cluster: &mut Asker) {
+        let Ok((draft, _)) = self.draft(join, cluster.observer()) else { return };
+        // The left rows of a semi join are always counted, which takes their predicate's verdict on all.
+        if join.spec.how == JoinType::Semi
+            && join.spec.predicates.left.is_some()
+            && draft.big_side() == Side::Left
+        {
+            return;
+        }
+        let wanted =
+            draft.survey_wanted(self.surveying.is_all_asked.then_some(&self.surveying.found));
+        let (scans, ranges): (Vec<_>, Vec<_>) =
+            wanted.into_iter().map(|(worker, scan, narrow)| ((worker, scan), Some(narrow))).unzip();
+        let questions = self.questions(join, &draft, scans);
+        self.surveying.unanswered += questions.len();
+        self.surveying.spared = match self.surveying.is_all_asked {
+            true => 0,
+            false => questions.len() * (100 - SAMPLES_PERCENT_MIN) / 100,
+        };
+        for ((worker, sample), narrow) in questions.into_iter().zip(ranges) {
+            let asked = PlanQuestion::Survey(sample.scan.split.side);
+            let topic = Topic::Submission(self.ticket, Inquiry::Plan(asked));
+            cluster.outbox.ask(worker, Question::Sample(Sample { narrow, ..sample }.into()), topic);
+        }
+    }
+
     fn questions(
         &self,
         join: &JoinRequest,
@@ -214,7 +278,10 @@ impl Planning {
         let (seed, keys_max) = (self.seed, draft.popular_max() as u32);
         let question = |(worker, scan)| {
             let schemas = draft.tables.map(|table| table.schema.clone());
-            (worker, Sample { spec: join.spec.clone(), schemas, seed, scan, keys_max })
+            (
+                worker,
+                Sample { spec: join.spec.clone(), schemas, seed, scan, keys_max, narrow: None },
+            )
         };
         let schema_bytes = draft.tables.left.schema.0.len() + draft.tables.right.schema.0.len();
         scans.into_iter().take(ROUND_SCHEMA_BYTES_MAX / schema_bytes.max(1)).map(question).collect()

@@ -36,6 +36,7 @@ fn assigns_every_local_hot_set(
         groups: None,
         local_hot_sets: Some(LocalHotPartitions { side: Side::Left, owners: owners.into() }),
         stage: None,
+        sieve: None,
     };
     let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
     for worker in WORKERS {

@@ -1,6 +1,7 @@
 //! How finely a join is cut, into splits, partitions and tasks, and which keys are joined where they lie.
 
 mod groups;
+mod sieve;
 mod size_estimate;
 mod stage;
 
@@ -8,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
     Estimate, Fingerprint, Groups, JoinType, KIB, KeySample, LocalHotPartitions, Location, MIB,
-    Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Span, Split, SplitId,
-    StagePlan, Table, TableFile, WorkerId,
+    Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Sieve, Span, Split,
+    SplitId, StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
 use self::groups::Cut;
 pub(crate) use self::groups::TASK_PART_MIN;
+pub use self::sieve::Survey;
 use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
 use crate::racks::is_worth_cutting;
 use crate::senders::split_bytes;
@@ -60,6 +62,8 @@ pub struct Draft<'a> {
     estimates: Sides<Estimate>,
     pub how: JoinType,
     stage: Option<StagePlan>,
+    /// With the part of its side that matches.
+    sieve: Option<(Sieve, f64)>,
     /// For each file, or for none.
     only_dirty: Sides<Vec<bool>>,
     policy: Policy,
@@ -79,7 +83,19 @@ impl<'a> Draft<'a> {
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
         let estimates = tables.map(|table| Estimate::whole(&table.files));
         let (stage, only_dirty, cut) = Default::default();
-        Draft { tables, files, estimates, how, stage, only_dirty, policy, fleet, racks, cut }
+        Draft {
+            tables,
+            files,
+            estimates,
+            how,
+            stage,
+            only_dirty,
+            policy,
+            fleet,
+            racks,
+            cut,
+            sieve: None,
+        }
     }
 
     /// The splits whose keys should be sampled first, each by a different worker.
@@ -103,21 +119,7 @@ impl<'a> Draft<'a> {
     }
 
     fn scan(&self, side: Side, index: u32, splits: &[Split]) -> Scan {
-        let Split { file, part, only_dirty } = splits[index as usize];
-        let file = &self.tables[side].files[file as usize];
-        let deletes = self.tables[side].deletes_of(file);
-        let TableFile { location, stats, partition_values, .. } = file.clone();
-        Scan {
-            split: SplitId { side, index },
-            location,
-            stats,
-            partition_values,
-            deletes,
-            vector_file: self.tables[side].vector_file_of(file).cloned().map(Box::new),
-            part,
-            only_dirty,
-            keys_only: false,
-        }
+        Scan::of(SplitId { side, index }, splits[index as usize], self.tables[side])
     }
 
     /// The most keys that can be popular, and so the most that a sample need name.
@@ -190,6 +192,7 @@ impl<'a> Draft<'a> {
             stage: self.stage.clone(),
             local_hot_sets,
             groups,
+            sieve: self.sieve.map(|(sieve, _)| sieve),
         }
     }
 
@@ -202,11 +205,12 @@ impl<'a> Draft<'a> {
         // A column that is small on disk may be large when decoded, so a selection is not counted.
         let decoded_bytes = |side: Side| {
             let bytes: u64 = self.files_read(side).map(|(file, _)| file.stats.decoded_bytes).sum();
-            (bytes as f64 * self.estimates[side].row_part()) as u64
+            (bytes as f64 * self.estimates[side].row_part() * self.sieved_part(side)) as u64
         };
         let decoded_bytes = decoded_bytes(Side::Left) + decoded_bytes(Side::Right);
         let to_fit = decoded_bytes / fitting_bytes;
         let tasks = self.bytes() / task_bytes(self.bytes(), self.workers() as usize, self.fleet);
+        let tasks = tasks.min(self.sieved_tasks_max());
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
         (to_fit + 1).max(tasks * PARTITIONS_PER_TASK_MIN).clamp(least, PARTITIONS_MAX)
     }
@@ -333,7 +337,7 @@ impl<'a> Draft<'a> {
         self.files[side].iter().map(move |&file| (&self.tables[side].files[file as usize], file))
     }
 
-    fn big_side(&self) -> Side {
+    pub fn big_side(&self) -> Side {
         self.estimates.big_side()
     }
 

@@ -46,6 +46,9 @@ pub(crate) struct Senders {
     /// The part of those that lies in object storage.
     object_bytes: f64,
     scope: Scope,
+    /// The side that has a sieve, until the other has once been scanned. A file that is bad, or that
+    /// kills its reader, is so found by a scan, and not by the reads for the sieve.
+    waiting: Option<Side>,
     scanners: Scanners,
     /// The splits that some worker has scanned, and their bytes.
     scanned_splits: usize,
@@ -142,6 +145,7 @@ impl Senders {
             object_bytes: splits.iter().filter(is_object).map(|state| state.bytes).sum(),
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
             scope: Scope::all(plan.extent()),
+            waiting: plan.sieve.map(|it| it.side).filter(|it| !plan.splits[it.other()].is_empty()),
             scanners: Scanners::Assignees,
             splits,
             first,
@@ -164,10 +168,11 @@ impl Senders {
             return;
         }
         self.review_due_at = view.fleet.now() + REVIEW_GAP_PER_SPLIT * self.splits.len() as u32;
+        self.end_wait();
         self.choose_readers(view);
         self.balance(view, shares);
         self.fill_queues(view);
-        if self.scans_everywhere() {
+        if self.scans_everywhere() && self.waiting.is_none() {
             self.queue_extra_scans(view);
         }
         for at in 0..self.splits.len() {
@@ -177,6 +182,14 @@ impl Senders {
             self.ease_jam(worker, view, out);
             self.dispatch(worker, view, shares, out);
         }
+    }
+
+    /// Returns whether the side that has a sieve may be scanned from now on.
+    fn end_wait(&mut self) -> bool {
+        let is_missing = |it: &&SplitState| it.scanned_by.is_empty() && self.scope.has(it.id);
+        let small = self.splits.iter().take_while(|it| Some(it.id.side) != self.waiting);
+        let ends = self.waiting.is_some() && small.filter(is_missing).count() == 0;
+        self.waiting.take_if(|_| ends).is_some()
     }
 
     fn fill_queues(&mut self, view: View) {
@@ -189,7 +202,8 @@ impl Senders {
             self.workers[peer].is_unreachable_for_some = true;
         }
         for (at, state) in self.splits.iter().enumerate() {
-            let Some(assignee) = state.assignee.filter(|_| self.scope.has(state.id)) else {
+            let is_due = self.scope.has(state.id) && self.waiting != Some(state.id.side);
+            let Some(assignee) = state.assignee.filter(|_| is_due) else {
                 continue;
             };
             if state.is_begun_by(assignee) && !self.workers[assignee].is_unreachable_for_some {
@@ -225,22 +239,9 @@ impl Senders {
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
             self.workers[worker].has_begun = true;
-            let table = view.tables[state.id.side];
-            let deletes = table.deletes_of(state.file(view));
-            let TableFile { location, stats, partition_values, .. } = state.file(view).clone();
-            let (split, keys_only) = (state.id, self.scope.has_keys_only(state.id));
-            let location = replicated.unwrap_or(location);
-            let scan = Scan {
-                split,
-                location,
-                stats,
-                partition_values,
-                deletes,
-                vector_file: table.vector_file_of(state.file(view)).cloned().map(Box::new),
-                part: state.split.part,
-                only_dirty: state.split.only_dirty,
-                keys_only,
-            };
+            let mut scan = Scan::of(state.id, state.split, view.tables[state.id.side]);
+            scan.keys_only = self.scope.has_keys_only(state.id);
+            scan.location = replicated.unwrap_or(scan.location);
             out.push(Step::Order(worker, Order::Job(self.job, JobOrder::Scan(scan))));
         }
     }
@@ -289,6 +290,10 @@ impl Senders {
         }
         self.end_race(worker, at, view, shares, out);
         self.list_sources(at, view, shares);
+        if self.end_wait() {
+            self.review_due_at = Duration::ZERO;
+            self.review(view, shares, out);
+        }
     }
 
     /// Whether any scan for the present pass is under way or done.

@@ -29,6 +29,7 @@ fn planned(passing_part: f64) -> Sizes {
         groups: None,
         local_hot_sets: None,
         stage: None,
+        sieve: None,
     };
     Sizes::new(&plan, split_bytes)
 }
@@ -47,6 +48,7 @@ fn scanned(left: f64, right: f64) -> Sizes {
                     dropped_rows: 0,
                     dropped_null_keys: 0,
                     stage: None,
+                    sieve: None,
                 },
                 run_bytes: SPLIT_BYTES,
                 local_hot_run_bytes: 0,
@@ -147,6 +149,7 @@ fn splits_that_a_predicate_empties_do_not_make_the_others_look_empty() {
                 dropped_rows: 1 - rows,
                 dropped_null_keys: 0,
                 stage: None,
+                sieve: None,
             },
             run_bytes: rows * SPLIT_BYTES,
             local_hot_run_bytes: 0,

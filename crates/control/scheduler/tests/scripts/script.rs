@@ -51,6 +51,7 @@ impl Script {
             splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
             estimates: tables.map(|table| Estimate::whole(&table.files)),
             stage: None,
+            sieve: None,
         };
         let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
         let capacity = Capacity {

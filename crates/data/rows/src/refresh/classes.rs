@@ -1,76 +1,97 @@
 //! Classes of keys, digests of rows, and sets of classes.
 //!
-//! The hashes are seeded at every step, and tell a null from a zero: two rows with one digest would
-//! hide a change. They outlive a job, but not a release.
+//! Two keys of one class only cost work, so that hash is a quick one. Two rows with one digest would
+//! hide a change, so that is xxh3, seeded at every step. Both outlive a job, but not a release.
 
 use std::sync::Arc;
 
 use lazyjoin_model::{Classes, StagePlan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::SieveKeys;
 use crate::column::hash::{mix, reduce};
-use crate::column::{Column, Kind, map_places};
+use crate::column::{Column, Kind, map_places, short};
+
+const NULL: u64 = 0x1319_8a2e_0370_7344;
 
 /// Which keys a scan keeps: those whose class is in one of the sets.
 #[derive(Clone)]
 pub struct KeyTest {
     pub classes: Classes,
-    pub dirty: Arc<ClassSet>,
-    pub wanted: Option<Arc<ClassSet>>,
+    pub set: Arc<ClassSet>,
+    pub other_set: Option<Arc<ClassSet>>,
+    /// Present if it is a sieve, and not a refresh's dirty set.
+    pub sieve: Option<Arc<SieveKeys>>,
 }
 
 impl KeyTest {
-    #[inline]
-    pub(crate) fn admits(&self, class: u64) -> bool {
-        self.dirty.contains(class) || self.wanted.as_ref().is_some_and(|it| it.contains(class))
-    }
-
     /// Which of the first `rows` rows pass.
     pub(crate) fn hits(&self, keys: &[Column], rows: usize) -> Vec<usize> {
-        let classes = classes_of(keys, rows, self.classes);
-        (0..rows).filter(|&row| self.admits(classes[row])).collect()
+        self.hits_among(&classes_of(keys, rows, self.classes))
+    }
+
+    pub(crate) fn hits_among(&self, classes: &[u64]) -> Vec<usize> {
+        let mut hits = self.set.find(classes);
+        if let Some(other_set) = &self.other_set {
+            hits.extend(other_set.find(classes));
+            hits.sort();
+            hits.dedup();
+        }
+        hits
     }
 }
 
-/// A blocked Bloom filter, which also has about one in 10,000 of the classes that were not added.
+/// A blocked Bloom filter. At four bytes a class, it also has about one in 10,000 of the others.
 /// Those depend only on its size and on what was added, so every worker has the same ones.
 pub struct ClassSet {
+    /// They are in the order of their classes, so sorted classes are inserted with few cache misses.
     blocks: Vec<[u64; 2]>,
+    unused_bits: u8,
     checksum: std::sync::OnceLock<u64>,
 }
 
 impl ClassSet {
     /// An empty set for so many classes.
-    pub fn with_room(classes: u64) -> ClassSet {
-        let blocks = StagePlan::set_bytes(classes).div_ceil(size_of::<[u64; 2]>() as u64);
-        let blocks = vec![[0; 2]; blocks.clamp(1, u32::MAX.into()) as usize];
-        ClassSet { blocks, checksum: Default::default() }
+    pub fn with_room(count: u64, classes: Classes) -> ClassSet {
+        ClassSet::of_bytes(StagePlan::set_bytes(count), classes)
     }
 
-    pub(crate) fn insert(&mut self, class: u64) {
-        let (block, picks) = self.place_of(class);
-        self.blocks[block][0] |= four_bits(picks >> 40);
-        self.blocks[block][1] |= four_bits(picks >> 16);
-        self.checksum.take();
+    pub(crate) fn of_bytes(bytes: u64, classes: Classes) -> ClassSet {
+        let blocks = bytes.div_ceil(size_of::<[u64; 2]>() as u64);
+        let blocks = vec![[0; 2]; blocks.clamp(1, u32::MAX.into()) as usize];
+        ClassSet { blocks, unused_bits: unused_bits(classes), checksum: Default::default() }
     }
 
     #[inline]
-    pub(crate) fn contains(&self, class: u64) -> bool {
-        let (block, picks) = self.place_of(class);
-        let [first, second] = self.blocks[block];
-        four_bits(picks >> 40) & !first == 0 && four_bits(picks >> 16) & !second == 0
+    pub(crate) fn insert(&mut self, class: u64) {
+        let (block, picks) = (self.block_of(class), mix(class));
+        self.blocks[block][0] |= four_bits(picks >> 40);
+        self.blocks[block][1] |= four_bits(picks >> 16);
     }
 
+    /// The positions of those of `classes` that it has.
+    fn find(&self, classes: &[u64]) -> Vec<usize> {
+        // A loop that only loads has many cache misses under way at once.
+        let blocks = Vec::from_iter(classes.iter().map(|&it| self.blocks[self.block_of(it)]));
+        let mut found = Vec::new();
+        for (at, (&class, [first, second])) in classes.iter().zip(blocks).enumerate() {
+            let picks = mix(class);
+            if four_bits(picks >> 40) & !first == 0 && four_bits(picks >> 16) & !second == 0 {
+                found.push(at);
+            }
+        }
+        found
+    }
+
+    /// Nothing may be added afterwards.
     pub fn checksum(&self) -> u64 {
         let words = self.blocks.as_flattened();
         *self.checksum.get_or_init(|| words.iter().fold(0, |hash, &word| step(hash, word)))
     }
 
     #[inline]
-    fn place_of(&self, class: u64) -> (usize, u64) {
-        let hash = mix(class);
-        let picks = hash.rotate_left(32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        (reduce(hash, self.blocks.len() as u32) as usize, picks)
+    fn block_of(&self, class: u64) -> usize {
+        reduce(class << self.unused_bits, self.blocks.len() as u32) as usize
     }
 }
 
@@ -86,9 +107,26 @@ pub(crate) fn classes_of(keys: &[Column], rows: usize, classes: Classes) -> Vec<
 }
 
 pub(super) fn classes_at(keys: &[Column], rows: impl Rows, classes: Classes) -> Vec<u64> {
-    let mut hashes = digests_of(keys, rows, classes.seed);
-    hashes.iter_mut().for_each(|hash| *hash >>= 64 - classes.bits.clamp(1, 64));
+    let mut hashes = vec![classes.seed; rows.len()];
+    for Column { values, nulls } in keys {
+        let (data, words) = (&values.data[..], &values.words[..]);
+        let add = |hash: &mut u64, row: usize, word| {
+            *hash = mix(*hash ^ if nulls[row] { NULL } else { word })
+        };
+        let rows = hashes.iter_mut().zip(rows.clone());
+        match values.kind {
+            Kind::Bytes => {
+                rows.for_each(|(hash, row)| add(hash, row, short::hash(data, words[row])))
+            }
+            _ => rows.for_each(|(hash, row)| add(hash, row, words[row])),
+        }
+    }
+    hashes.iter_mut().for_each(|hash| *hash >>= unused_bits(classes));
     hashes
+}
+
+fn unused_bits(classes: Classes) -> u8 {
+    64 - classes.bits.clamp(1, 64)
 }
 
 pub(super) trait Rows: ExactSizeIterator<Item = usize> + Clone {}
@@ -121,13 +159,13 @@ mod tests {
     #[test]
     fn a_set_has_its_classes_in_any_order_and_few_others() {
         let build = |classes: &mut dyn Iterator<Item = u64>| {
-            let mut set = ClassSet::with_room(10_000);
-            classes.for_each(|class| set.insert(class));
+            let mut set = ClassSet::with_room(10_000, Classes { seed: 0, bits: 64 });
+            classes.for_each(|class| set.insert(step(0, class)));
             set
         };
         let set = build(&mut (0..10_000));
-        assert!((0..10_000).all(|class| set.contains(class)));
-        assert!((10_000..1_010_000).filter(|&class| set.contains(class)).count() < 200);
+        let found = set.find(&Vec::from_iter((0..1_010_000).map(|class| step(0, class))));
+        assert!(found.iter().copied().take(10_000).eq(0..10_000) && found.len() < 10_200);
         assert_eq!(set.checksum(), build(&mut (0..10_000).rev().chain(0..5)).checksum());
         assert_ne!(set.checksum(), build(&mut (0..9_999)).checksum());
     }

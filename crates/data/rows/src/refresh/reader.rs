@@ -2,7 +2,9 @@
 
 use std::sync::atomic::AtomicBool;
 
-use lazyjoin_model::{Part, PartitionValues, Side, SplitId, SplitTotals, StageKind, StageTotals};
+use lazyjoin_model::{
+    Part, PartitionValues, Side, SieveTotals, SplitId, SplitTotals, StageKind, StageTotals,
+};
 
 use super::strike::Strike;
 use super::tally::Tally;
@@ -11,10 +13,15 @@ use crate::column::Batch;
 use crate::input::{FileError, Origin, corrupt};
 use crate::resolved::index_columns;
 use crate::scan::{Split, SplitReader};
+use crate::sieve::matchable_classes;
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 
 pub(crate) struct StageReader<'a> {
     reader: SplitReader<'a>,
+    resolved: &'a ResolvedJoin,
+    side: Side,
+    /// If its keys are in a sieve, the sum of their classes.
+    class_sum: u64,
     test: Option<&'a KeyTest>,
     summary: Option<Summary<'a>>,
     /// What the summary has made of the last batch, and how many rows it has made in all.
@@ -46,16 +53,35 @@ impl<'a> StageReader<'a> {
             }
         }
         let (condition, columns) = (resolved.condition(side), resolved.read(side));
-        let reader =
-            SplitReader::open(condition, split, columns, page_bytes, batch_bytes, cancelled)?;
+        let sieve = test.and_then(|it| Some((it.sieve.as_deref()?, resolved.ranked_key(side)?)));
+        let memory = (page_bytes, batch_bytes);
+        let reader = SplitReader::within(sieve, condition, split, columns, memory, cancelled)?;
         let reader = reader.testing(split.test, resolved.keys());
         let output = Batch::new(resolved.kinds(side, Content::Rows).get(..2).unwrap_or_default());
-        Ok(StageReader { reader, test, summary, output, output_rows: 0, is_finished: false })
+        Ok(StageReader {
+            reader,
+            resolved,
+            side,
+            class_sum: 0,
+            test,
+            summary,
+            output,
+            output_rows: 0,
+            is_finished: false,
+        })
     }
 
     /// As [`SplitReader::next`].
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>, FileError> {
-        let Some(summary) = &mut self.summary else { return self.reader.next() };
+        let Some(summary) = &mut self.summary else {
+            let (next, sieve) = (self.reader.next()?, self.resolved.sieve());
+            if let Some(((batch, rows), sieve)) = next.zip(sieve.filter(|it| it.side != self.side))
+            {
+                let classes = matchable_classes(self.resolved, batch, rows, sieve.classes());
+                self.class_sum = classes.into_iter().fold(self.class_sum, u64::wrapping_add);
+            }
+            return Ok(next);
+        };
         if self.is_finished {
             return Ok(None);
         }
@@ -91,7 +117,15 @@ impl<'a> StageReader<'a> {
 
     /// Adds what the router has not seen.
     pub fn finish(self, totals: &mut SplitTotals) {
-        let count = self.reader.count;
+        let (count, sieve) = (self.reader.count, self.test.and_then(|test| test.sieve.as_ref()));
+        if let Some(sieve) = sieve {
+            let has_predicate = self.resolved.condition(self.side).is_some();
+            totals.sieve = Some(SieveTotals::Used { sum: sieve.class_sum, has_predicate });
+            totals.dropped_rows += count.stored - count.passed;
+            totals.dropped_null_keys += count.stored - count.passed;
+            return;
+        }
+        totals.sieve = self.resolved.sieve().map(|_| SieveTotals::Gave(self.class_sum));
         let (yielded_rows, found) = match self.summary {
             None => (count.passed, self.test.map(|_| StageTotals::default())),
             Some(Summary::Tally(Tally { digest_sum, .. })) => {
@@ -100,7 +134,7 @@ impl<'a> StageReader<'a> {
             // Its one row stands for them all, and tasks are sized by the part that is shipped.
             Some(Summary::Strike(strike)) => (count.stored, Some(strike.totals)),
         };
-        let set = self.test.map_or(0, |test| test.dirty.checksum());
+        let set = self.test.map_or(0, |test| test.set.checksum());
         totals.dropped_rows += count.stored - yielded_rows;
         totals.stage = found.map(|found| StageTotals { set, ..found });
     }

@@ -32,21 +32,23 @@ impl<'a> Strike<'a> {
     }
 
     pub fn add(&mut self, batch: &Batch, rows: usize) {
+        let classes = self.stage.classes_in_result(batch, rows);
+        let (start, end) = (self.position, self.position + rows as u64);
+        let row =
+            |position: u64| RowChecksum { rows: 1, hash_sum: classes[(position - start) as usize] };
+        self.totals.kept += (start..end).map(row).sum();
         let mut dead = self.dead.iter();
-        dead.advance_to(self.position);
-        let mut next_dead = dead.next();
-        for (position, class) in (self.position..).zip(self.stage.classes_in_result(batch, rows)) {
-            let row = RowChecksum { rows: 1, hash_sum: class };
-            if next_dead == Some(position) {
-                next_dead = dead.next();
-            } else if self.test.is_some_and(|test| test.admits(class)) {
+        dead.advance_to(start);
+        self.totals.kept += -dead.take_while(|&it| it < end).map(row).sum::<RowChecksum>();
+        for hit in self.test.map_or(Vec::new(), |test| test.hits_among(&classes)) {
+            let position = start + hit as u64;
+            if !self.dead.contains(position) {
                 self.struck.insert(position);
-                self.totals.struck += row;
-            } else {
-                self.totals.kept += row;
+                self.totals.struck += row(position);
+                self.totals.kept += -row(position);
             }
         }
-        self.position += rows as u64;
+        self.position = end;
     }
 
     /// Ships one row, with the split's number and its vector, unless no row of the file is dead.

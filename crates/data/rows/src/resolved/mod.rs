@@ -12,15 +12,16 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lazyjoin_model::{Encodings, JoinSpec, JoinType, PartitionValues, Schema, Side, Sides};
+use lazyjoin_model::{Encodings, JoinSpec, JoinType, PartitionValues, Schema, Side, Sides, Sieve};
 use lazyjoin_predicate::{Bounds, Columns, Names, Predicate, PredicateError, Syntax};
 
 use crate::block::Content;
 use crate::column::{Batch, Column, Kind};
+use crate::input::Conversion;
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::Habits;
-use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError};
+use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError, Widening};
 pub use file_filter::{FileFilter, FilterColumn};
 pub use key_text::split_keys;
 pub(crate) use keys::ComputedKey;
@@ -64,6 +65,7 @@ struct Parts {
     result_keys: Vec<usize>,
     result_schema: Schema,
     stage: Option<ResolvedStage>,
+    sieve: Option<Sieve>,
     /// What this process has learnt about the data so far. These two caches affect only sizes and
     /// speed, never results.
     encoding_cache: EncodingCache,
@@ -247,9 +249,33 @@ impl ResolvedJoin {
             result_keys,
             result_schema,
             stage: None,
+            sieve: None,
             encoding_cache: EncodingCache::default(),
             habits: Habits::default(),
         })))
+    }
+
+    /// Call it before the first clone.
+    pub fn with_sieve(mut self, sieve: Option<Sieve>) -> Self {
+        Arc::get_mut(&mut self.0).expect("it has not been shared").sieve = sieve;
+        self
+    }
+
+    pub(crate) fn sieve(&self) -> Option<Sieve> {
+        self.0.sieve
+    }
+
+    /// The first key, if its values on one side can be compared with statistics of the other: both
+    /// tables have it as it is shipped, and its nulls match nothing.
+    pub(crate) fn ranked_key(&self, side: Side) -> Option<Operand> {
+        let operand = |side| {
+            let Shipped { source, leaves, cast, computed, .. } = &self.shipped(side)[0];
+            let own = &source.leaves()[0];
+            let conversion = Conversion::between(own, own, &leaves[0], None, Widening::None, *cast);
+            (computed.is_none() && conversion.is_none()).then(|| Operand::of(source))
+        };
+        let other = operand(side.other()).filter(|_| !self.0.null_safe[0])?;
+        operand(side).filter(|it| it.data_type == other.data_type)
     }
 
     pub fn result_schema(&self) -> Schema {
@@ -354,14 +380,22 @@ impl Condition {
         partition_values: &PartitionValues,
         stored: impl Fn(&Operand) -> Bounds,
     ) -> bool {
-        let bounds =
-            self.operands.iter().map(|operand| match partition_values.get(operand.field.name()) {
-                Some(text) => partition_values::value(&operand.field, text)
-                    .and_then(|value| operand.array(&value, 1))
-                    .map_or(Bounds::UNKNOWN, Bounds::exactly),
-                None => stored(operand),
-            });
+        let bounds = self.operands.iter().map(|it| bounds_of(it, partition_values, &stored));
         self.predicate.may_hold(&Vec::from_iter(bounds))
+    }
+}
+
+/// An operand's value among a file's partition values, or else the bounds that `stored` gives.
+pub(crate) fn bounds_of(
+    operand: &Operand,
+    partition_values: &PartitionValues,
+    stored: impl Fn(&Operand) -> Bounds,
+) -> Bounds {
+    match partition_values.get(operand.field.name()) {
+        Some(text) => partition_values::value(&operand.field, text)
+            .and_then(|value| operand.array(&value, 1))
+            .map_or(Bounds::UNKNOWN, Bounds::exactly),
+        None => stored(operand),
     }
 }
 

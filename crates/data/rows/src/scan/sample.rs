@@ -47,27 +47,19 @@ pub fn size_estimate(
 }
 
 /// Samples the keys of about the first `rows_max` rows, leaving out rows that fail the predicate,
-/// and returns the `keys_max` most frequent ones.
+/// and returns the `keys_max` most frequent ones, or else all whose hash is at most `narrow_max`.
 pub fn sample(
     resolved: &ResolvedJoin,
     seed: u64,
     split: Split<'_>,
     (rows_max, keys_max): (usize, usize),
+    narrow_max: Option<u32>,
     context: ExecContext<'_>,
 ) -> Result<KeySample, FileError> {
     let memory_bytes = context.memory_bytes;
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, memory_bytes);
     let rows_max = rows_max.min(memory_bytes / 32);
-    let columns = &resolved.shipped(split.id.side)[..resolved.keys()];
-    let (page_bytes, batch_bytes) = (memory_bytes / 3, memory_bytes / 24);
-    let mut reader = SplitReader::open(
-        resolved.condition(split.id.side),
-        split,
-        columns,
-        page_bytes,
-        batch_bytes,
-        context.cancelled,
-    )?;
+    let mut reader = SplitReader::of_keys(resolved, split, context)?;
 
     let (mut sample, mut keys) = (KeySample::default(), Vec::new());
     while reader.count.read < rows_max as u64
@@ -82,6 +74,10 @@ pub fn sample(
     }
     sample.null_rows = sample.rows - keys.len() as u64;
 
+    if narrow_max.is_some() {
+        keys.retain(|&hash| Some(hash) <= narrow_max);
+        return Ok(KeySample { narrow: keys, ..sample });
+    }
     keys.sort_unstable();
     let repeated = keys.chunk_by(PartialEq::eq).filter(|equal| equal.len() > 1);
     sample.repeated =

@@ -17,9 +17,9 @@ use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
     Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
 };
-use crate::resolved::{ComputedKey, Condition, Shipped};
+use crate::resolved::{ComputedKey, Condition, Shipped, bounds_of};
 use crate::schema::{Leaf, LeafDefault, Operand, Widening};
-use crate::{KeyTest, Split, partition_values};
+use crate::{ExecContext, KeyTest, ResolvedJoin, SieveKeys, Split, partition_values};
 
 /// A run chooses its encodings from its first batch, so that must not be tiny. When few rows pass,
 /// they are collected until there are this many, or until this many batches have been read.
@@ -90,6 +90,31 @@ impl<'a> SplitReader<'a> {
         batch_bytes: usize,
         cancelled: &'a AtomicBool,
     ) -> Result<SplitReader<'a>> {
+        SplitReader::within(None, condition, split, columns, (page_bytes, batch_bytes), cancelled)
+    }
+
+    /// Yields only the keys, within half of the memory.
+    pub fn of_keys(
+        resolved: &'a ResolvedJoin,
+        split: Split<'_>,
+        context: ExecContext<'a>,
+    ) -> Result<SplitReader<'a>> {
+        let (side, ExecContext { memory_bytes, cancelled, .. }) = (split.id.side, context);
+        let (condition, keys) =
+            (resolved.condition(side), &resolved.shipped(side)[..resolved.keys()]);
+        SplitReader::open(condition, split, keys, memory_bytes / 3, memory_bytes / 24, cancelled)
+    }
+
+    /// As [`SplitReader::open`], but it also skips the row groups in which a column has none of a
+    /// sieve's first keys.
+    pub fn within(
+        sieve: Option<(&SieveKeys, Operand)>,
+        condition: Option<&'a Condition>,
+        split: Split<'_>,
+        columns: &[Shipped],
+        (page_bytes, batch_bytes): (usize, usize),
+        cancelled: &'a AtomicBool,
+    ) -> Result<SplitReader<'a>> {
         let input = Input::open(split.origin)?;
         let deleted = DeletedRows::of(&input, split.deletes)?;
         let group_rows = |&group: &usize| input.group_rows(group) - deleted.count_in(group);
@@ -99,14 +124,22 @@ impl<'a> SplitReader<'a> {
             (0..groups.first().map_or(0, |&it| it)).map(|it| input.group_rows(it)).sum();
         groups.retain(|group| group_rows(group) > 0);
         let stored = rows(&groups);
-        if let Some(condition) = condition {
+        if condition.is_some() || sieve.is_some() {
             let is_stored = |it: &&Operand| split.partition_values.get(it.field.name()).is_none();
-            let statistics = Statistics::read(&input, condition.operands.iter().filter(is_stored))?;
+            let operands = condition
+                .iter()
+                .flat_map(|it| &it.operands)
+                .chain(sieve.iter().map(|(_, key)| key));
+            let statistics = Statistics::read(&input, operands.filter(is_stored))?;
             groups.retain(|&group| {
+                let (values, stated) =
+                    (split.partition_values, |it: &_| statistics.bounds(group, it));
+                let may_match = |(keys, key): &(&SieveKeys, _)| {
+                    keys.may_be_within(&bounds_of(key, values, stated))
+                };
                 cancelled.load(Ordering::Relaxed)
-                    || condition.may_hold(split.partition_values, |operand| {
-                        statistics.bounds(group, operand)
-                    })
+                    || (sieve.as_ref().is_none_or(may_match)
+                        && condition.is_none_or(|it| it.may_hold(values, stated)))
             });
         }
         let count = RowCounts { stored, candidates: rows(&groups), ..RowCounts::default() };

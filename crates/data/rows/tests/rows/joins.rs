@@ -252,7 +252,7 @@ fn samples_and_size_estimates_count_only_rows_that_pass_the_predicate() {
     let (resolved, split) =
         (ResolvedJoin::new(&job.schemas, &spec).unwrap(), job.split(Side::Left, 0));
 
-    let sampled = sample(&resolved, 1, split, (9000, 9), context(job.memory_bytes)).unwrap();
+    let sampled = sample(&resolved, 1, split, (9000, 9), None, context(job.memory_bytes)).unwrap();
     assert_eq!((sampled.rows, sampled.repeated.len()), (3000, 1));
     let estimate = size_estimate(&resolved, split, 1000, context(job.memory_bytes)).unwrap();
     assert!((2990..3010).contains(&estimate.rows), "{estimate:?}");

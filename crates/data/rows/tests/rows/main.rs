@@ -11,5 +11,6 @@ mod pipeline;
 mod refresh;
 mod remote;
 mod reproducible;
+mod sieve;
 mod types;
 mod variants;

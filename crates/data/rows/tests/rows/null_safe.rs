@@ -18,7 +18,8 @@ fn a_hot_null_key_is_popular_and_passes_the_bloom_filter() {
     let right = table(Arc::new(Int64Array::from(vec![None, Some(3), None])));
     let mut job = Job::new(&left, &right, &["key <=> key"], JoinType::Inner).unwrap();
     let split = job.split(Side::Left, 0);
-    let sampled = sample(&job.resolved, 1, split, (1000, 1), context(job.memory_bytes)).unwrap();
+    let sampled =
+        sample(&job.resolved, 1, split, (1000, 1), None, context(job.memory_bytes)).unwrap();
     // Zero has the hash of a null.
     assert_eq!((sampled.null_rows, sampled.repeated[0].1), (0, 601));
 

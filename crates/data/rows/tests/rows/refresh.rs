@@ -49,13 +49,14 @@ impl Refresh {
 
     fn set(&self, files: &[&File]) -> KeyTest {
         let rows = |file: &File| read(file.clone()).num_rows() as u64;
-        let mut set = ClassSet::with_room(files.iter().map(|it| rows(it)).sum());
+        let mut set =
+            ClassSet::with_room(files.iter().map(|it| rows(it)).sum(), self.stage.classes);
         for &file in files {
             let remote: Rc<dyn Remote> = Rc::new(file.clone());
             let (origin, context) = (Origin::Remote(&remote), context(MEMORY_BYTES_MIN));
             set.add_file((origin, rows(file)), &page_spiller_in_memory(), context).unwrap();
         }
-        KeyTest { classes: self.stage.classes, dirty: Arc::new(set), wanted: None }
+        KeyTest { classes: self.stage.classes, set: Arc::new(set), other_set: None, sieve: None }
     }
 
     /// Each table comes with its test, the big one first.
@@ -151,7 +152,7 @@ fn check_night(spec: JoinSpec, big: Side, key_type: &DataType, seed: u64) {
     let (mut found, mut lost_keys) = (Vec::new(), it.run(StageKind::Keys, &lost, &[]));
     if spec.how.emits_pairs() || big == Side::Left {
         let join = |tables| it.join(Emits::NoLoneRows, tables);
-        let either = KeyTest { wanted: Some(it.set(&[&new_keys]).dirty), ..dirty.clone() };
+        let either = KeyTest { other_set: Some(it.set(&[&new_keys]).set), ..dirty.clone() };
         found.extend(it.survivors(&join([(&old, None), (&before, None)]), &dirty));
         found.extend(visible(read(join([(&old, Some(&dirty)), (&after, Some(&either))]).0)));
         found.extend(visible(read(join([(&new, None), (&after, Some(&either))]).0)));

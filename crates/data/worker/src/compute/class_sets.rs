@@ -35,21 +35,22 @@ pub struct StageSets {
 
 struct SharedSet {
     files: Vec<TableFile>,
+    classes: Classes,
     loaded: OnceCell<(Arc<ClassSet>, Reservation)>,
 }
 
 impl ClassSets {
     pub fn of(&self, StageDescriptor { plan, dirty, wanted }: &StageDescriptor) -> StageSets {
-        let (dirty, wanted) = (self.shared(dirty), self.shared(wanted));
+        let (dirty, wanted) = (self.shared(dirty, plan.classes), self.shared(wanted, plan.classes));
         let is_strike = plan.kind == StageKind::Strike;
         StageSets { classes: plan.classes, is_strike, small: plan.big.other(), dirty, wanted }
     }
 
-    fn shared(&self, files: &[TableFile]) -> Arc<SharedSet> {
+    fn shared(&self, files: &[TableFile], classes: Classes) -> Arc<SharedSet> {
         let mut open = lock(&self.0);
         open.retain(|set| set.strong_count() > 0);
         open.iter().filter_map(Weak::upgrade).find(|set| set.files == files).unwrap_or_else(|| {
-            let set = Arc::new(SharedSet { files: files.into(), loaded: OnceCell::new() });
+            let set = Arc::new(SharedSet { files: files.into(), classes, loaded: OnceCell::new() });
             open.push(Arc::downgrade(&set));
             set
         })
@@ -74,7 +75,7 @@ impl StageSets {
             true => Some(self.wanted.get(node, terms, steps).await?),
             false => None,
         };
-        Ok(KeyTest { classes: self.classes, dirty, wanted })
+        Ok(KeyTest { classes: self.classes, set: dirty, other_set: wanted, sieve: None })
     }
 }
 
@@ -89,7 +90,8 @@ impl SharedSet {
             let (node, mut files, steps) = (node.clone(), self.files.clone(), steps.clone());
             // Or every worker would ask the same holder at the same time.
             files.shuffle(&mut rand::rng());
-            terms.run(move |cancelled| load(&node, &files, cancelled, &steps))
+            let classes = self.classes;
+            terms.run(move |cancelled| load(&node, &files, classes, cancelled, &steps))
         });
         Ok(loading.await?.0.clone())
     }
@@ -98,6 +100,7 @@ impl SharedSet {
 fn load(
     node: &Arc<Node>,
     files: &[TableFile],
+    classes: Classes,
     cancelled: &Arc<AtomicBool>,
     steps: &Steps,
 ) -> Result<(Arc<ClassSet>, Reservation), Fault> {
@@ -105,7 +108,7 @@ fn load(
     let rows = files.iter().map(|file| file.stats.rows).sum();
     let memory = node.runs.open_joins.charge(StagePlan::set_bytes(rows));
     let (mut set, page_spiller) =
-        (ClassSet::with_room(rows), page_spiller(node, Default::default()));
+        (ClassSet::with_room(rows, classes), page_spiller(node, Default::default()));
     let context = ExecContext { memory_bytes: node.budget.scan_bytes() as usize, cancelled, steps };
     for file in files.iter().filter(|file| file.stats.rows > 0) {
         let remote: Rc<dyn Remote> = match &file.location {

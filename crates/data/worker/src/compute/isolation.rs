@@ -315,13 +315,13 @@ impl Trial {
                 .ok()
                 .map(drop)
             }
-            (Work::Sample(Sample { spec, schemas, seed, scan, keys_max }), _) => {
+            (Work::Sample(Sample { spec, schemas, seed, scan, keys_max, .. }), _) => {
                 let (resolved, split) =
                     (ResolvedJoin::new(schemas, spec).ok()?, split_of(scan, origin, &page_spiller));
                 let limits = (SAMPLE_ROWS_MAX, *keys_max as usize);
                 lazyjoin_rows::size_estimate(&resolved, split, SIZE_ESTIMATE_ROWS_MAX, context)
                     .ok();
-                lazyjoin_rows::sample(&resolved, *seed, split, limits, context).ok().map(drop)
+                lazyjoin_rows::sample(&resolved, *seed, split, limits, None, context).ok().map(drop)
             }
         }
     }

@@ -14,7 +14,9 @@ use std::sync::atomic::AtomicU64;
 pub use class_sets::{ClassSets, StageSets};
 pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
-pub use scan::{ScanOutcome, ScanWork, for_question, resolve, sample, size_estimate};
+pub use scan::{
+    KeptKeys, ScanOutcome, ScanWork, for_question, read_for_planner, resolve, sample, size_estimate,
+};
 pub use scan_file::{file_fault, page_spiller};
 pub use slice::SharedSlice;
 

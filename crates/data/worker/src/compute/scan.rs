@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use lazyjoin_model::{Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span};
+use lazyjoin_model::{Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan, Scanned, StageDescriptor};
 use lazyjoin_rows::{
@@ -24,6 +24,7 @@ use crate::objects::{DeleteCache, resolve_deletes};
 use crate::pool::{Lane, Pool};
 use crate::reader::cancellation;
 use crate::runs::{RunGroup, RunSink, RunSlot};
+use crate::sieve::JobSieve;
 use crate::traffic::Counters;
 use crate::waits::{InputWatch, Yielding};
 
@@ -52,9 +53,16 @@ pub struct ScanWork {
     pub counters: Counters,
     pub delete_cache: Arc<DeleteCache>,
     /// Present if the scan tests its keys.
-    pub sets: Option<StageSets>,
+    pub keys: Option<KeptKeys>,
     pub steps: Steps,
     pub watch: InputWatch,
+}
+
+#[derive(Clone)]
+pub enum KeptKeys {
+    Sets(StageSets),
+    /// With this worker's own id.
+    Sieve(Arc<JobSieve>, Option<WorkerId>),
 }
 
 /// The report for the leader, and the runs to serve.
@@ -76,16 +84,19 @@ impl ScanWork {
         let sink = self.sink(node);
         // Even the footer of a suspect must first be read in a child process.
         let downloads = !self.is_suspect && matches!(self.scan.location, Location::Object(_));
-        if !downloads && self.sets.is_none() {
+        if !downloads && self.keys.is_none() {
             return self.decode(node, sink, Downloaded::default()).left_future();
         }
         let (downloading, node) = (downloads.then(|| self.clone().download(node)), node.clone());
         let fetch_and_decode = async move {
             let mut downloaded =
                 OptionFuture::from(downloading).await.transpose()?.unwrap_or_default();
-            if let Some(sets) = &self.sets {
+            if let Some(keys) = &self.keys {
                 let (side, terms) = (self.scan.split.side, self.yielding(&node.compute));
-                downloaded.test = Some(sets.test(side, &node, terms, &self.steps).await?);
+                downloaded.test = Some(match keys {
+                    KeptKeys::Sets(sets) => sets.test(side, &node, terms, &self.steps).await?,
+                    KeptKeys::Sieve(sieve, me) => sieve.test(&node, *me, &self.steps).await?,
+                });
                 downloaded.steps += self.steps.swap(0, Ordering::Relaxed);
             }
             self.decode(&node, sink, downloaded).await
@@ -219,9 +230,11 @@ pub fn sample(
     is_suspect: bool,
     watch: &InputWatch,
 ) -> impl Future<Output = Result<KeySample, Fault>> {
-    let (seed, limits) = (wanted.seed, (SAMPLE_ROWS_MAX, wanted.keys_max as usize));
+    let rows_max = wanted.narrow.map_or(usize::MAX, |it| it.rows_max as usize).min(SAMPLE_ROWS_MAX);
+    let narrow_max = wanted.narrow.map(|it| it.hash_max);
+    let (seed, limits) = (wanted.seed, (rows_max, wanted.keys_max as usize));
     read_for_planner(node, wanted, is_suspect, watch, move |resolved, split, context| {
-        lazyjoin_rows::sample(resolved, seed, split, limits, context)
+        lazyjoin_rows::sample(resolved, seed, split, limits, narrow_max, context)
     })
 }
 
@@ -242,7 +255,7 @@ pub fn for_question(node: &Node, lane: Lane, watch: &InputWatch) -> Yielding {
 }
 
 /// Goes ahead of scans and joins, since a job is waiting to start.
-fn read_for_planner<T: Send + 'static>(
+pub fn read_for_planner<T: Send + 'static>(
     node: &Arc<Node>,
     mut wanted: Sample,
     is_suspect: bool,

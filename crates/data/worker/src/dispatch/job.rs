@@ -19,6 +19,7 @@ use crate::compute::StageSets;
 use crate::node::Node;
 use crate::objects::{DeleteCache, Destination};
 use crate::quota::Reservation;
+use crate::sieve::JobSieve;
 use crate::traffic::Counters;
 
 pub struct Job {
@@ -36,6 +37,7 @@ pub struct JobInfo {
     pub counters: Counters,
     pub delete_cache: Arc<DeleteCache>,
     pub sets: Option<StageSets>,
+    pub sieve: Option<Arc<JobSieve>>,
     _memory: Reservation,
 }
 
@@ -49,6 +51,7 @@ impl JobInfo {
         let _memory = node.runs.open_joins.charge(columns_bytes + splits(*extent) * SPLIT_BYTES);
         let resolved = split_limit::check(&node.budget, *extent, (*scans_min).into())
             .and_then(|()| crate::compute::resolve(schemas, spec, stage.as_ref(), columns))
+            .map(|it| it.with_sieve(descriptor.sieve.as_ref().map(|sieve| sieve.plan)))
             .and_then(|it| check_result(&it, descriptor.planned_result.as_ref()).map(|()| it));
         let destination = descriptor.output.as_ref().filter(|_| resolved.is_ok()).map(|output| {
             let layout = ResolvedLayout::with_encodings(&output.layout, descriptor.spec.encodings);
@@ -60,8 +63,9 @@ impl JobInfo {
             Err(fault) => (Err(fault), None),
         };
         let (counters, delete_cache) = Default::default();
+        let sieve = node.sieves.open(&descriptor);
         let sets = stage.as_ref().map(|stage| node.class_sets.of(stage));
-        JobInfo { descriptor, resolved, destination, counters, delete_cache, sets, _memory }
+        JobInfo { descriptor, resolved, destination, counters, delete_cache, sets, sieve, _memory }
     }
 }
 

@@ -12,7 +12,7 @@ use super::context::Context;
 use super::job::JobInfo;
 use super::spawner::{Done, JobDone, Spawned};
 use super::split_limit;
-use crate::compute::{ScanOutcome, ScanWork, Steps};
+use crate::compute::{KeptKeys, ScanOutcome, ScanWork, Steps};
 use crate::runs::{Served, SplitRuns};
 use crate::waits::InputWatch;
 
@@ -50,7 +50,7 @@ impl Scans {
             (Ok(resolved), None) => {
                 let (steps, watch) = (Steps::default(), InputWatch::default());
                 let work = ScanWork {
-                    sets: info.sets.clone().filter(|sets| sets.apply_to(&scan)),
+                    keys: keys_of(&scan, info, context),
                     scan,
                     resolved: resolved.clone(),
                     descriptor: info.descriptor.clone(),
@@ -131,5 +131,14 @@ impl Scans {
 
     pub fn finished(&self) -> impl Iterator<Item = Scanned> {
         self.finished.reports()
+    }
+}
+
+fn keys_of(scan: &Scan, info: &JobInfo, context: &Context) -> Option<KeptKeys> {
+    match &info.descriptor.sieve {
+        Some(sieve) if sieve.plan.side == scan.split.side => {
+            info.sieve.clone().map(|it| KeptKeys::Sieve(it, context.me))
+        }
+        _ => info.sets.clone().filter(|sets| sets.apply_to(scan)).map(KeptKeys::Sets),
     }
 }

@@ -34,6 +34,13 @@ pub enum TransferError {
 }
 
 impl TransferError {
+    pub fn into_reason(self) -> String {
+        match self {
+            TransferError::Broken(reason) => reason,
+            TransferError::Refused(fault) | TransferError::Local(fault) => fault.to_string(),
+        }
+    }
+
     fn of_incoming_file(fault: Fault) -> TransferError {
         match fault {
             Fault::Transfer(reason) => TransferError::Broken(reason),

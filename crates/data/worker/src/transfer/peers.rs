@@ -17,6 +17,10 @@ impl Peers {
         lock(&self.0).insert(id, address)
     }
 
+    pub fn ids(&self) -> Vec<WorkerId> {
+        lock(&self.0).keys().copied().collect()
+    }
+
     pub fn count(&self) -> usize {
         lock(&self.0).len()
     }

@@ -3,6 +3,7 @@
 mod harness;
 mod joins;
 mod sessions;
+mod sieve;
 mod stages;
 mod storing;
 mod tables;

@@ -75,6 +75,7 @@ impl Job {
                 extent,
                 big_side: Side::Left,
                 stage: None,
+                sieve: None,
             }),
             scans,
             rows,

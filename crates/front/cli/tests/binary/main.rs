@@ -77,6 +77,7 @@ mod s3_faults;
 mod s3_types;
 mod samples;
 mod scrubbing;
+mod selective_joins;
 mod shared_folders;
 mod spark_types;
 mod spreading;

@@ -1,0 +1,91 @@
+//! Joins through a sieve, compared with the same joins without one.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int64Array};
+use arrow_schema::{DataType, TimeUnit};
+use bytes::Bytes;
+use lazyjoin_model::{JoinSpec, JoinType, Side, Sides, Sieve, SieveTotals, Span};
+use lazyjoin_rows::*;
+use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::properties::WriterProperties;
+
+use crate::pipeline::*;
+
+const SIEVE: Sieve = Sieve { side: Side::Left, keys: 8, seed: 3 };
+
+/// In row groups of 100.
+fn table(keys: impl IntoIterator<Item = Option<i64>>, key_type: &DataType) -> Vec<u8> {
+    let numbers: ArrayRef = Arc::new(Int64Array::from_iter(keys));
+    let rows = batch([("key", arrow_cast::cast(&numbers, key_type).unwrap())]);
+    parquet_with(&rows, WriterProperties::builder().set_max_row_group_row_count(Some(100)).build())
+}
+
+fn job(big: Vec<u8>, small: Vec<u8>, key: &str, sieve: Option<Sieve>) -> Job {
+    let spec = JoinSpec::new(vec![Sides::from_fn(|_| key.into())], JoinType::Semi);
+    let resolve = |schemas: &_| Ok(ResolvedJoin::new(schemas, &spec)?.with_sieve(sieve));
+    let mut job = Job::resolved_by(&[big], &[small], resolve).unwrap();
+    job.tests.left = sieve.map(|sieve| {
+        let keys =
+            sieve_keys(&job.resolved, sieve, job.split(Side::Right, 0), context(job.memory_bytes))
+                .unwrap();
+        assert!(SieveBuilder::new(sieve).add(1, &keys).is_none());
+        assert!(SieveBuilder::new(sieve).add(0, &keys[1..]).is_none());
+        SieveBuilder::new(sieve).add(0, &keys).unwrap().finish()
+    });
+    job
+}
+
+#[test]
+fn a_sieve_keeps_every_match_whatever_the_types_of_the_keys() {
+    use DataType::*;
+    let time = |unit| Timestamp(unit, None);
+    let alike = [Int64, UInt64, Utf8, Date32, Decimal128(30, 2), time(TimeUnit::Millisecond)];
+    let unlike = [
+        (Int32, Int64),
+        (UInt32, Int16),
+        (Decimal128(9, 2), Int32),
+        (Decimal128(12, 1), Decimal128(12, 3)),
+        (time(TimeUnit::Microsecond), time(TimeUnit::Millisecond)),
+    ];
+    for (big_type, small_type) in alike.map(|it| (it.clone(), it)).into_iter().chain(unlike) {
+        let big = table((-500..2500).map(Some).chain([None; 200]), &big_type);
+        let keys = [-500, -1, 0, 2, 99, 1100, 2499].map(Some);
+        let small = table(keys.into_iter().chain([None]), &small_type);
+        for key in ["key", "key<=>key", "COALESCE(key, key)"] {
+            let [plain, sieved] =
+                [None, Some(SIEVE)].map(|it| job(big.clone(), small.clone(), key, it));
+            let [expected, found] = [&plain, &sieved].map(|it| lines(&read(it.segment().unwrap())));
+            assert!(
+                expected.len() > 1 && found == expected,
+                "{big_type} {small_type} {key}: {found:?}"
+            );
+            assert_eq!(sieved.shipped().unwrap().left.rows, found.len() as u64);
+            let totals =
+                Side::BOTH.map(|it| sieved.scan(it, 0, Span::new(0, 0)).unwrap().0.totals.sieve);
+            let Some(SieveTotals::Gave(sum)) = totals[1] else { panic!("{totals:?}") };
+            assert_eq!(totals[0], Some(SieveTotals::Used { sum, has_predicate: false }));
+        }
+    }
+}
+
+#[test]
+fn a_row_group_between_the_keys_is_not_read() {
+    for key_type in [DataType::Int32, DataType::Utf8] {
+        let mut big = table((1000..2000).map(Some), &key_type);
+        let small = table([Some(1099), Some(1950)], &key_type);
+        let mut jobs = [None, Some(SIEVE)].map(|it| job(big.clone(), small.clone(), "key", it));
+        let footer =
+            ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(big.clone())).unwrap();
+        let (start, length) = footer.row_group(4).column(0).byte_range();
+        big[start as usize..][..length as usize].fill(0xff);
+        let mut checksummer = Checksummer::new();
+        checksummer.update(&big);
+        for (path, sums, _) in jobs.iter_mut().flat_map(|it| &mut it.splits.left) {
+            std::fs::write(path, &big).unwrap();
+            *sums = checksummer.clone().finish();
+        }
+        assert!(jobs[0].segment().is_err());
+        assert_eq!(lines(&read(jobs[1].segment().unwrap())), ["1099", "1950"]);
+    }
+}
