@@ -156,6 +156,12 @@ impl Budget {
         (3 * self.capacity().task_bytes_max).max(if can_read_ahead { EARLY_TASK_BYTES } else { 0 })
     }
 
+    /// What a copy reads or writes at once. Each step wakes two threads, which costs as much as moving
+    /// 100 KiB does.
+    pub fn copy_step_bytes(&self) -> u64 {
+        (self.buffer_bytes / 64).clamp(128 * KIB, MIB)
+    }
+
     pub fn scan_bytes(&self) -> u64 {
         self.workspace_bytes.min(SCAN_BYTES_AMPLE.max(self.workspace_bytes / 2)).min(SCAN_BYTES_MAX)
     }

@@ -54,6 +54,7 @@ mod sums;
 mod traffic;
 mod transfer;
 pub mod turns;
+mod uncopied;
 mod usage;
 mod waits;
 mod witness;

@@ -120,9 +120,13 @@ impl Pool {
         state.serial += 1;
         let ticket = (lane, state.serial);
         state.queue.insert(ticket, work);
-        self.0.wake.notify_one();
-        if !self.start_thread(&mut state) {
-            drop(state);
+        let (has_idle, has_thread) = (state.idle > 0, self.start_thread(&mut state));
+        // A thread that is woken while the lock is held would only go back to sleep on that.
+        drop(state);
+        if has_idle {
+            self.0.wake.notify_one();
+        }
+        if !has_thread {
             self.clone().retry_thread();
         }
         ticket

@@ -70,6 +70,12 @@ impl CheckedReader {
         }
     }
 
+    /// Skips the file's first `bytes`. If there are any, it cannot be verified.
+    pub fn after(mut self, bytes: u64) -> CheckedReader {
+        self.unread -= bytes;
+        self
+    }
+
     pub fn is_at_end(&self) -> bool {
         self.unread == 0
     }

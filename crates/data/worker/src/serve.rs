@@ -253,7 +253,7 @@ impl DataConnection {
     }
 
     /// Sends a whole file, as fast as the receiver grants credit, and reads one piece ahead. The last
-    /// piece is sent only if the file has its checksum.
+    /// piece is sent only if the file has its checksum, unless the file is so new that it is still in memory.
     async fn read(
         &mut self,
         location: Location,
@@ -261,14 +261,26 @@ impl DataConnection {
         mut credit_bytes: u64,
     ) -> Served {
         let node = self.node.clone();
+        let mut sent_bytes = 0;
+        while let (Role::Node, &Location::Store(segment)) = (self.connection.role(), &location)
+            && let Some((bytes, _memory)) = node.spools.uncopied.take(segment, stats, sent_bytes)
+        {
+            sent_bytes += bytes.len() as u64;
+            self.queue_on_credit(bytes, &mut credit_bytes).await?;
+            if sent_bytes == stats.bytes {
+                return Ok(());
+            }
+        }
         let step = |reader: Option<CheckedReader>| {
             let (shared, location) = (node.clone(), location.clone());
             streams(&node, &location).run(move |cancelled| {
-                let memory = shared.buffers.buffer(READ_BYTES as u64 / 2);
-                let mut reader =
-                    reader.map_or_else(|| CheckedReader::open(shared, location, stats), Ok)?;
+                let memory = shared.buffers.buffer(shared.budget.copy_step_bytes());
+                let open =
+                    || CheckedReader::open(shared, location, stats).map(|it| it.after(sent_bytes));
+                let mut reader = reader.map_or_else(open, Ok)?;
                 let bytes = reader.read(memory.bytes())?;
-                if reader.is_at_end() {
+                // If the end of a new file is damaged, the receiver notices, and the next copy reads it all.
+                if reader.is_at_end() && sent_bytes == 0 {
                     reader.verify(cancelled)?;
                 }
                 Ok::<_, Fault>((bytes, memory, Some(reader).filter(|reader| !reader.is_at_end())))
@@ -278,17 +290,21 @@ impl DataConnection {
         while let Some(reader) = next {
             let (bytes, _memory, rest) = self.await_disk(reader).await??;
             next = rest.map(|reader| step(Some(reader)));
-            let mut bytes = Bytes::from(bytes);
-            while !bytes.is_empty() {
-                if credit_bytes == 0 {
-                    self.flush().await?;
-                    CreditGrant(credit_bytes) =
-                        while_bytes_move(&self.meter, self.connection.recv()).await?;
-                }
-                let allowed = bytes.split_to(credit_bytes.min(bytes.len() as u64) as usize);
-                credit_bytes -= allowed.len() as u64;
-                self.queue_bytes(allowed).await?;
+            self.queue_on_credit(bytes.into(), &mut credit_bytes).await?;
+        }
+        Ok(())
+    }
+
+    async fn queue_on_credit(&mut self, mut bytes: Bytes, credit_bytes: &mut u64) -> Served {
+        while !bytes.is_empty() {
+            if *credit_bytes == 0 {
+                self.flush().await?;
+                CreditGrant(*credit_bytes) =
+                    while_bytes_move(&self.meter, self.connection.recv()).await?;
             }
+            let allowed = bytes.split_to((*credit_bytes).min(bytes.len() as u64) as usize);
+            *credit_bytes -= allowed.len() as u64;
+            self.queue_bytes(allowed).await?;
         }
         Ok(())
     }

@@ -22,6 +22,7 @@ use crate::quota::{Quota, Reservation};
 use crate::runs::Runs;
 use crate::scratch::{Extent, Scratch};
 use crate::traffic::Counters;
+use crate::uncopied::Uncopied;
 
 /// Blocks are kept in pieces of at most this size, so that a huge block needs no huge buffer.
 const PIECE_BYTES: u32 = 16 << 10;
@@ -35,6 +36,8 @@ const READ_BYTES_MAX: u64 = 512 * KIB;
 /// The memory and scratch that all spools share.
 pub struct Spools {
     pub memory: Quota,
+    /// It borrows from `memory`.
+    pub uncopied: Uncopied,
     scratch: Scratch,
     /// One partition of one split cannot be cut, and with a popular key it is nearly all of the split.
     /// So blocks that have filled their own scratch go on in what the runs have left.
@@ -120,8 +123,10 @@ pub struct SpoolWriter {
 
 impl Spools {
     pub fn new(space: Space, runs: Arc<Runs>, disk: Arc<Disk>) -> Spools {
+        let memory = Quota::new(space.memory_bytes);
         Spools {
-            memory: Quota::new(space.memory_bytes),
+            uncopied: Uncopied::new(memory.clone()),
+            memory,
             scratch: Scratch::new("blocks", space.scratch_bytes, disk.clone()),
             runs,
             disk,
@@ -151,6 +156,9 @@ impl Spools {
 
     /// Spills until the memory for blocks is within its quota, or holds too little to be worth it.
     async fn make_room(&self) -> Result<(), Fault> {
+        if self.memory.is_exceeded() {
+            self.uncopied.make_room();
+        }
         while self.memory.is_exceeded() {
             let _spilling = self.spilling.lock().await;
             let Some(spool) = self.choose_to_spill() else { break };

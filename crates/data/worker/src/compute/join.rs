@@ -23,6 +23,7 @@ use crate::quota::Reservation;
 use crate::reader::cancellation;
 use crate::spool::Handle;
 use crate::store::{Draft, Store};
+use crate::uncopied::Keeping;
 
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -77,6 +78,7 @@ impl JoinWork {
                 let commit = node.disk.file_ops.run(move || draft.commit(segment, &stats));
                 commit.stepping(&steps).await?;
                 node.sums.insert(sums);
+                node.spools.uncopied.note_stored(segment, stats);
             }
         }
         let (rows, bytes, sync) = (stats.rows, stats.bytes, syncing.elapsed());
@@ -95,6 +97,9 @@ impl JoinWork {
         // The first step tells the leader that the join has a thread, and no longer waits for one.
         self.steps.store(1, Ordering::Relaxed);
         let draft = Draft::create(node.store.clone())?;
+        let is_copied =
+            self.destination.is_none() && !self.input.is_reproducible && node.peers.count() > 1;
+        let draft = Keeping::new(draft, self.segment, is_copied.then_some(&node.spools.uncopied));
         let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let context = ExecContext { memory_bytes, cancelled, steps: &self.steps };
@@ -110,7 +115,7 @@ impl JoinWork {
             ),
         };
         let joined = joined.map_err(join_fault)?;
-        Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?, joined))
+        Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?.file, joined))
     }
 }
 

@@ -425,6 +425,7 @@ impl Dispatcher {
         clock.due_at = now;
         node.metrics.beat(now, outbox.is_connected());
         node.connections.close_old(now);
+        node.spools.uncopied.drop_idle(now);
         // The figures of a heartbeat that is put off go into a later one.
         if outbox.is_congested() {
             return;

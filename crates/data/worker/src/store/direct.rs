@@ -23,6 +23,8 @@ pub struct DirectReader<S> {
     pub position: u64,
     pub sink: S,
     pub is_at_end: bool,
+    /// It has an aligned buffer somewhere in it.
+    room: Vec<u8>,
 }
 
 /// What takes the file's bytes, in order.
@@ -40,14 +42,22 @@ impl<S: Sink> DirectReader<S> {
         // A file system that has no direct reads refuses this, and is read through its cache.
         #[cfg(target_os = "linux")]
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();
-        Ok(DirectReader { metadata: file.metadata()?, file, position: 0, sink, is_at_end: false })
+        Ok(DirectReader {
+            metadata: file.metadata()?,
+            file,
+            position: 0,
+            sink,
+            is_at_end: false,
+            room: Vec::new(),
+        })
     }
 
     /// Reads the next piece, and returns its length.
     pub fn read(&mut self) -> io::Result<u64> {
         let unread = self.metadata.len().saturating_sub(self.position);
         let length = (unread.min(READ_BYTES) as usize).next_multiple_of(BLOCK_BYTES);
-        let mut room = vec![0; length + BLOCK_BYTES];
+        let room = &mut self.room;
+        room.resize(length + BLOCK_BYTES, 0);
         let start = room.as_ptr().align_offset(BLOCK_BYTES);
         let buffer = &mut room[start..start + length];
         let bytes = match self.file.read_at(buffer, self.position) {

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lazyjoin_model::{FileStats, KIB, Location, SegmentId};
+use lazyjoin_model::{FileStats, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_rows::Checksummer;
@@ -19,8 +19,6 @@ use crate::quota::Reservation;
 use crate::store::{self, Draft};
 use crate::traffic::ReceivedBytes;
 use crate::waits::InputWatch;
-
-const WRITE_BYTES: u64 = 128 * KIB;
 
 /// Fetches the peer's file at `location` once it has a `turn`, which it gives up before it waits for the sync. If this
 /// worker has a `twin` with the same checksum, it links that file under the segment's name instead.
@@ -117,8 +115,13 @@ impl IncomingFile {
         let too_long = || Fault::Transfer("the file is longer than promised".into());
         self.lacking_bytes =
             self.lacking_bytes.checked_sub(bytes.len() as u64).ok_or_else(too_long)?;
+        let step_bytes = self.node.budget.copy_step_bytes().min(self.stats.bytes + 1);
+        let memory = self.memory.get_or_insert_with(|| self.node.buffers.buffer(step_bytes));
+        if self.buffer.is_empty() {
+            self.buffer.reserve_exact(memory.bytes() + bytes.len());
+        }
+        self.buffer.reserve_exact(bytes.len());
         self.buffer.extend_from_slice(bytes);
-        let memory = self.memory.get_or_insert_with(|| self.node.buffers.buffer(WRITE_BYTES));
         if self.buffer.len() >= memory.bytes() {
             self.written = Some(self.write().await?);
         }
