@@ -21,7 +21,7 @@ use crate::connection::Peer;
 use crate::pool::{Slot, SlotPool};
 use crate::preamble::{Preamble, PreambleReply};
 use crate::socket::{Socket, Transport, UNLIMITED};
-use crate::tls::TLS_BUFFER_BYTES_MAX;
+use crate::tls::{SERVING_TLS_BUFFER_BYTES_MAX, TLS_BUFFER_BYTES_MAX};
 use crate::{CONNECT_TIMEOUT, Connection, Purpose, Security, WireError, options};
 
 /// Each pool has room for every worker of the largest cluster at once.
@@ -172,7 +172,10 @@ impl Acceptor {
                 let mut stream = tls.acceptor.accept(socket.io()).await?;
                 socket.allow_reading(UNLIMITED);
                 let session = stream.get_mut().1;
-                session.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
+                session.set_buffer_limit(Some(match purpose {
+                    Purpose::Data => SERVING_TLS_BUFFER_BYTES_MAX,
+                    _ => TLS_BUFFER_BYTES_MAX,
+                }));
                 if session.alpn_protocol() != Some(&purpose.alpn()) {
                     return Err(io::Error::from(io::ErrorKind::PermissionDenied).into());
                 }

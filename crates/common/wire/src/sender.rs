@@ -72,6 +72,7 @@ impl Sender {
             return Err(WireError::Truncated);
         }
         self.stream.write_all_buf(&mut Buf::chain(&queued[..], tail)).await?;
+        drop(queued);
         self.stream.flush().await?;
         self.torn = false;
         Ok(())

@@ -29,6 +29,9 @@ use crate::{KeysError, Purpose};
 
 /// The most ciphertext that a connection holds for a peer that is not reading.
 pub(crate) const TLS_BUFFER_BYTES_MAX: usize = 32 * 1024;
+/// The same for one that serves data. That takes in a whole piece, so that it is one system call, and so
+/// that the plaintext need not be held too.
+pub(crate) const SERVING_TLS_BUFFER_BYTES_MAX: usize = 100 * 1024;
 
 /// Shared by all of a process's configurations, so that it outlasts a change of keys.
 pub(crate) type Revoked = Arc<RwLock<HashSet<KeyId>>>;

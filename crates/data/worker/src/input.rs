@@ -2,12 +2,14 @@
 //! passes through here, and none can lead outside the folder. All calls block, perhaps for ever, so
 //! they belong on [`InputThreads`].
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
+use std::mem::take;
 use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use lazyjoin_model::Marks;
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, check_above_links, open_real_file};
@@ -17,8 +19,10 @@ use crate::folder_pool::{FolderPool, Threads};
 use crate::mount::counts_as_content;
 use crate::node::Node;
 use crate::parts::PackedPaths;
+use crate::pool::lock;
 use crate::waits;
 
+const SMALL_FILE_BYTES_MAX: u64 = 32 << 10;
 const HIDDEN_FOLDER: &str = "a folder outside --input, named in the worker's log";
 
 /// The folder, if the worker was given one.
@@ -39,11 +43,18 @@ impl Default for InputThreads {
     }
 }
 
-/// A file of a table. If it is under `--input`, each call on it is made by [`waits::call`].
+/// A file of a table. If it is under `--input`, each call on it is made by [`waits::call`]. That wakes two
+/// threads, which takes longer than reading a small file does, so calls are put together where they can be.
 #[derive(Clone)]
 pub struct OpenFile {
     file: Arc<File>,
     threads: Option<Threads>,
+    /// As it was when the file was opened.
+    pub metadata: Metadata,
+    /// All of a small input, which is read as it is opened.
+    content: Option<Bytes>,
+    /// The kernel is asked for these with the next read.
+    requests: Arc<Mutex<Vec<Range<u64>>>>,
 }
 
 impl OpenFile {
@@ -55,45 +66,60 @@ impl OpenFile {
     ) -> Result<(OpenFile, PathBuf), Fault> {
         let (threads, shared, relative) =
             (node.input_threads.calls.at(relative), node.clone(), relative.to_owned());
-        let open = move || shared.input.open(&relative).map_err(|fault| explain(&shared, fault));
+        let open = move || {
+            let (file, path) =
+                shared.input.open(&relative).map_err(|fault| explain(&shared, fault))?;
+            let mut file = OpenFile::of(file).map_err(read_fault)?;
+            if file.metadata.len() <= SMALL_FILE_BYTES_MAX {
+                let mut all = vec![0; file.metadata.len() as usize];
+                file.content = file.fill(&mut all, 0).is_ok().then(|| all.into());
+            }
+            Ok::<_, Fault>((file, path))
+        };
         let (file, path) = waits::call(&threads, open)??;
-        Ok((OpenFile { file: file.into(), threads: Some(threads) }, path))
+        Ok((OpenFile { threads: Some(threads), ..file }, path))
     }
 
-    pub fn call<T: Send + 'static>(
-        &self,
-        call: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let Some(threads) = &self.threads else { return call(&self.file) };
-        let file = self.file.clone();
-        waits::call(threads, move || call(&file)).map_err(io::Error::other)?
-    }
-}
-
-/// For a file on the data disk.
-impl From<File> for OpenFile {
-    fn from(file: File) -> OpenFile {
-        OpenFile { file: file.into(), threads: None }
+    /// For a file on the data disk.
+    pub fn of(file: File) -> io::Result<OpenFile> {
+        let (metadata, requests) = (file.metadata()?, Arc::default());
+        Ok(OpenFile { file: file.into(), threads: None, metadata, content: None, requests })
     }
 }
 
 impl DiskFile for OpenFile {
     fn bytes(&self) -> io::Result<u64> {
-        self.call(DiskFile::bytes)
+        Ok(self.metadata.len())
     }
 
     fn fill(&self, buffer: &mut Vec<u8>, offset: u64) -> io::Result<()> {
-        let mut lent = std::mem::take(buffer);
-        *buffer = self.call(move |file| file.fill(&mut lent, offset).map(|()| lent))?;
+        if let Some(content) = &self.content {
+            let part = content.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+            buffer.copy_from_slice(part.ok_or(io::ErrorKind::UnexpectedEof)?);
+            return Ok(());
+        }
+        let (file, mut lent, mut requests) =
+            (self.file.clone(), take(buffer), take(&mut *lock(&self.requests)));
+        let read = move || {
+            // Only a request that covers this read goes before it.
+            let covers =
+                |it: &mut Range<u64>| it.start < offset + lent.len() as u64 && offset < it.end;
+            requests.extract_if(.., covers).for_each(|range| file.request(range));
+            file.fill(&mut lent, offset)?;
+            requests.into_iter().for_each(|range| file.request(range));
+            io::Result::Ok(lent)
+        };
+        *buffer = match &self.threads {
+            Some(threads) => waits::call(threads, read).map_err(io::Error::other)??,
+            None => read()?,
+        };
         Ok(())
     }
 
     fn request(&self, range: Range<u64>) {
-        let request = |file: &File| {
-            file.request(range);
-            Ok(())
-        };
-        self.call(request).ok();
+        if self.content.is_none() {
+            lock(&self.requests).push(range);
+        }
     }
 
     fn share(&self) -> io::Result<Box<dyn DiskFile>> {

@@ -55,11 +55,11 @@ impl CheckedReader {
                     // This does nothing if `stats` are not those of a file that this worker has had.
                     node.store.inventory.check(StoredCopy::new(*segment, &stats));
                 }
-                (opened?.into(), path)
+                (OpenFile::of(opened?).map_err(read_fault)?, path)
             }
             Location::Object(_) => return Err(Fault::Missing),
         };
-        let metadata = file.call(File::metadata).map_err(read_fault)?;
+        let metadata = file.metadata.clone();
         let (inode, unread, checksummer) = (metadata.ino(), stats.bytes, Checksummer::new());
         let reader =
             CheckedReader { node, location, stats, path, file, inode, unread, checksummer };
@@ -191,7 +191,7 @@ mod tests {
         let fail_a_read = || {
             let mut reader =
                 CheckedReader::open(node.clone(), Location::Store(segment), stats).unwrap();
-            reader.file = File::options().write(true).open(&path).unwrap().into();
+            reader.file = OpenFile::of(File::options().write(true).open(&path).unwrap()).unwrap();
             assert!(matches!(reader.read(READ_BYTES), Err(Fault::Disk(_))));
         };
         fail_a_read();

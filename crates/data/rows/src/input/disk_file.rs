@@ -12,7 +12,7 @@ pub trait DiskFile {
     /// Fills all of `buffer`. After an error it may be empty.
     fn fill(&self, buffer: &mut Vec<u8>, offset: u64) -> io::Result<()>;
 
-    /// Has the kernel start to fetch a range. It does not wait, and a failure shows when that is read.
+    /// Has the kernel start to fetch a range, at the latest with the next read. It does not wait, and a failure shows when that is read.
     fn request(&self, range: Range<u64>);
 
     fn share(&self) -> io::Result<Box<dyn DiskFile>>;

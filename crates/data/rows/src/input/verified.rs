@@ -157,8 +157,8 @@ impl LocalFile {
         let length = CHUNK_BYTES.min(self.len() - index * CHUNK_BYTES) as usize;
         bytes.reserve_exact(length.saturating_sub(bytes.len()));
         bytes.resize(length, 0);
-        self.read_unverified(&mut bytes, index * CHUNK_BYTES)?;
         self.read_ahead.borrow_mut().advance(index).into_iter().for_each(|it| self.request(it));
+        self.read_unverified(&mut bytes, index * CHUNK_BYTES)?;
         if self.sums.hash(index) != Some(xxh3_64(&bytes)) {
             return Err(FileError::Changed);
         }
