@@ -36,6 +36,9 @@ const TASKS_PER_WORKER_FEWEST: u64 = 3;
 /// What a pull costs a link however few rows it has, with its part of a connection.
 pub(crate) const PULL_OVERHEAD_BYTES: f64 = KIB as f64;
 const TASK_BYTES_MIN: u64 = 256 * KIB;
+/// A partition costs something for each column, in its blocks and in the result, however few rows it has. So
+/// a table of thousands of columns gets fewer. The size of a schema stands for their number.
+const TASK_OVER_SCHEMAS_MIN: u64 = 64;
 /// The last tasks are smaller by this much, so that all links finish together.
 const PARTITIONS_PER_TASK_MIN: u64 = 2;
 const PARTITIONS_MAX: u64 = 1 << 20;
@@ -209,8 +212,13 @@ impl<'a> Draft<'a> {
         };
         let decoded_bytes = decoded_bytes(Side::Left) + decoded_bytes(Side::Right);
         let to_fit = decoded_bytes / fitting_bytes;
-        let tasks = self.bytes() / task_bytes(self.bytes(), self.workers() as usize, self.fleet);
-        let tasks = tasks.min(self.sieved_tasks_max());
+        let schema_bytes =
+            (self.tables.left.schema.0.len() + self.tables.right.schema.0.len()) as u64;
+        let wide_task_bytes =
+            (schema_bytes * TASK_OVER_SCHEMAS_MIN).min(self.share_bytes() / TASKS_PER_WORKER_MIN);
+        let task_bytes =
+            task_bytes(self.bytes(), self.workers() as usize, self.fleet).max(wide_task_bytes);
+        let tasks = (self.bytes() / task_bytes).min(self.sieved_tasks_max());
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
         (to_fit + 1).max(tasks * PARTITIONS_PER_TASK_MIN).clamp(least, PARTITIONS_MAX)
     }

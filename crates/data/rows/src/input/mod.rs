@@ -165,6 +165,8 @@ pub(crate) struct Input {
     /// Where the footer is, so that it can be read again with statistics.
     footer_range: Range<u64>,
     fields: Vec<Field>,
+    /// The positions of `fields` in the order of their names, since a file can have thousands.
+    by_name: Vec<usize>,
     calendar: Calendar,
 }
 
@@ -215,7 +217,18 @@ impl Input {
         }
         check_expansion(&row_groups, file.len())?;
         let calendar = Calendar::of(footer.file_metadata().key_value_metadata());
-        Ok(Input { file, footer, row_groups, footer_bytes, calendar, footer_range, fields })
+        let mut by_name = Vec::from_iter(0..fields.len());
+        by_name.sort_by_key(|&at| fields[at].name());
+        Ok(Input {
+            file,
+            footer,
+            row_groups,
+            footer_bytes,
+            calendar,
+            footer_range,
+            fields,
+            by_name,
+        })
     }
 
     /// The row groups of one split. A file's non-empty row groups are divided evenly among its
@@ -276,7 +289,21 @@ impl Input {
 
     /// Whether the file has a table's column. If not, the column is null in all of its rows.
     pub fn has(&self, column: &Field) -> bool {
-        !matches!(column.map_to(&self.fields), Ok(None))
+        !matches!(column.map_to(&self.fields[self.candidates(column)]), Ok(None))
+    }
+
+    /// The position of the first column of this name.
+    fn position(&self, name: &str) -> Option<usize> {
+        let rank = self.by_name.partition_point(|&at| self.fields[at].name() < name);
+        self.by_name.get(rank).copied().filter(|&at| self.fields[at].name() == name)
+    }
+
+    /// The positions at which a table's column may be.
+    fn candidates(&self, column: &Field) -> Range<usize> {
+        match column.is_stored_by_its_name() {
+            true => self.position(column.name()).map_or(0..0, |at| at..at + 1),
+            false => 0..self.fields.len(),
+        }
     }
 
     /// Fails if the file gives a table's column a meaning that the table's schema has not kept.
@@ -302,19 +329,26 @@ impl Input {
     }
 
     fn misread_by(&self, column: &Field) -> Option<&Field> {
-        schema::find(&self.fields, column.name()).filter(|it| column.lacks_spark_type_of(it))
+        self.position(column.name())
+            .map(|at| &self.fields[at])
+            .filter(|it| column.lacks_spark_type_of(it))
     }
 
     /// Finds the leaves of a table's column in this file, and the conversion that each needs. There
     /// are none if the file lacks the column.
     fn plan(&self, column: &Shipped) -> Result<Vec<LeafPlan>> {
         let name = column.source.name();
-        let mapped = column.source.map_to(&self.fields);
+        let candidates = self.candidates(&column.source);
+        let mapped = column.source.map_to(&self.fields[candidates.clone()]);
         let mapped = mapped.map_err(|why| corrupt(format!("column `{name}` {why}")))?;
         let Some((position, mappings)) = mapped else { return Ok(Vec::new()) };
         let descriptor = self.footer.file_metadata().schema_descr();
-        let mut chunks = 0..descriptor.num_columns();
-        let first_chunk = chunks.find(|&chunk| descriptor.get_column_root_idx(chunk) == position);
+        let (position, chunks) = (candidates.start + position, descriptor.num_columns());
+        // Nearly always each column before this one has a leaf, and often no more.
+        let is_own = |&chunk: &usize| descriptor.get_column_root_idx(chunk) == position;
+        let is_earlier = |&chunk: &usize| descriptor.get_column_root_idx(chunk) < position;
+        let first_chunk =
+            ((0..position.min(chunks)).rfind(is_earlier).unwrap_or(0)..chunks).find(is_own);
         let first_chunk =
             first_chunk.ok_or_else(|| corrupt(format!("column `{name}` is empty")))?;
         let normalised = self.fields[position].leaves();

@@ -24,6 +24,8 @@ use crate::{ChunkSums, ExecContext, JoinError, NewScratch, page_spiller_in_memor
 /// A row group is copied if it has this many bytes in all, and this many for each leaf.
 const COPIED_BYTES_MIN: u64 = 256 * KIB;
 const COPIED_LEAF_BYTES_MIN: u64 = 8 * KIB;
+/// An open row group has a quarter of the memory, and its pages about half of that.
+const COPIED_MEMORY_DIVISOR: u64 = 16;
 /// The memory for reading a row group that is too small to copy.
 const PAGE_BYTES: usize = 1 << 20;
 const BATCH_BYTES: usize = 256 << 10;
@@ -100,7 +102,10 @@ fn append_file(
     };
     let leaves = footer.file_metadata().schema_descr().num_columns().min(layout.0.kinds.len());
     writer.set_keys(&Vec::from_iter((0..leaves).filter(is_key)));
-    let bytes_min = COPIED_BYTES_MIN.max(COPIED_LEAF_BYTES_MIN * layout.0.kinds.len() as u64);
+    // In little memory, decoding a wide row group would only give shorter ones.
+    let bytes_min = (COPIED_LEAF_BYTES_MIN * layout.0.kinds.len() as u64)
+        .min(context.memory_bytes as u64 / COPIED_MEMORY_DIVISOR)
+        .max(COPIED_BYTES_MIN);
     // A row of a result can be twice as long as any that may be read, however well it compresses.
     let is_large = |group: &parquet::file::metadata::RowGroupMetaData| {
         group.compressed_size() as u64 >= bytes_min

@@ -161,6 +161,10 @@ impl Field {
         field
     }
 
+    pub fn is_stored_by_its_name(&self) -> bool {
+        self.metadata.stored_as.is_none()
+    }
+
     /// Finds this column of a table among the columns of a file. Returns its position there and a
     /// mapping for each of its leaves, or `None` if it is null throughout the file.
     pub fn map_to(&self, file: &[Field]) -> Result<Option<(usize, Vec<LeafMapping>)>, Unmappable> {
