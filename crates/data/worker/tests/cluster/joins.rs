@@ -184,8 +184,12 @@ async fn receivers_that_never_read_hold_up_no_other() {
     for _ in 0..50 {
         let mut connection = dial(&harness.security, &workers[1]).await;
         connection.send(&request).await.unwrap();
-        assert!(matches!(soon(connection.recv()).await.unwrap(), Piece::Train { .. }));
-        assert!(matches!(soon(connection.recv()).await.unwrap(), Piece::Block { .. }));
+        // Once the buffers are short, batches are too small to be announced as trains.
+        let first = match soon(connection.recv()).await.unwrap() {
+            Piece::Train { .. } => soon(connection.recv()).await.unwrap(),
+            piece => piece,
+        };
+        assert!(matches!(first, Piece::Block { .. }), "{first:?}");
         deaf.push(connection);
     }
     job.assign(&mut receiver, job.whole_task(1), &[1]).await;
