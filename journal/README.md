@@ -78,6 +78,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The bandwidth cap](bandwidth-cap.md)
 - [Tables in S3](s3.md)
 - [One kind of location for every store](stores.md)
+- [Priorities: hold work in the leader, and let only small joins pass in the workers](priorities.md)
 - [Uploads under throttling, and a store that behaves like S3](uploads-under-throttling.md)
 - [How fast a join from S3 to S3 can be](s3-speed.md)
 - [Overlapping the download with the upload: tried, and not kept](s3-waves.md)

@@ -52,8 +52,10 @@ class QueryOptions(JobOptions, total=False):
     encodings: Literal["portable", "all"]
     """`all` makes floats smaller, in an encoding that Spark cannot read by default."""
     placement: Literal["lazy", "weighted", "even"]
+    priority: Literal["low", "normal", "high"]
+    """On a cluster, a join holds back those of a lower priority."""
     deadline: Duration | datetime
-    """Warn if the join will not commit by then. It never cancels. A string may be `06:00`."""
+    """The earlier deadline goes first, and a miss only warns. A string may be `06:00`."""
     refresh: bool
     """Give the table the rows that `replace` would, joining only what has changed."""
     append: bool

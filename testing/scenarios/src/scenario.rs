@@ -48,6 +48,8 @@ pub enum Yardstick {
     Calm,
     /// The calm time, stretched by the share of the links' capacity that the events take away.
     Ideal,
+    /// One second, for a join that is bound by latency.
+    Second,
 }
 
 /// How the cluster and its input differ from the usual ones, before any event.
@@ -58,6 +60,8 @@ pub struct Setup {
     pub copies: usize,
     /// Multiplies each worker's input.
     pub input_times: f64,
+    /// Multiplies the number of input files.
+    pub files_times: f64,
     /// Multiplies each worker's `--memory`.
     pub memory_times: f64,
     /// Without racks, the network is flat. With them, the copies of an input file are in different racks.
@@ -76,6 +80,8 @@ pub struct Setup {
     pub partitioned_by_day: bool,
     /// The speed of every worker's disk. Without this, the disks are not limited.
     pub disk: Option<DiskSpeed>,
+    /// Only the testbed obeys this.
+    pub rivals: Option<Rivals>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +90,16 @@ pub struct Racks {
     pub count: usize,
     /// The rate of a rack's uplink each way, as a fraction of the sum of its workers' link rates.
     pub uplink: f64,
+}
+
+/// Other joins, each of the usual size, that run when the timed one is submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rivals {
+    pub count: usize,
+    /// How far the first of them has got by then.
+    pub done: f64,
+    pub low_priority: bool,
 }
 
 /// Reads and writes share both limits.
@@ -267,6 +283,8 @@ impl Default for Setup {
         Self {
             copies: 2,
             input_times: 1.0,
+            files_times: 1.0,
+            rivals: None,
             memory_times: 1.0,
             racks: None,
             copies_across_machines: false,

@@ -27,8 +27,8 @@ use crate::env::{Milestone, Trigger};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
 use crate::{
-    DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS,
-    TURNOVER_SEEDS,
+    DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, PRIORITY_SEEDS, RACK_SEEDS,
+    TABLE_SEEDS, TURNOVER_SEEDS,
 };
 
 /// The product's default stall timeout, which is longer than any fault that heals.
@@ -93,6 +93,7 @@ impl Scenario {
             _ if DEPARTURE_SEEDS.contains(&seed) => scenario.with_departures(seed),
             _ if TABLE_SEEDS.contains(&seed) => scenario.with_table(),
             _ if TURNOVER_SEEDS.contains(&seed) => scenario.with_turnover(seed),
+            _ if PRIORITY_SEEDS.contains(&seed) => scenario.with_priorities(seed),
             _ if RACK_SEEDS.contains(&seed) => scenario.with_racks(seed),
             _ if LIMIT_SEEDS.contains(&seed) => scenario.with_limits(seed),
             _ if FULL_DISK_SEEDS.contains(&seed) => scenario.with_full_disks(seed),

@@ -165,6 +165,7 @@ impl<'a> Fields<'a> {
         let request = JobRequest {
             is_sole_writer: false,
             refresh: false,
+            priority: Default::default(),
             is_name_generated: false,
             token: None,
             name: self.get("job")?,

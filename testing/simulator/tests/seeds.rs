@@ -2,7 +2,8 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
-    RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, run, sweep,
+    PRIORITY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, run,
+    sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -61,6 +62,11 @@ fn every_promise_holds_while_uplinks_disks_and_processors_set_the_pace() {
 fn every_promise_holds_when_all_holders_of_a_file_have_full_disks() {
     let paths = ["a temporary replica was ordered", "Join committed"];
     keeps_every_promise(FULL_DISK_SEEDS.start, 400, &paths);
+}
+
+#[test]
+fn every_promise_holds_while_urgent_joins_hold_others_back() {
+    keeps_every_promise(PRIORITY_SEEDS.start, 200, &["a pass slid", "Join committed"]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checksum, Failure, FailureDomain, JoinSpec, Marks, Policy, Side, Sides, Summary,
-    Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checksum, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Side, Sides,
+    Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct JobRequest {
     pub replace: bool,
     /// How long the job may go without lasting progress before it fails.
     pub stall_timeout: Duration,
-    /// When a join should have committed. Missing it causes a warning, and nothing more.
+    /// When a join should have committed. Within a priority, the earlier goes first. Missing it causes only a warning.
     pub deadline: Option<Timestamp>,
     /// The user's `--copies-across`. Without it, the workers' racks decide.
     pub copies_across: Option<FailureDomain>,
@@ -37,6 +37,9 @@ pub struct JobRequest {
     /// The user's `--refresh`. Ask [`JobRequest::is_refresh`], since only a join can be one.
     #[serde(default)]
     pub refresh: bool,
+    /// A repeat need not share this either.
+    #[serde(default)]
+    pub priority: Priority,
 }
 
 impl JobRequest {
@@ -57,6 +60,7 @@ impl JobRequest {
             work,
             is_sole_writer: false,
             refresh: false,
+            priority: Priority::Normal,
         }
     }
 

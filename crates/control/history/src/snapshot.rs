@@ -23,6 +23,7 @@ pub struct Snapshot {
     pub fraction: f64,
     pub is_scanning: bool,
     /// Whether some scan or join is getting further, which `fraction` shows only when that ends.
+    /// A join that is held for a more urgent one counts as such, since it is not stalled either.
     pub is_computing: bool,
     /// The scheduler's estimate, from the bytes that are left and the links' rates.
     pub time_left: Option<Duration>,

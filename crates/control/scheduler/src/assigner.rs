@@ -65,6 +65,9 @@ impl Assigner {
         view: View,
         out: &mut Vec<Step>,
     ) {
+        if join.shares.is_held {
+            return;
+        }
         while let Some(offer) = next_local_hot_task(worker, join, view) {
             join.issue(worker, offer, view, out);
         }

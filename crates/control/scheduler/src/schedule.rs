@@ -49,6 +49,7 @@ pub struct Schedule {
     /// Until the first review, workers are only saying what they have.
     is_started: bool,
     needs_missing_input: bool,
+    is_outranked: bool,
     announced_at: Duration,
     review_due_at: Duration,
 }
@@ -73,6 +74,7 @@ impl Schedule {
             tasks_cut: 0,
             is_started: false,
             needs_missing_input: false,
+            is_outranked: false,
             announced_at: Duration::ZERO,
             review_due_at: Duration::ZERO,
         }
@@ -95,6 +97,9 @@ impl Schedule {
         // A new pass drops all scans, so it comes before scans are ordered. Receivers then learn of
         // the sources before they are given any task.
         self.advance_pass(view, out);
+        // A pass that fills the scratch is finished first, since the other join may need that room.
+        self.join.shares.is_held =
+            self.is_outranked && !self.join.passes.fills_scratch(&self.join.senders);
         if !self.is_giving_way() {
             self.join.review_senders(view, out);
             if !self.join.senders.is_scanned() {
@@ -265,7 +270,15 @@ impl Schedule {
         self.join.passes.note_scratch_freed();
     }
 
-    /// Sets whether an older join that is short of scratch is using it.
+    /// Sets whether the join should leave the workers to a more urgent one, from the next review on.
+    pub fn set_outranked(&mut self, is_outranked: bool) {
+        if std::mem::replace(&mut self.is_outranked, is_outranked) != is_outranked {
+            self.review_due_at = Duration::ZERO;
+            self.join.senders.hasten_review();
+        }
+    }
+
+    /// Sets whether an older or more urgent join that is short of scratch is using it.
     pub fn set_scratch_taken(&mut self, is_taken: bool) {
         self.join.passes.is_scratch_taken = is_taken;
     }
@@ -500,6 +513,10 @@ impl Schedule {
     pub fn progress(&self, view: View) -> Progress {
         let mut progress = report::progress(&self.join, self.is_started, view);
         progress.warnings.splice(..0, self.warnings(view));
+        if self.is_held() {
+            progress.time_left = None;
+            progress.warnings.push("the join is held back while a more urgent one runs".into());
+        }
         progress
     }
 
@@ -618,7 +635,30 @@ impl Schedule {
 
     /// Whether other joins that are short of scratch should wait for this one.
     pub fn is_worth_waiting_for(&self, now: Duration) -> bool {
-        self.join.passes.is_worth_waiting_for(&self.join.senders, now)
+        !self.is_held() && self.join.passes.is_worth_waiting_for(&self.join.senders, now)
+    }
+
+    /// Whether it begins no work, because a more urgent join has the workers.
+    pub fn is_held(&self) -> bool {
+        self.join.shares.is_held
+    }
+
+    /// Whether it has work for at least half of the workers, or is only just starting.
+    pub fn wants_most_workers(&self, view: View) -> bool {
+        let JoinState { tasks, senders, .. } = &self.join;
+        let is_busy =
+            |&it: &WorkerId| !senders.has_scanned_all(it) || tasks.of(it).next().is_some();
+        let is_shuffling = senders.is_scanned() && !tasks.unassigned().is_empty();
+        !self.is_started
+            || is_shuffling
+            || 2 * view.fleet.live().filter(is_busy).count() >= view.fleet.live().count()
+    }
+
+    /// About how long an ordinary task takes, from its first pull to its copy.
+    pub fn task_time(&self) -> Duration {
+        let forecast = &self.join.forecast;
+        Duration::try_from_secs_f64(forecast.seconds_to_redo(forecast.task_bytes))
+            .unwrap_or_default()
     }
 
     /// Whether it puts off its next pass, because another join has the scratch.

@@ -20,12 +20,14 @@ pub struct Shares {
     /// The speeds by which everything is assigned for good.
     frozen: Option<Resources>,
     memory_filled_at: Option<Duration>,
+    /// Whether a more urgent join has all workers, so that this one begins no scan and no task.
+    pub(crate) is_held: bool,
 }
 
 impl Shares {
     pub fn new(policy: Policy) -> Shares {
         let frozen = (policy == Policy::Even).then(Resources::default);
-        Shares { policy, frozen, memory_filled_at: None }
+        Shares { policy, frozen, memory_filled_at: None, is_held: false }
     }
 
     pub(crate) fn note_memory_filled(&mut self, fleet: &Fleet) {

@@ -8,7 +8,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{
-    Address, Encodings, FailureDomain, JoinSpec, JoinType, Marks, Policy, Sides, Timestamp,
+    Address, Encodings, FailureDomain, JoinSpec, JoinType, Marks, Policy, Priority, Sides,
+    Timestamp,
 };
 use lazyjoin_protocol::client::LISTED_JOBS_MAX;
 
@@ -461,7 +462,10 @@ pub struct JoinArgs {
     /// How work is shared out. Only `lazy` follows the links' rates for the whole job
     #[arg(long, default_value = "lazy", value_parser = PossibleValuesParser::new(Policy::ALL.map(Policy::name)).try_map(|name| name.parse::<Policy>()))]
     pub placement: Policy,
-    /// Warn if the join will not commit by then: 2h, 06:00 or 2027-01-01T06:00:00Z. It never cancels
+    /// On a cluster, a join holds back those of a lower priority
+    #[arg(long, default_value = "normal", value_parser = PossibleValuesParser::new(Priority::ALL.map(Priority::name)).try_map(|name| name.parse::<Priority>()))]
+    pub priority: Priority,
+    /// When it should commit: 2h, 06:00 or 2027-01-01T06:00:00Z. The earlier goes first; a miss only warns
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
     pub deadline: Option<Timestamp>,
     #[command(flatten)]

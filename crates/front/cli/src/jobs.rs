@@ -59,7 +59,8 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
         return cluster::run(cluster.client(None)?.with_marks(marks), ask, CliError::interrupted());
     }
     let client = cluster.client(args.job.stall_timeout)?.with_marks(marks);
-    run_on_cluster(&JobRequest { deadline: args.deadline, ..request }, lists, &args.job, client)
+    let request = JobRequest { deadline: args.deadline, priority: args.priority, ..request };
+    run_on_cluster(&request, lists, &args.job, client)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {

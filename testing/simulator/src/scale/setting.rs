@@ -244,6 +244,7 @@ impl Setting {
         let request = |name: &str, into: String, work| JobRequest {
             is_sole_writer: false,
             refresh: false,
+            priority: Default::default(),
             is_name_generated: false,
             token: None,
             name: format!("{name}-{scenario}"),

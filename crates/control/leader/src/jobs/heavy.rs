@@ -7,7 +7,7 @@ use lazyjoin_protocol::open_join::{SCANNED_SPLIT_BYTES, SPLIT_BYTES, columns_byt
 
 use crate::cluster::views::Observer;
 
-/// Every worker has room for a few joins of this size in the 64 MiB beyond `--memory`.
+/// Every worker has room for ten joins of this size in the 64 MiB beyond `--memory`.
 const LIGHT_BYTES_MIN: u64 = 2 * MIB;
 
 /// Whether `job` must wait for one of the `open` joins.
@@ -24,17 +24,24 @@ pub(super) fn must_wait(
     is_heavy(job) && open.any(is_heavy)
 }
 
+pub(super) fn is_light(job: JobId, cluster: Observer) -> bool {
+    open_bytes(job, cluster) <= LIGHT_BYTES_MIN
+}
+
 fn is_heavy(job: JobId, assumes_smallest: bool, cluster: Observer) -> bool {
-    let (Some(view), Some(join)) = (cluster.view(job), cluster.catalog().jobs().join(job)) else {
-        return false;
-    };
-    let layout = join.writing.as_ref().map(|it| &it.output.layout.schema);
-    let schemas = [&view.tables.left.schema, &view.tables.right.schema].into_iter().chain(layout);
-    let splits = join.plan.extent().splits.map(|&count| u64::from(count));
-    let bytes =
-        columns_bytes(schemas) + (splits.left + splits.right) * (SPLIT_BYTES + SCANNED_SPLIT_BYTES);
+    let bytes = open_bytes(job, cluster);
     // A worker's runs can give up the memory of two of its largest tasks, which four joins share.
     let mut capacities = cluster.fleet.live().filter_map(|it| cluster.fleet.capacity(it));
     bytes > LIGHT_BYTES_MIN
         && (assumes_smallest || capacities.any(|it| bytes > it.task_bytes_max / 2))
+}
+
+fn open_bytes(job: JobId, cluster: Observer) -> u64 {
+    let (Some(view), Some(join)) = (cluster.view(job), cluster.catalog().jobs().join(job)) else {
+        return 0;
+    };
+    let layout = join.writing.as_ref().map(|it| &it.output.layout.schema);
+    let schemas = [&view.tables.left.schema, &view.tables.right.schema].into_iter().chain(layout);
+    let splits = join.plan.extent().splits.map(|&count| u64::from(count));
+    columns_bytes(schemas) + (splits.left + splits.right) * (SPLIT_BYTES + SCANNED_SPLIT_BYTES)
 }

@@ -15,14 +15,16 @@ mod answering;
 pub mod attach;
 mod heavy;
 mod load;
+mod precedence;
 mod recopying;
 pub mod refresh;
+mod sharing;
 mod stage_plan;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Catalog, Job, Past};
-use lazyjoin_model::{JobId, SegmentId, Url, Work, WorkerId};
+use lazyjoin_model::{JobId, Policy, SegmentId, Url, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_scheduler::Fleet;
@@ -32,6 +34,7 @@ use self::answering::Answering;
 use self::attach::Attach;
 use self::load::Load;
 use self::refresh::Step;
+use self::sharing::{Sharing, contender};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
@@ -39,10 +42,6 @@ use crate::objects::{Finishing, Listing, Preflight, PublishTurns, Publishing, Re
 use crate::progress::history::note_end;
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
-
-/// More joins at once would only divide the same links and memory further. The rest wait. The stages
-/// of one job count as one.
-const JOINS_MAX: usize = 4;
 
 /// A runner for each running job.
 #[derive(Default)]
@@ -57,6 +56,7 @@ pub(crate) struct Jobs {
 struct Contention {
     progress: RecentProgress,
     turns: PublishTurns,
+    sharing: Sharing,
 }
 
 /// The state machine that takes a job through its present stage.
@@ -358,7 +358,7 @@ impl Jobs {
             }
             if let Some(runner) = self.start(job, cluster) {
                 self.runners.insert(job, runner);
-                self.share_scratch(cluster.observer());
+                self.share(cluster.observer());
                 if !cluster.is_awaiting_workers() {
                     self.runners
                         .entry(job)
@@ -395,15 +395,9 @@ impl Jobs {
                 Runner::Listing(Listing::new(job, folder, options, timer))
             }
             Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
-            Work::Join(_)
-                if self.lacks_turn(job, cluster.catalog())
-                    || self.lacks_memory(job, cluster.observer()) =>
-            {
-                return None;
+            Work::Join(join) => {
+                Runner::Join(self.start_join(job, join.policy, timer, cluster)?.into())
             }
-            Work::Join(join) => Runner::Join(
-                Join::start(job, join.policy, timer, &mut self.contention.progress, cluster).into(),
-            ),
             Work::Attach { folder, options } => {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
             }
@@ -435,11 +429,21 @@ impl Jobs {
         })
     }
 
-    fn lacks_turn(&self, job: JobId, catalog: &Catalog) -> bool {
-        let owner = |job| catalog.jobs().running(job).map(Job::owner);
-        let joins = self.runners.keys().filter(|&&it| self.join(it).is_some());
-        let owners = BTreeSet::from_iter(joins.map(|&it| owner(it)));
-        owners.len() >= JOINS_MAX && !owners.contains(&owner(job))
+    fn start_join(
+        &mut self,
+        job: JobId,
+        policy: Policy,
+        timer: StallTimer,
+        cluster: &mut Director,
+    ) -> Option<Join> {
+        let open = self.runners.values_mut().filter_map(Runner::as_join);
+        let open = Vec::from_iter(open.filter_map(|it| contender(it.job, cluster.observer())));
+        let new = contender(job, cluster.observer())?;
+        if !new.may_start(&open) || self.lacks_memory(job, cluster.observer()) {
+            return None;
+        }
+        let progress = &mut self.contention.progress;
+        Some(Join::start(job, policy, new.overtakes(&open), timer, progress, cluster))
     }
 
     /// Workers also resolve a result's columns in order to merge its files.
@@ -449,21 +453,15 @@ impl Jobs {
         heavy::must_wait(job, open, cluster)
     }
 
-    /// Gives the scratch space to one join at a time, the oldest first, when each needs all of it.
-    /// Sharing it would multiply the number of passes that every one of them makes over its input.
-    fn share_scratch(&mut self, cluster: Observer) {
-        let mut is_filled = false;
-        for job in cluster.catalog().jobs().all_running() {
-            if let Some(join) = self.runners.get_mut(&job.id).and_then(Runner::as_join) {
-                join.schedule.set_scratch_taken(is_filled);
-                is_filled |= join.stalls.fills_scratch(&join.schedule, cluster.fleet.now());
-            }
-        }
+    fn share(&mut self, cluster: Observer) {
+        self.contention
+            .sharing
+            .review(self.runners.values_mut().filter_map(Runner::as_join), cluster);
     }
 
     pub fn review(&mut self, cluster: &mut Director) {
         if !cluster.is_awaiting_workers() || cluster.arrivals.has_ended() {
-            self.share_scratch(cluster.observer());
+            self.share(cluster.observer());
             for runner in self.runners.values_mut() {
                 runner.review(&mut self.contention, cluster);
             }

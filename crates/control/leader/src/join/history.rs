@@ -76,7 +76,8 @@ impl History {
             let snapshot = Snapshot {
                 fraction: progress.fraction.into(),
                 is_scanning: progress.phase == Phase::Scanning,
-                is_computing: risen_at.is_some_and(|at| view.fleet.now() < at + RISE_FRESH_FOR),
+                is_computing: schedule.is_held()
+                    || risen_at.is_some_and(|at| view.fleet.now() < at + RISE_FRESH_FOR),
                 time_left: progress.time_left,
                 hot_partitions: schedule.hot_partitions(view),
                 ..snapshot_of_cluster(schedule, metrics, cluster.observer())

@@ -68,6 +68,7 @@ impl Join {
     pub fn start(
         job: JobId,
         policy: Policy,
+        overtakes: bool,
         timer: StallTimer,
         progress: &mut RecentProgress,
         cluster: &mut Director,
@@ -99,6 +100,7 @@ impl Join {
             output: join.writing.as_ref().map(|writing| writing.output.clone()),
             big_side: join.plan.estimates.big_side(),
             racks: view.roster.racks(),
+            overtakes,
             planned_result: (running.past != Past::Known).then(|| join.plan.result.clone()),
         });
         let segments = view.ledger.segments().len();

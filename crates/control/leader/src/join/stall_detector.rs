@@ -10,7 +10,7 @@
 //! are up, and [`Probes`] show that they could not store a segment twice, or cannot reach its input.
 //!
 //! Each job has its own timer. Another job's progress restarts it only while a worker reports that
-//! this job is queued there, or while this job leaves the scratch space to the other.
+//! this job is queued there, or while this job is held for the other, or leaves it the scratch space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -159,7 +159,7 @@ impl StallDetector {
         cluster: &mut Director,
     ) {
         let (now, period) = (cluster.fleet.now(), self.timer.period());
-        if schedule.is_giving_way() {
+        if schedule.is_giving_way() || schedule.is_held() {
             self.timer.advance(cluster.fleet.now());
         }
         self.probes.ask(period, schedule, &mut cluster.asker());
@@ -214,11 +214,9 @@ impl StallDetector {
         }
     }
 
-    /// Whether the join can make good use of all of the scratch space. One that is stuck cannot.
-    pub fn fills_scratch(&self, schedule: &Schedule, now: Duration) -> bool {
-        let is_rising = |at| now < at + PROMISING_FOR;
-        schedule.is_worth_waiting_for(now)
-            && (!self.timer.is_stalled(now) || self.risen_at.is_some_and(is_rising))
+    /// A join that is stuck gains nothing if others wait for it.
+    pub fn is_moving(&self, now: Duration) -> bool {
+        !self.timer.is_stalled(now) || self.risen_at.is_some_and(|at| now < at + PROMISING_FOR)
     }
 
     pub fn hear(

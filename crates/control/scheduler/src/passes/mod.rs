@@ -125,6 +125,10 @@ impl Passes {
         self.needs_several && self.is_scratch_taken && !senders.has_begun()
     }
 
+    pub fn fills_scratch(&self, senders: &Senders) -> bool {
+        self.needs_several && senders.has_begun()
+    }
+
     /// Goes on to another pass if this one is done with, or is too large. Returns whether it did.
     pub fn advance(
         &mut self,

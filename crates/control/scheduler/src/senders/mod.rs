@@ -192,6 +192,10 @@ impl Senders {
         self.waiting.take_if(|_| ends).is_some()
     }
 
+    pub fn hasten_review(&mut self) {
+        self.review_due_at = Duration::ZERO;
+    }
+
     fn fill_queues(&mut self, view: View) {
         for sender in self.workers.values_mut() {
             sender.queue.clear();
@@ -229,7 +233,8 @@ impl Senders {
 
     /// Keeps one scan waiting at the worker beyond those that it can run.
     pub fn dispatch(&mut self, worker: WorkerId, view: View, shares: &Shares, out: &mut Vec<Step>) {
-        let capacity = view.fleet.capacity(worker).filter(|_| view.fleet.is_fit(worker));
+        let capacity =
+            view.fleet.capacity(worker).filter(|_| view.fleet.is_fit(worker) && !shares.is_held);
         let may_steal = !shares.are_fixed() && !view.fleet.is_leaving(worker);
         while capacity.is_some_and(|capacity| self.workers[worker].scans <= capacity.scans)
             && let Some(at) = self.next_scan(worker, may_steal)

@@ -208,3 +208,25 @@ fn a_copy_that_has_arrived_is_left_alone_while_it_moves_up_in_the_queue_of_its_d
         assert_eq!(script.backed_off.contains(&SLOW), step == 0);
     }
 }
+
+#[test]
+fn an_outranked_join_begins_no_work_and_keeps_what_it_has_begun() {
+    let mut script = Script::new(Partitioning::plain(0, 8));
+    let outrank = |script: &mut Script, is_outranked| {
+        script.drive(|schedule, _, _| schedule.set_outranked(is_outranked));
+        script.tick();
+    };
+    outrank(&mut script, true);
+    assert!(script.scans.is_empty());
+    outrank(&mut script, false);
+    script.scan_all();
+    let begun = script.fetch(QUICK);
+
+    outrank(&mut script, true);
+    script.tell(QUICK, JobEvent::ReadyForTask);
+    script.write(QUICK, begun);
+    script.tick();
+    assert_eq!((script.ledger.segments().len(), script.tasks.len()), (1, 0));
+    outrank(&mut script, false);
+    assert_eq!(script.tasks.len(), 1);
+}

@@ -111,7 +111,8 @@ impl ScanWork {
 
     fn yielding(&self, pool: &Pool) -> Yielding {
         let (pool, watch) = (pool.clone(), self.watch.clone());
-        Yielding { pool, lane: Lane::InOrder, wait_min: SCAN_WAIT_MIN, watch }
+        let lane = if self.descriptor.overtakes { Lane::Urgent(0) } else { Lane::InOrder };
+        Yielding { pool, lane, wait_min: SCAN_WAIT_MIN, watch }
     }
 
     fn download(self, node: &Arc<Node>) -> impl Future<Output = Result<Downloaded, Fault>> + use<> {

@@ -34,7 +34,7 @@ pub struct Fetched {
 impl Fetching {
     pub fn new(filtered_side: Side, info: &JobInfo, context: &mut Context) -> Fetching {
         Fetching {
-            serial: context.next_serial(),
+            serial: if info.descriptor.overtakes { 0 } else { context.next_serial() },
             spool: context.node.spools.open(info.counters.clone()),
             blocks: Vec::new(),
             received: ReceivedBytes::new(info.counters.clone()),

@@ -311,6 +311,9 @@ impl Dispatcher {
         }
         self.context.pulling.open(descriptor.job, extent, descriptor.spec.how);
         self.context.pulling.set_racks(descriptor.job, &descriptor.racks);
+        if descriptor.overtakes {
+            self.context.pulling.let_overtake(descriptor.job);
+        }
     }
 
     fn open_job(&mut self, info: JobInfo) {

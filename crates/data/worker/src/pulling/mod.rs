@@ -91,7 +91,7 @@ pub struct Pulling {
     limits: Limits,
     me: WorkerId,
     jobs: BTreeMap<JobId, Job>,
-    /// Oldest first. A task stays until it is released, since its blocks take room until then.
+    /// Those that overtake, and then the oldest first. A task stays until it is released, since its blocks take room until then.
     tasks: Vec<TaskFetch>,
     slices: Vec<OpenSlice>,
     pulls: BTreeMap<PullId, PullInFlight>,
@@ -112,6 +112,7 @@ struct Job {
     /// which leave out every split that has lost its sources meanwhile.
     has_old_routes: bool,
     may_ask_for_task: bool,
+    overtakes: bool,
 }
 
 struct PullInFlight {
@@ -156,9 +157,20 @@ impl Pulling {
 
     pub fn open(&mut self, job: JobId, extent: Extent, how: JoinType) {
         let routes = || Routes::new(extent, Racks::default());
-        let new =
-            || Job { how, extent, routes: routes(), has_old_routes: false, may_ask_for_task: true };
+        let new = || Job {
+            how,
+            extent,
+            routes: routes(),
+            has_old_routes: false,
+            may_ask_for_task: true,
+            overtakes: false,
+        };
         self.jobs.entry(job).or_insert_with(new).may_ask_for_task = true;
+    }
+
+    /// Puts the job's tasks ahead of those of larger jobs.
+    pub fn let_overtake(&mut self, job: JobId) {
+        self.jobs.entry(job).and_modify(|job| job.overtakes = true);
     }
 
     /// Says where the workers are, for the job's tasks that prefer sources in their own rack.
@@ -248,7 +260,9 @@ impl Pulling {
         fetch.slice = slice;
         fetch.route_all(&job.routes, &self.health);
         let is_fetched = fetch.is_fetched();
-        self.tasks.push(fetch);
+        let overtakes = |fetch: &TaskFetch| self.jobs[&fetch.task.id.job].overtakes;
+        let place = self.tasks.partition_point(|it| overtakes(it) || !overtakes(&fetch));
+        self.tasks.insert(place, fetch);
         if is_fetched {
             self.note_fetched(task.id);
         }

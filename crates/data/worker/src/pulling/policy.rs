@@ -135,7 +135,13 @@ impl Policy<'_> {
 
     pub fn job_wanting_a_task(&self) -> Option<JobId> {
         let mut jobs = self.jobs.iter().filter(|(_, job)| job.may_ask_for_task).map(|(&id, _)| id);
-        jobs.find(|&job| self.has_room(job) && self.is_running_short(job))
+        let is_first_in_line = |job| {
+            self.jobs[&job].overtakes
+                && self.tasks.iter().all(|fetch| fetch.task.id.job != job || fetch.is_fetched())
+        };
+        jobs.find(|&job| {
+            self.has_room(job) && (is_first_in_line(job) || self.is_running_short(job))
+        })
     }
 
     /// Whether the space for blocks, the joins and the bookkeeping can take one more task of the job.
@@ -150,7 +156,9 @@ impl Policy<'_> {
         let wanted: u64 = self.tasks.iter().map(|fetch| u64::from(fetch.wanted_count)).sum();
         let open_max =
             if wanted < self.limits.wanted_splits_max { OPEN_TASKS.end } else { OPEN_TASKS.start };
-        let early = self.tasks.iter().filter(|fetch| fetch.is_growing());
+        // Another job's may wait for long, if that is held in the middle of its scan.
+        let early =
+            self.tasks.iter().filter(|fetch| fetch.task.id.job == job && fetch.is_growing());
         newest.task.bytes <= room
             && early.map(|fetch| fetch.task.bytes).sum::<u64>() < self.limits.early_task_bytes_max
             && unjoined < UNJOINED_TASKS_PER_JOIN * self.limits.joins

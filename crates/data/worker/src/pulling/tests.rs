@@ -524,3 +524,23 @@ fn a_task_that_emits_lone_rows_ignores_a_slice() {
     task_at(&mut script, 1, 2);
     assert_eq!(script.end(3, WHOLE).0, 1);
 }
+
+#[test]
+fn a_job_that_overtakes_gets_a_task_and_the_next_pull_behind_any_backlog() {
+    let (mut script, small) = (Script::with_peers(20), JobId(8));
+    (1..5).for_each(|serial| script.task(serial, 20 * MIB));
+    let (requests, peer) = (script.task_requests, script.peers()[0]);
+    let extent = Extent { partitions: 1, splits: Sides { left: 1, right: 0 } };
+    script.pulling.open(small, extent, JoinType::Inner);
+    script.pulling.let_overtake(small);
+    script.wait(Duration::ZERO);
+    assert_eq!(script.task_requests, requests + 1);
+
+    let (split, workers) = (SplitId { side: Side::Left, index: 0 }, vec![WorkerId(peer)]);
+    script.pulling.set_sources(small, [Sources { split, workers, kib: 1 }]);
+    let (id, cover) = (SegmentId { job: small, serial: 9 }, extent.whole());
+    script.pulling.task(Task { id, cover, ..script.pulling.tasks[0].task });
+    script.end(peer, WHOLE);
+    script.end(peer, WHOLE);
+    assert_eq!(script.fetched, [9]);
+}

@@ -66,6 +66,7 @@ impl Job {
             descriptor: Arc::new(JobDescriptor {
                 scans_min: 0,
                 output: None,
+                overtakes: false,
                 planned_result: None,
                 racks: Default::default(),
                 job: JOB,

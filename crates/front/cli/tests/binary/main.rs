@@ -58,6 +58,7 @@ mod page;
 mod predicate_limits;
 mod predicate_values;
 mod predicates;
+mod priorities;
 mod random_joins;
 mod random_predicates;
 mod random_tables;

@@ -156,17 +156,26 @@ impl<'a> Comparison<'a> {
         let size = options.size(scenario.setup)?;
         let calm_seconds = calm.map_or(0.0, |calm| calm.seconds);
         let checker = &self.checker;
-        let bytes = size.input_per_worker.0 * size.workers as u64;
-        let files = size.files_per_worker * size.workers;
-        let recipe =
-            Recipe { source: options.source, is_month: scenario.setup.month, bytes, files, seed };
-        let test_data =
-            &recipe.load_or_generate(&round.data_dir, &options.how, checker, !options.no_check)?;
+        let data_for = |setup: Setup| {
+            let bytes = options.size(setup)?.input_per_worker.0 * size.workers as u64;
+            let files = (size.files_per_worker * size.workers) as f64 * setup.files_times;
+            let recipe = Recipe {
+                source: options.source,
+                is_month: setup.month,
+                bytes,
+                files: (files as usize).max(2),
+                seed,
+            };
+            recipe.load_or_generate(&round.data_dir, &options.how, checker, !options.no_check)
+        };
+        let test_data = &data_for(scenario.setup)?;
+        let rivals_data = scenario.setup.rivals.map(|_| data_for(Setup::default())).transpose()?;
         let join = TimedJoin {
             options,
             scenario,
             size,
             test_data,
+            rivals_data: rivals_data.as_ref(),
             checker,
             shim: &self.shim,
             engine: &self.engines[engine],

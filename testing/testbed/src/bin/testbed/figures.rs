@@ -100,6 +100,7 @@ impl Figures {
             Yardstick::Limit => self.over_limit,
             Yardstick::Calm => self.over_calm,
             Yardstick::Ideal => self.over_ideal,
+            Yardstick::Second => self.measured.seconds,
         }
     }
 }

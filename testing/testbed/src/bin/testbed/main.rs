@@ -17,6 +17,7 @@ mod options;
 mod plot;
 mod proxy;
 mod report;
+mod rivals;
 mod test_data;
 mod timed_join;
 mod timeline;

@@ -22,6 +22,7 @@ use serde::Serialize;
 use crate::injector::FaultInjector;
 use crate::options::{Options, Size};
 use crate::proxy::HostedProxy;
+use crate::rivals::RunningRivals;
 use crate::test_data::TestData;
 use crate::timeline::Timeline;
 
@@ -36,6 +37,7 @@ pub struct TimedJoin<'a> {
     pub scenario: &'a Scenario,
     pub size: Size,
     pub test_data: &'a TestData,
+    pub rivals_data: Option<&'a TestData>,
     pub checker: &'a Checker,
     /// The library that meters the workers' disks.
     pub shim: &'a Path,
@@ -130,9 +132,16 @@ impl TimedJoin<'_> {
             workers: usage(&cluster, cluster.workers()),
             coordinators: usage(&cluster, cluster.coordinators()),
         };
+        let rivals = setup.rivals.zip(self.rivals_data).map(|(rivals, data)| {
+            RunningRivals::start(rivals, data, &self.options.how, &cluster, s3.as_ref())
+        });
+        let rivals = rivals.transpose()?;
         let observed = self.observe(&injector, cluster.dir(), usage, join);
         cluster.ensure_none_ended()?;
         let mut observed = observed?;
+        if let Some((rivals, s3)) = rivals.zip(s3.as_ref()) {
+            rivals.finish(self.checker, &cluster, s3)?;
+        }
         observed.measured.store = proxy.as_mut().map(HostedProxy::counts).transpose()?;
         if self.test_data.expected.is_some() {
             injector.lift_faults()?;

@@ -1,0 +1,26 @@
+# Priorities: hold work in the leader, and let only small joins pass in the workers
+
+## The problem
+
+Four joins ran at once, with equal shares, and the rest waited in order. So an urgent join beside a backfill took 1.6 times its time alone, and a join of 0.1 s waited a minute behind four large ones.
+
+## Options
+
+Only the last two were built. The others were reasoned from the code.
+
+| Option | Verdict |
+|---|---|
+| Close the backfill, and open it again later | Its accepted segments survive, but its runs do not. That is a whole scan for each urgent join. |
+| Rank every queue of the workers | It would fill every gap that the urgent join leaves. But links are shared by TCP, and not by our queues, so the backfill's uploads would still take half. Strict ranks also starve, so each queue would need its own ageing. |
+| **The leader gives the backfill no new scan or task** | Work is already bound late, so little is open at any time, and nothing is thrown away. It is one flag in the scheduler. |
+| **A small join goes to the head of the workers' queues** | Holding would let a stream of tiny joins stop a large one, and a tiny join would still wait for what is open. Its work is bounded, so it needs no ageing. |
+
+## Details that mattered
+
+- **A turn lets work begin, and the work may end later.** A turn that had to finish a task would starve a join with long tasks. Since a turn may give each worker a whole task, a hold lasts twelve tasks if that is more than twelve turns.
+- **Only a join that moves, and has work for half of the workers, holds others.** Otherwise one stuck or narrow join of high priority would idle the cluster.
+- **A pass that fills the scratch is not held**, since the urgent join may need that room. Nor is a join that a leaving worker must hand over.
+- **The bound on tasks that wait for a scan was for all jobs together.** A backfill that is held in its scan would have kept that budget, and left the urgent join one task at a time. It is now for each job.
+- **Places.** Extra places for urgent joins alone could keep an old join from ever starting. So a join also starts once fewer than four *older* ones are open, which needs no memory of who passed whom.
+
+1,500 simulated runs with two to six joins, random priorities and deadlines, and the usual faults kept every promise. The oracle was not changed.
