@@ -192,5 +192,5 @@ pub fn output(
         spreads_files: false,
     };
     let (folder, base, warnings) = (write.table.clone(), Vec::new(), Vec::new());
-    lazyjoin_model::Output { folder, layout, base, warnings }.into()
+    lazyjoin_model::Output::new(folder, layout, base, warnings).into()
 }

@@ -57,6 +57,23 @@ pub struct Output {
     /// The adapter's note of the table's state at that time, from which it finds conflicts later.
     pub base: Vec<u8>,
     pub warnings: Vec<String>,
+    /// The job is a stage of a refresh whose files no reader of the table sees. Each of its segments is
+    /// uploaded whole, as a [hidden file](Url::hidden_file), and the layout does not apply.
+    #[serde(default)]
+    pub is_hidden: bool,
+}
+
+impl Output {
+    pub fn new(folder: Url, layout: Layout, base: Vec<u8>, warnings: Vec<String>) -> Output {
+        Output { folder, layout, base, warnings, is_hidden: false }
+    }
+
+    /// Where a stage writes, if this is the output of its `parent`.
+    pub fn of_stage(&self, parent: JobId, is_hidden: bool) -> Output {
+        let top = if is_hidden { self.folder.hidden_folder() } else { self.folder.clone() };
+        let (layout, (base, warnings)) = (self.layout.clone(), Default::default());
+        Output { folder: top.folder_of(parent), layout, base, warnings, is_hidden }
+    }
 }
 
 /// How the pieces that a job's tasks have uploaded become its files. With the job's ledger it fixes
@@ -127,6 +144,9 @@ pub struct OrphanObjects {
     pub published: Option<FileLists>,
     /// That of the job's last [`Intent`]. No data file is deleted on the word of other lists.
     pub files_digest: Option<u64>,
+    /// Only then may the hidden files of the refresh that the job has replaced be deleted too.
+    #[serde(default)]
+    pub is_committed: bool,
 }
 
 impl WriteOptions {

@@ -76,7 +76,9 @@ pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work};
 pub use join::{Encodings, JoinSpec, JoinType, KeyPair, Policy};
 pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
 pub use membership::Membership;
-pub use objects::{DELTA_LOG_FOLDER, FILE_LIST_NAME, JOB_FOLDER_PREFIX, Object};
+pub use objects::{
+    DELTA_LOG_FOLDER, FILE_LIST_NAME, HIDDEN_FILE_PREFIX, HIDDEN_FOLDER, JOB_FOLDER_PREFIX, Object,
+};
 pub use output::{
     ColumnStats, DataFile, Layout, PartitionField, PartitionTuple, Scalar, Transform,
 };

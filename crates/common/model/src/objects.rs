@@ -9,6 +9,9 @@ pub const JOB_FOLDER_PREFIX: &str = "lazyjoin-";
 /// In the folder of a job whose caller commits its files.
 pub const FILE_LIST_NAME: &str = "_files.json";
 pub const DELTA_LOG_FOLDER: &str = "_delta_log";
+/// Readers, vacuums and the removal of orphan files all skip a name that begins so.
+pub const HIDDEN_FOLDER: &str = "_lazyjoin";
+pub const HIDDEN_FILE_PREFIX: &str = "hidden-";
 
 /// One version of one object. Every read is conditional on the ETag, so all readers see the same
 /// bytes or fail.

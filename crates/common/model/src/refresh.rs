@@ -133,6 +133,11 @@ impl Record {
         self.parts().flat_map(|part| &part.files)
     }
 
+    pub fn result_files_mut(&mut self) -> impl Iterator<Item = &mut ResultFile> {
+        let parts = self.groups.iter_mut().map(|group| &mut group.files).chain([&mut self.lone]);
+        parts.flat_map(|part| &mut part.files)
+    }
+
     /// Every place where it names a file.
     pub fn locations_mut(&mut self) -> impl Iterator<Item = &mut Location> {
         let parts = self.groups.iter_mut().map(|group| &mut group.files).chain([&mut self.lone]);

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
     DeleteFiles, Deletes, DeletionVector, JobId, Object, PartitionValues, Record, ResultFile,
-    SegmentId, WorkerId,
+    SegmentId, Url, WorkerId,
 };
 
 /// One version of a table. For the result of a join, this is its manifest.
@@ -190,6 +190,13 @@ impl TableFile {
             .iter()
             .find_map(|it| if let Deletes::Vector(it) = it { Some(it) } else { None })
     }
+
+    /// An object that is [never written twice](Object::immutable), and has all its columns and rows.
+    pub fn immutable(url: Url, stats: FileStats) -> TableFile {
+        let (partition_values, deletes, holders) = Default::default();
+        let location = Location::Object(Box::new(Object::immutable(url)));
+        TableFile { location, stats, partition_values, deletes, holders }
+    }
 }
 
 /// Where a holder keeps its copy of a file.
@@ -205,6 +212,10 @@ pub enum Location {
 }
 
 impl Location {
+    pub fn url(&self) -> Option<&Url> {
+        if let Location::Object(object) = self { Some(&object.url) } else { None }
+    }
+
     pub fn segment(&self) -> Option<SegmentId> {
         if let Location::Store(segment) = self { Some(*segment) } else { None }
     }

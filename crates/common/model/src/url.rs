@@ -151,6 +151,19 @@ impl Url {
         self.join(&format!("{JOB_FOLDER_PREFIX}{job}"))
     }
 
+    pub fn hidden_folder(&self) -> Url {
+        self.join(crate::HIDDEN_FOLDER)
+    }
+
+    /// Where a segment of a hidden stage lies, if this is the folder of its output.
+    pub fn hidden_file(&self, segment: crate::SegmentId) -> Url {
+        self.folder_of(segment.job).join(&format!(
+            "{}{:016x}",
+            crate::HIDDEN_FILE_PREFIX,
+            segment.serial
+        ))
+    }
+
     /// The name of the temporary table that holds this folder's listing, for a join that reads it.
     pub fn table_for(&self, job_name: &str) -> String {
         format!("{self}#{job_name}")

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Checksum, Commit, Compaction, Encodings, FileLists, FileStats, Intent, JobId, Marks,
-    MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField, Schema,
-    Sides, Url, WriteMode,
+    Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent, JobId,
+    Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField,
+    Reason, Record, Schema, Sides, Table, TableFile, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,10 @@ pub enum StorageRequest {
     DeleteUnnamed(Box<ForgottenWrite>),
     /// Looks in the table for the commit of this very job. It commits nothing.
     FindCommit(Box<ForgottenWrite>),
+    /// Reads the lists of this stage of a refresh, whose output is in that folder.
+    Gather(JobId, Url, FileLists),
+    /// Writes some of a refresh's vectors as delete files, and the list of those. `Compacted` answers it.
+    WriteDeletes(Box<VectorsTask>),
 }
 
 /// An ended job that may have committed: it was running when the quorum was formed again, or its
@@ -97,6 +101,10 @@ pub enum StorageResponse {
     OrphansDeleted,
     /// The table does not show the job's commit. That is no proof that the job has failed.
     NoCommit,
+    /// Answers `Prepare` for a refresh.
+    PreparedRefresh(Arc<Output>, Box<Base>),
+    /// The files of each list.
+    Gathered(Vec<Vec<TableFile>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +145,41 @@ pub struct TableWrite {
     pub is_sole_writer: bool,
     /// A dry run leaves the table as it is, even if an earlier commit has left it untidy.
     pub is_dry_run: bool,
+    /// Present if the job is a refresh.
+    pub refreshes: Option<Refreshable>,
+}
+
+/// A refreshed table's record, checked against its files, and those files.
+pub type Base = Result<(Record, Table), Reason>;
+
+/// Which existing table a refresh may replace.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Refreshable {
+    /// One that a refresh has made.
+    OwnTable,
+    AnyTable,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VectorsTask {
+    pub job: JobId,
+    pub output: Arc<Output>,
+    pub format: OutputFormat,
+    /// These two name the list that it writes.
+    pub run: u64,
+    pub number: u32,
+    /// Data files, each with its vector in a file of the strike.
+    pub vectors: Vec<(Url, DeletionVector)>,
+}
+
+/// The state that a refresh gives its table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Successor {
+    pub record: Record,
+    /// The files of the record's index.
+    pub index: Vec<TableFile>,
+    /// The whole table's files, rows and bytes.
+    pub totals: Commit,
 }
 
 /// One slice of a batch of segments, whose pieces are to become files.
@@ -161,4 +204,6 @@ pub struct Publication {
     pub lists: FileLists,
     /// The commit records them, for a repeat of the job to report.
     pub matches: Sides<Option<MatchCounts>>,
+    /// Present when a refresh is inspected, which stores all that its commit will need.
+    pub successor: Option<Successor>,
 }

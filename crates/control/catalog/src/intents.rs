@@ -59,12 +59,14 @@ pub(crate) fn prepare(job: &mut Job, output: Arc<Output>) -> Result<(), Denial> 
     Ok(())
 }
 
-/// Ends the joining, if the ledger yields a manifest.
+/// Ends the joining, if the ledger yields a manifest. A refresh has had its stages' ledgers checked instead.
 pub(crate) fn seal(job: &mut Job, sealed: Sealed, roster: &Roster) -> Result<(), Denial> {
     let join = job.join.as_mut().ok_or(Denial::NotRunning)?;
     let writing = join.writing.as_mut().filter(|it| it.sealed.is_none());
     let writing = writing.ok_or(Denial::WrongStage)?;
-    join.ledger.manifest(&Confirmations::new(), roster)?;
+    if job.refresh.is_none() {
+        join.ledger.manifest(&Confirmations::new(), roster)?;
+    }
     writing.sealed = Some(sealed);
     Ok(())
 }
@@ -160,18 +162,25 @@ pub(crate) fn orphans(job: &Job, outcome: &Outcome) -> Option<OrphanObjects> {
         // The table may name files that the job wrote in a lost part of the log. With no digest, every
         // data file stays, unless the leader can have the table asked which it names.
         let published = Some(FileLists { run: 0, count: 0 });
-        return Some(OrphanObjects { job: job.id, folder, published, files_digest: None });
+        return Some(OrphanObjects {
+            job: job.id,
+            folder,
+            published,
+            files_digest: None,
+            is_committed: false,
+        });
     }
     let sealed = writing.and_then(|it| it.sealed.as_ref());
     // A catalog that does not check sequence numbers, as Iceberg's libraries do, might still accept a
     // lost intent's commit, which names the files.
     let may_land =
         table.as_str().starts_with(ICEBERG_PREFIX) && writing.is_some_and(|it| it.lost_races > 0);
-    let keeps_files = may_land || matches!(outcome, Outcome::Committed(_));
+    let is_committed = matches!(outcome, Outcome::Committed(_));
     Some(OrphanObjects {
         job: job.id,
         folder,
-        published: sealed.filter(|_| keeps_files).map(|it| it.lists),
+        published: sealed.filter(|_| may_land || is_committed).map(|it| it.lists),
         files_digest: writing.and_then(|it| it.intent.as_ref()).map(|it| it.files_digest),
+        is_committed,
     })
 }

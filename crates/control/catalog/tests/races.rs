@@ -152,7 +152,7 @@ fn ready_to_publish() -> Catalog {
         spreads_files: false,
     };
     let (folder, (base, warnings)) = (Url::parse("s3://lake/out").unwrap(), Default::default());
-    let output = Output { folder, layout, base, warnings }.into();
+    let output = Output::new(folder, layout, base, warnings).into();
     catalog.apply(ObjectCommand::Prepare { job: JobId(2), output }).unwrap();
     let compaction = Compaction { run: 0, small_bytes: 0, file_bytes: 1, task_bytes: 1 };
     let sealed = Sealed { compaction, lists: LISTS, summary: Default::default() };

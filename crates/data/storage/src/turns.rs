@@ -348,6 +348,7 @@ mod tests {
                 partition_by: Vec::new(),
                 is_sole_writer: false,
                 is_dry_run: false,
+                refreshes: None,
             });
             let (schema, partition_by, base, warnings) = Default::default();
             let layout = Layout {
@@ -356,9 +357,10 @@ mod tests {
                 stores_partition_columns: false,
                 spreads_files: false,
             };
-            let output = Output { folder: table.clone(), layout, base, warnings }.into();
+            let output = Output::new(table.clone(), layout, base, warnings).into();
             let lists = FileLists { run: 0, count: 0 };
-            let it = Publication { write, output, lists, matches: Default::default() };
+            let it =
+                Publication { write, output, lists, matches: Default::default(), successor: None };
             let steps = join3(
                 buckets.prepare(&it.write),
                 buckets.inspect(&it),

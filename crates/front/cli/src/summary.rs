@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, JobRequest, Phases, Redundancy, Refreshed, Side, Summary, Traffic, Work,
-    WorkerShare,
+    Bottleneck, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, Summary,
+    Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -93,8 +93,15 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         json["file_list"] = json!(list);
     }
     extend(&mut json, json!(summary.traffic));
-    extend(&mut json, refresh_json(&summary.refresh));
+    extend(&mut json, refresh_json(&refreshed(request, summary)));
     json
+}
+
+/// A job that has found its commit in its table knows only the totals.
+fn refreshed(request: &JobRequest, summary: &Summary) -> Option<Refreshed> {
+    let reason = "an earlier run of this job had committed".into();
+    let found = Refreshed { kind: RefreshKind::Unchanged(JobId(0)), reason };
+    summary.refresh.clone().or(request.is_refresh().then_some(found))
 }
 
 pub fn refresh_json(refresh: &Option<Refreshed>) -> Value {
@@ -121,7 +128,7 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         count(summary.files, "file"),
         describe_copies(summary.redundancy),
     );
-    text.extend(refresh_line(&summary.refresh));
+    text.extend(refresh_line(&refreshed(request, summary)));
     text.extend(written_version(request, summary).map(|version| format!("version: {version}\n")));
     text.extend(summary.file_list.as_ref().map(|list| format!("listed:  in {list}\n")));
     if !summary.files_by_copies.is_empty() {

@@ -65,6 +65,9 @@ impl ObjectStorage {
                 let intent = Intent::default();
                 StorageResponse::Inspected { intent, totals, warnings: Vec::new() }
             }
+            StorageRequest::Gather(..) | StorageRequest::WriteDeletes(_) => {
+                unreachable!("no refresh is projected")
+            }
             StorageRequest::FindCommit(_) => StorageResponse::NoCommit,
             StorageRequest::Publish(..) => StorageResponse::Published(0),
             StorageRequest::DeleteOrphans(..) | StorageRequest::DeleteUnnamed(_) => {

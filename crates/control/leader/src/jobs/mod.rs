@@ -38,7 +38,9 @@ use self::sharing::{Sharing, contender};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
-use crate::objects::{Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking};
+use crate::objects::{
+    Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking, seal_refresh,
+};
 use crate::progress::history::note_end;
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
@@ -419,6 +421,10 @@ impl Jobs {
             Step::Wait(started) => {
                 started.into_iter().for_each(|stage| self.add(stage, cluster.catalog()));
                 Runner::Staging
+            }
+            Step::Commit(change, summary) if cluster.catalog().jobs().writing(job).is_some() => {
+                seal_refresh(job, &change.record, *summary, &mut cluster.decider());
+                self.start(job, cluster)?
             }
             Step::Commit(change, summary) => {
                 let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();

@@ -4,13 +4,14 @@
 use lazyjoin_catalog::{Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
     Change, Failure, JobId, JobRequest, Location, Plan, Reason, Record, Refreshed, StagePlan,
-    Summary, TableFile, Work, WorkerId, WorkerState,
+    Summary, Table, TableFile, Work, WorkerId, WorkerState,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
 
 use super::stage_plan::plan_stage;
 use crate::cluster::views::{Decider, Observer};
+use crate::objects::prepare_stage;
 
 pub(super) enum Step {
     /// These stages have just been submitted. Advance again when any stage has ended.
@@ -45,6 +46,7 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
                         id,
                         StageCommand::StartStage { job, of, plan: plan.into(), views },
                     );
+                    prepare_stage(job, cluster.log);
                     started.push(job);
                 }
                 return Step::Wait(started);
@@ -69,19 +71,23 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
 pub(crate) fn forecast(
     request: &JobRequest,
     plan: &Plan,
-    base: Result<&Version, Reason>,
+    base: Result<(&Record, &Table), Reason>,
     cluster: Observer,
 ) -> Refreshed {
-    with_base(base.map(|version| (version, true)), cluster, |base| {
+    with_base(base.map(|parts| (parts, true)), cluster, |base| {
         Course::new(base, &inputs(request, plan, cluster)).describe(base)
     })
+}
+
+pub(crate) fn parts_of(base: &Version) -> (&Record, &Table) {
+    (base.record.as_deref().expect("a base has a record"), &base.table)
 }
 
 fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Failure> {
     let course = job.refresh.as_ref().and_then(|it| it.course.as_deref());
     let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
-    with_base(base, cluster, |base| {
+    with_base(base.map(|(version, is_current)| (parts_of(version), is_current)), cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
@@ -138,7 +144,7 @@ fn has_lost_file(mut record: Record, cluster: Observer) -> bool {
 }
 
 fn with_base<T>(
-    base: Result<(&Version, bool), Reason>,
+    base: Result<((&Record, &Table), bool), Reason>,
     cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
 ) -> T {
@@ -146,9 +152,12 @@ fn with_base<T>(
     let is_reachable = reachability(cluster);
     let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
     let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
-    then(&base.map(|(version, is_current)| {
-        let record = version.record.as_deref().expect("a base has a record");
-        Base { record, table: &version.table, is_current, is_reachable: &is_reachable, set_max }
+    then(&base.map(|((record, table), is_current)| Base {
+        record,
+        table,
+        is_current,
+        is_reachable: &is_reachable,
+        set_max,
     }))
 }
 

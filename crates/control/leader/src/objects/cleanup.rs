@@ -101,8 +101,13 @@ mod tests {
     #[test]
     fn a_failed_job_that_has_left_the_history_keeps_its_data_files() {
         let folder = Url::parse("s3://lake/t").unwrap();
-        let failed =
-            OrphanObjects { job: JobId(1), folder, published: None, files_digest: Some(0) };
+        let failed = OrphanObjects {
+            job: JobId(1),
+            folder,
+            published: None,
+            files_digest: Some(0),
+            is_committed: false,
+        };
         let StorageRequest::DeleteOrphans(asked, _) = request_for(&failed, &Catalog::default())
         else {
             panic!("its staged files stay");

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Compaction, Direction, Encodings, Failure, JobId, Output, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{CompactionTask, StorageRequest};
+use lazyjoin_protocol::objects::{CompactionTask, StorageRequest, VectorsTask};
 use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::Fleet;
 
@@ -39,8 +39,8 @@ pub(super) struct Compacting {
     output: Arc<Output>,
     encodings: Encodings,
     compaction: Compaction,
-    slices: Vec<Slice>,
-    /// Positions in `slices`.
+    tasks: Vec<Task>,
+    /// Positions in `tasks`.
     waiting: VecDeque<u32>,
     running: BTreeMap<u32, Running>,
     longest: Option<Duration>,
@@ -56,6 +56,13 @@ pub(super) struct Compacting {
     pub last_error: Option<String>,
 }
 
+#[derive(Clone)]
+pub(super) enum Task {
+    Merge(Slice),
+    /// A refresh has these instead.
+    WriteDeletes(VectorsTask),
+}
+
 struct Running {
     workers: Vec<WorkerId>,
     /// When the last of them was asked.
@@ -69,17 +76,17 @@ impl Compacting {
         output: Arc<Output>,
         encodings: Encodings,
         compaction: Compaction,
-        slices: Vec<Slice>,
+        tasks: Vec<Task>,
         merging_until: Duration,
     ) -> Compacting {
-        let waiting = (0..slices.len() as u32).collect();
+        let waiting = (0..tasks.len() as u32).collect();
         let (running, longest, tries, failures, unmerged_because, last_error) = Default::default();
         Compacting {
             job,
             output,
             encodings,
             compaction,
-            slices,
+            tasks,
             waiting,
             running,
             longest,
@@ -96,7 +103,7 @@ impl Compacting {
     }
 
     pub fn fraction(&self) -> f32 {
-        1.0 - (self.waiting.len() + self.running.len()) as f32 / self.slices.len().max(1) as f32
+        1.0 - (self.waiting.len() + self.running.len()) as f32 / self.tasks.len().max(1) as f32
     }
 
     /// For the job's summary.
@@ -232,16 +239,24 @@ impl Compacting {
             let why = || "that took too long, or workers were lost meanwhile".into();
             self.unmerged_because = Some(self.last_error.clone().unwrap_or_else(why));
         }
-        let Slice { segments, part, .. } = self.slices[task as usize].clone();
-        let request = StorageRequest::Compact(Box::new(CompactionTask {
-            job: self.job,
-            output: self.output.clone(),
-            encodings: self.encodings,
-            compaction: if merges { self.compaction } else { self.compaction.without_merging() },
-            number: task,
-            segments,
-            part,
-        }));
+        let request = match self.tasks[task as usize].clone() {
+            Task::WriteDeletes(task) => StorageRequest::WriteDeletes(task.into()),
+            Task::Merge(Slice { segments, part, .. }) => {
+                StorageRequest::Compact(Box::new(CompactionTask {
+                    job: self.job,
+                    output: self.output.clone(),
+                    encodings: self.encodings,
+                    compaction: if merges {
+                        self.compaction
+                    } else {
+                        self.compaction.without_merging()
+                    },
+                    number: task,
+                    segments,
+                    part,
+                }))
+            }
+        };
         let topic = Topic::Job(self.job, Subject::Compaction { task, merges });
         outbox.ask(worker, Question::StorageRequest(request), topic);
     }

@@ -123,6 +123,13 @@ pub fn choose(
     }
 }
 
+/// The size of file for an incremental refresh, which may take less time than [`MERGE_TIME`] altogether.
+/// Even if one worker wrote all of such a file, that would be a small part of its share.
+pub fn quickly_merged(segments: &[Segment], conditions: &Conditions) -> u64 {
+    let total_bytes: u64 = segments.iter().map(|it| it.stats.bytes).sum();
+    (total_bytes / conditions.workers.max(1) / 4).clamp(MIB, FILE_BYTES)
+}
+
 /// The tasks of a compaction. They depend on nothing but the arguments, so every leader finds the
 /// same ones. No task mixes groups.
 pub fn slices(

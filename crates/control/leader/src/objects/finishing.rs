@@ -8,19 +8,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, ObjectCommand, Sealed, Writing};
+use lazyjoin_catalog::{Catalog, Job, ObjectCommand, Sealed, StageCommand, Writing};
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Bottleneck, Compaction, Failure, FileLists, JobId, Summary, Work, WorkerId};
+use lazyjoin_model::{
+    Bottleneck, Compaction, Failure, FileLists, JobId, SegmentId, Summary, TableFile, Url, Work,
+    WorkerId,
+};
 use lazyjoin_protocol::client::{Phase, Progress};
-use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageRequest, StorageResponse};
+use lazyjoin_protocol::objects::{
+    ForgottenWrite, Publication, StorageRequest, StorageResponse, Successor, VectorsTask,
+};
 use lazyjoin_protocol::session::Answer;
 use rand::Rng;
 
 use super::cleanup::forgotten_write;
-use super::compacting::Compacting;
+use super::compacting::{Compacting, Task};
 use super::file_sizes::{self, Conditions, Slice};
 use super::hedged_request::HedgedRequest;
 use super::inspection::running_write;
+use super::refreshing::{end_hidden_stage, new_vectors, successor};
 use super::turns::PublishTurns;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
@@ -34,7 +40,10 @@ const LOST_RACES_MAX: u32 = 20;
 const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
 
 pub(crate) struct Finishing {
-    publication: Arc<Publication>,
+    job: JobId,
+    table: Url,
+    /// What follows the compaction: `Inspect`, or for a stage `Gather`.
+    check: StorageRequest,
     lost_races: u32,
     /// Tasks wait until the seal is witnessed, so that no later leader begins another merge beside theirs.
     sealed_at: u64,
@@ -55,9 +64,16 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Decider) {
     let run = cluster.random.random();
     let (segments, conditions) =
         (segments(job, cluster.catalog()), conditions(job, &summary, cluster.observer()));
-    let request = &cluster.catalog().jobs().running(job).expect("it is running").request;
+    if writing(job, cluster.catalog()).output.is_hidden {
+        return end_hidden_stage(job, &segments, summary, cluster.log);
+    }
+    let running = cluster.catalog().jobs().running(job).expect("it is running");
+    let parent = cluster.catalog().jobs().running(running.owner()).expect("it outlasts its stages");
+    let is_incremental =
+        parent.refresh.iter().flat_map(|it| &it.course).any(|it| it.full.is_none());
+    let quick = is_incremental.then(|| file_sizes::quickly_merged(&segments, &conditions));
     let (compaction, warning) =
-        file_sizes::choose(&segments, request.write.file_bytes, &conditions, run);
+        file_sizes::choose(&segments, running.request.write.file_bytes.or(quick), &conditions, run);
     summary.warnings.extend(warning);
     summary.warnings.extend(writing(job, cluster.catalog()).output.warnings.clone());
     let lists = FileLists { run, count: slices(job, &compaction, cluster.catalog()).len() as u32 };
@@ -80,13 +96,26 @@ fn conditions(job: JobId, summary: &Summary, cluster: Observer) -> Conditions {
 
 impl Finishing {
     pub fn new(job: JobId, cluster: Observer) -> Finishing {
-        let request = &cluster.catalog().jobs().running(job).expect("it is running").request;
+        let Job { request, stage, .. } =
+            cluster.catalog().jobs().running(job).expect("it is running");
         let Work::Join(join) = &request.work else { unreachable!("the job is a join") };
         let (Writing { output, lost_races, .. }, now) =
             (writing(job, cluster.catalog()), cluster.fleet.now());
         let Sealed { compaction, lists, .. } = *sealed(job, cluster.catalog());
-        let slices = match lost_races {
-            0 => slices(job, &compaction, cluster.catalog()),
+        let successor = successor(job, sealed(job, cluster.catalog()), cluster.catalog());
+        let write_deletes = |(vectors, number)| {
+            let (output, format, run) = (output.clone(), request.write.format.clone(), lists.run);
+            Task::WriteDeletes(VectorsTask { job, output, format, run, number, vectors })
+        };
+        let tasks = match (lost_races, &successor) {
+            (0, None) => {
+                slices(job, &compaction, cluster.catalog()).into_iter().map(Task::Merge).collect()
+            }
+            (0, Some(it)) => new_vectors(job, &it.record, output)
+                .into_iter()
+                .zip(0..)
+                .map(write_deletes)
+                .collect(),
             _ => Vec::new(),
         };
         let conditions = conditions(job, &sealed(job, cluster.catalog()).summary, cluster);
@@ -97,7 +126,12 @@ impl Finishing {
             None => now + conditions.join_time.max(MERGING_TIME_MIN),
         };
         Finishing {
-            publication: publication(job, cluster.catalog()),
+            job,
+            table: request.destination().expect("it writes a table"),
+            check: match stage {
+                Some(_) => StorageRequest::Gather(job, output.folder.clone(), lists),
+                None => StorageRequest::Inspect(publication(job, successor, cluster.catalog())),
+            },
             lost_races: *lost_races,
             sealed_at: cluster.log.to_witness(),
             merged_at: merging_time.map(|it| now + it),
@@ -109,7 +143,7 @@ impl Finishing {
                 output.clone(),
                 join.spec.encodings,
                 compaction,
-                slices,
+                tasks,
                 merging_until,
             ),
             inspection: HedgedRequest::default(),
@@ -118,7 +152,9 @@ impl Finishing {
     }
 
     pub fn review(&mut self, turns: &mut PublishTurns, cluster: &mut Decider) {
-        let (job, table) = (self.publication.write.job, &self.publication.write.table);
+        let (job, table) = (self.job, &self.table);
+        // A stage publishes nothing, so it needs no turn at the table.
+        let is_stage = matches!(self.check, StorageRequest::Gather(..));
         if !self.is_current(cluster.catalog()) {
             return;
         }
@@ -132,7 +168,7 @@ impl Finishing {
             };
         }
         // The job ahead advances with each step of a try at a version, and has only so many tries.
-        let ahead = turns.holder(table).filter(|&other| other != job);
+        let ahead = turns.holder(table).filter(|&other| other != job && !is_stage);
         let step = |other| {
             let Writing { lost_races, intent, .. } = cluster.catalog().jobs().writing(other)?;
             Some((other, *lost_races, intent.is_some()))
@@ -143,7 +179,7 @@ impl Finishing {
         }
         if self.timer.has_expired(cluster.fleet.now()) {
             let obstacle = match self.compacting.is_done() {
-                true if !turns.take(job, table, cluster.catalog()) => {
+                true if !is_stage && !turns.take(job, table, cluster.catalog()) => {
                     format!("another job is publishing `{table}`")
                 }
                 true => self.inspection.obstacle(table, cluster.observer()),
@@ -159,19 +195,18 @@ impl Finishing {
         if !self.compacting.is_done() {
             self.compacting
                 .review(self.timer.is_half_spent(cluster.fleet.now()), &mut cluster.asker());
-        } else if turns.take(job, table, cluster.catalog())
-            && !self.timer.awaits_witnesses(&mut cluster.proposer())
+        } else if is_stage
+            || turns.take(job, table, cluster.catalog())
+                && !self.timer.awaits_witnesses(&mut cluster.proposer())
         {
             let topic = Topic::Job(job, Subject::Inspection(self.lost_races));
-            self.inspection.send(topic, &mut cluster.asker(), |_| {
-                StorageRequest::Inspect(self.publication.clone())
-            });
+            self.inspection.send(topic, &mut cluster.asker(), |_| self.check.clone());
         }
     }
 
     /// A worker has got further with a question of that job. This one may be waiting for it to publish.
     pub fn note_steps_of(&mut self, other: JobId, turns: &PublishTurns, cluster: Observer) {
-        let (table, jobs) = (&self.publication.write.table, cluster.catalog().jobs());
+        let (table, jobs) = (&self.table, cluster.catalog().jobs());
         let is_bound = jobs.intent(other).is_some()
             && jobs.running(other).and_then(|it| it.request.destination()).as_ref() == Some(table);
         if self.compacting.is_done() && (is_bound || turns.holder(table) == Some(other)) {
@@ -187,7 +222,7 @@ impl Finishing {
         turns: &mut PublishTurns,
         cluster: &mut Director,
     ) {
-        let job = self.publication.write.job;
+        let job = self.job;
         match subject {
             _ if !self.is_current(cluster.catalog()) => {}
             Subject::Recheck => {
@@ -212,7 +247,7 @@ impl Finishing {
                 }
             }
             Subject::Inspection(races) if races == self.lost_races => {
-                let table = &self.publication.write.table;
+                let table = &self.table;
                 match self.inspection.receive(worker, answer, table, cluster.observer()) {
                     Ok(Some(response)) => self.inspected(response, &mut cluster.proposer()),
                     Ok(None) => {}
@@ -232,15 +267,16 @@ impl Finishing {
 
     /// Whether the job is still at the stage for which this was made.
     pub fn is_current(&self, catalog: &Catalog) -> bool {
-        let writing = catalog.jobs().writing(self.publication.write.job);
+        let writing = catalog.jobs().writing(self.job);
         writing.is_some_and(|it| it.intent.is_none() && it.lost_races == self.lost_races)
     }
 
     /// A cluster that was restored from a backup of this one deletes the job's objects when it has
     /// committed the job. So the table is asked before a job fails for the lack of one.
     fn fail(&mut self, failure: Failure, now: Duration, log: &mut Log) {
-        let (job, folder) = (self.publication.write.job, self.publication.output.folder.clone());
-        let write = log.catalog().jobs().running(job).and_then(|it| forgotten_write(it, folder));
+        let (job, folder) = (self.job, writing(self.job, log.catalog()).output.folder.clone());
+        let write = log.catalog().jobs().running(job).filter(|it| it.stage.is_none());
+        let write = write.and_then(|it| forgotten_write(it, folder));
         match write.filter(|_| matches!(failure, Failure::ObjectLost(_))) {
             Some(write) => {
                 self.timer.advance(now);
@@ -251,26 +287,24 @@ impl Finishing {
     }
 
     fn inspected(&self, response: StorageResponse, cluster: &mut Proposer) {
-        let (job, table) = (self.publication.write.job, self.publication.write.table.clone());
+        let (job, table) = (self.job, self.table.clone());
         match response {
             StorageResponse::Committed(commit) => {
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
+            StorageResponse::Gathered(lists) => end_stage(job, lists, cluster.log),
             StorageResponse::Inspected { intent, .. } if self.lost_races >= LOST_RACES_MAX => {
                 let (version, reason) =
                     (intent.version.saturating_sub(1), format!("won {LOST_RACES_MAX} such races"));
                 cluster.log.fail(job, Failure::CommitConflict { table, version, reason });
             }
             StorageResponse::Inspected { intent, totals, warnings } => {
-                // This carries the ledger's check of row counts through the compaction.
-                let rows: u64 =
-                    segments(job, cluster.catalog()).iter().map(|it| it.stats.rows).sum();
-                if totals.rows != rows {
-                    let detail = format!("the files have {} rows, and not {rows}", totals.rows);
-                    return cluster.log.fail(job, Failure::Mismatch(detail));
+                if let Err(failure) = check_rows(job, totals.rows, cluster.catalog()) {
+                    return cluster.log.fail(job, failure);
                 }
                 let mut summary = Box::new(sealed(job, cluster.catalog()).summary.clone());
-                (summary.files, summary.rows, summary.bytes) = (totals.files, rows, totals.bytes);
+                (summary.files, summary.rows, summary.bytes) =
+                    (totals.files, totals.rows, totals.bytes);
                 let (catalog, now) = (cluster.catalog(), cluster.timestamp());
                 let millis = catalog.history_store().get(job).map_or(0, |it| it.millis_at(now));
                 let deadline = catalog.jobs().running(job).and_then(|it| it.request.deadline);
@@ -285,6 +319,30 @@ impl Finishing {
     }
 }
 
+fn end_stage(job: JobId, lists: Vec<Vec<TableFile>>, log: &mut Log) {
+    let rows = lists.iter().flatten().map(|file| file.stats.rows).sum();
+    if let Err(failure) = check_rows(job, rows, log.catalog()) {
+        return log.fail(job, failure);
+    }
+    let (Sealed { compaction, summary, .. }, mut objects) =
+        (sealed(job, log.catalog()), Vec::new());
+    for (slice, files) in slices(job, compaction, log.catalog()).into_iter().zip(lists) {
+        let segment = SegmentId { job, serial: slice.segments[0] };
+        objects.extend(files.into_iter().map(|file| (segment, file)));
+    }
+    let (confirmations, summary) = (Default::default(), summary.clone().into());
+    log.conclude(job, StageCommand::EndStage { job, confirmations, objects, summary });
+}
+
+/// Carries the ledger's check of row counts through the compaction. A refresh has had that for each stage.
+fn check_rows(job: JobId, found: u64, catalog: &Catalog) -> Result<(), Failure> {
+    let rows: u64 = segments(job, catalog).iter().map(|it| it.stats.rows).sum();
+    match found == rows || catalog.jobs().running(job).is_some_and(|it| it.refresh.is_some()) {
+        true => Ok(()),
+        false => Err(Failure::Mismatch(format!("the files have {found} rows, and not {rows}"))),
+    }
+}
+
 fn writing(job: JobId, catalog: &Catalog) -> &Writing {
     catalog.jobs().writing(job).expect("the job has its layout")
 }
@@ -293,10 +351,14 @@ pub(super) fn sealed(job: JobId, catalog: &Catalog) -> &Sealed {
     writing(job, catalog).sealed.as_ref().expect("the job is sealed")
 }
 
-pub(super) fn publication(job: JobId, catalog: &Catalog) -> Arc<Publication> {
+pub(super) fn publication(
+    job: JobId,
+    successor: Option<Successor>,
+    catalog: &Catalog,
+) -> Arc<Publication> {
     let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, catalog);
     let output = writing(job, catalog).output.clone();
-    Arc::new(Publication { write: running_write(job, catalog), output, lists, matches })
+    Arc::new(Publication { write: running_write(job, catalog), output, lists, matches, successor })
 }
 
 /// The tasks of the job's compaction. Each writes the list of files that has its number.

@@ -5,12 +5,13 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Checksum, JobId, JobRequest, Plan, Sides, Work, WorkerId};
-use lazyjoin_protocol::objects::{StorageRequest, StorageResponse, TableWrite};
+use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Plan, Sides, Work, WorkerId};
+use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::hedged_request::HedgedRequest;
+use super::refreshing::note_base;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Proposer};
@@ -52,9 +53,10 @@ impl Preflight {
             return;
         }
         match self.request.receive(worker, answer, &self.write.table, cluster.observer()) {
-            Ok(Some(StorageResponse::Prepared(output))) => {
-                cluster.log.conclude(job, ObjectCommand::Prepare { job, output });
-                self.logged_at = Some(cluster.log.to_witness());
+            Ok(Some(StorageResponse::Prepared(output))) => self.pass(output, cluster.log),
+            Ok(Some(StorageResponse::PreparedRefresh(output, base))) => {
+                note_base(job, *base, cluster.log);
+                self.pass(output, cluster.log);
             }
             Ok(Some(StorageResponse::Committed(commit))) => {
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit })
@@ -62,6 +64,12 @@ impl Preflight {
             Ok(_) => {}
             Err(failure) => cluster.log.fail(job, failure),
         }
+    }
+
+    fn pass(&mut self, output: Arc<Output>, log: &mut Log) {
+        let job = self.write.job;
+        log.conclude(job, ObjectCommand::Prepare { job, output });
+        self.logged_at = Some(log.to_witness());
     }
 }
 
@@ -98,5 +106,11 @@ pub(super) fn table_write(
         partition_by,
         is_sole_writer: request.is_sole_writer,
         is_dry_run: false,
+        refreshes: request.is_refresh().then_some(
+            match request.replace || request.write.mode.is_some() {
+                true => Refreshable::AnyTable,
+                false => Refreshable::OwnTable,
+            },
+        ),
     })
 }

@@ -15,6 +15,7 @@ mod listing;
 mod preview;
 mod publishing;
 mod rechecking;
+mod refreshing;
 mod searches;
 mod turns;
 
@@ -25,5 +26,6 @@ pub(crate) use listing::Listing;
 pub(crate) use preview::Preview;
 pub(crate) use publishing::Publishing;
 pub(crate) use rechecking::Rechecking;
+pub(crate) use refreshing::{prepare_stage, seal_refresh};
 pub(crate) use searches::Searches;
 pub(crate) use turns::PublishTurns;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{Failure, JobId, JobRequest, Plan, WorkerId};
-use lazyjoin_protocol::objects::{StorageRequest, TableWrite};
+use lazyjoin_protocol::objects::{Base, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use rand::Rng;
 
@@ -23,7 +23,7 @@ pub(crate) struct Preview {
     write: Arc<TableWrite>,
     until: Duration,
     request: HedgedRequest,
-    outcome: Option<Result<(), Failure>>,
+    outcome: Option<Result<StorageResponse, Failure>>,
 }
 
 impl Preview {
@@ -55,11 +55,15 @@ impl Preview {
 
     pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: Observer) {
         let response = self.request.receive(worker, answer, &self.write.table, cluster);
-        self.outcome = self.outcome.take().or(response.map(|it| it.map(drop)).transpose());
+        self.outcome = self.outcome.take().or(response.transpose());
     }
 
-    /// Whether the result could be published. The check must have ended.
-    pub fn verdict(&self) -> Result<(), Failure> {
-        self.outcome.clone().expect("the check has ended")
+    /// Whether the result could be published, and the base if it is a refresh. The check must have ended.
+    pub fn verdict(&self) -> Result<Option<&Base>, Failure> {
+        match self.outcome.as_ref().expect("the check has ended") {
+            Ok(StorageResponse::PreparedRefresh(_, base)) => Ok(Some(base)),
+            Ok(_) => Ok(None),
+            Err(failure) => Err(failure.clone()),
+        }
     }
 }

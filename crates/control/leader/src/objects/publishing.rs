@@ -43,7 +43,7 @@ impl Publishing {
         else {
             unreachable!("the job is bound")
         };
-        let publication = publication(job, log.catalog());
+        let publication = publication(job, None, log.catalog());
         // A job takes its turn from the leader that then logs its intent.
         let is_inherited = turns.holder(&publication.write.table) != Some(job);
         Publishing {

@@ -255,9 +255,12 @@ impl Submission {
         if is_new(request, cluster.catalog()) {
             cluster.catalog().check_target(request)?;
         }
-        self.preview.as_ref().map(Preview::verdict).transpose()?;
+        let in_store = self.preview.as_ref().map(Preview::verdict).transpose()?.flatten();
         self.planning.check_rows()?;
-        let base = cluster.catalog().base_named(&request.into);
+        let base = match in_store {
+            Some(base) => base.as_ref().map(|(record, table)| (record, table)).map_err(|&it| it),
+            None => cluster.catalog().base_named(&request.into).map(refresh::parts_of),
+        };
         let verdict = || refresh::forecast(request, &planned.plan, base, cluster.observer());
         let refresh = request.is_refresh().then(verdict);
         Ok(Response::Forecast(
@@ -346,9 +349,6 @@ fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
 /// a table's name.
 fn check_places(request: &JobRequest) -> Result<(), Failure> {
     match &request.work {
-        Work::Join(_) if request.refresh && Url::is_meant_by(&request.into) => {
-            Err(Failure::BadJoin("--refresh cannot write a Delta or Iceberg table".into()))
-        }
         Work::Join(_) if Url::is_meant_by(&request.into) => match request.into.contains('*') {
             true => Err(Failure::BadUrl),
             false => Url::parse(&request.into).map(drop),

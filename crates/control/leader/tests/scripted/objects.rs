@@ -80,7 +80,7 @@ impl Script {
         };
         let (folder, (base, warnings)) =
             (Url::parse("s3://bucket/out").unwrap(), Default::default());
-        let output = Output { folder, layout, base, warnings }.into();
+        let output = Output::new(folder, layout, base, warnings).into();
         self.answer_all(prepares, Answer::Storage(StorageResponse::Prepared(output)));
         self.work_until(compacts);
     }

@@ -187,7 +187,8 @@ impl ResolvedStage {
 
 /// The schema of files that hold a table's columns and [`CLASS_COLUMN`].
 pub fn with_class_column(table: &Schema) -> Result<Schema, SchemaError> {
-    let fields = [schema::decode(table)?, vec![class_field()]].concat();
+    let mut fields = schema::decode(table)?;
+    fields.push(class_field().hidden_among(&fields));
     schema::encode(&fields).map_err(|_| SchemaError::Malformed)
 }
 

@@ -145,6 +145,16 @@ pub fn declare(columns: Vec<DeclaredColumn>, spark_schema: &str) -> Result<Schem
 }
 
 impl Field {
+    /// The column as files store it beside a table's own. If those have field ids, readers want one for it too.
+    pub fn hidden_among(mut self, table: &[Field]) -> Field {
+        /// Just below the ids that Iceberg reserves.
+        const FIELD_ID: i32 = i32::MAX - 1000;
+        let some_id = table.iter().find_map(|it| it.metadata.stored_as.as_ref()?.field_id);
+        let (name, field_id) = (self.name().into(), some_id.and(Some(FIELD_ID)));
+        self.metadata.stored_as = Some(StoredAs { name, field_id, ..StoredAs::default() });
+        self
+    }
+
     /// What each leaf has in a file that lacks the column.
     pub fn leaf_defaults(&self) -> Vec<Option<LeafDefault>> {
         leaf_defaults(&self.node, self.metadata.stored_as.as_ref())

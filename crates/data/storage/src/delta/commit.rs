@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use delta_kernel::schema::DataType;
-use lazyjoin_model::{Commit, DataFile, Intent, WriteMode};
+use lazyjoin_model::{DataFile, Intent, JobId, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::ResolvedLayout;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -13,10 +13,12 @@ use serde_json::{Value, json};
 
 use super::definition::{Definition, Target};
 use super::features::is_enabled;
+use super::input::resolve;
 use super::log::{Log, unreadable};
-use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json};
+use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json, widened};
+use super::vectors::descriptor;
 use crate::Result;
-use crate::output::{Matches, Receipt, fingerprint, totals, unfit};
+use crate::output::{Edit, Matches, Receipt, fingerprint, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
@@ -24,6 +26,9 @@ pub(super) const OLD_JOB_PREFIX: &str = "lazyjoin-0.1:";
 /// What follows the [`receipt_prefix`] and precedes the job's [`Matches`] in another such `appId`. A release
 /// that knows no such counts would not find a receipt that had them, and would commit the job again.
 pub(super) const MATCHES_LABEL: &str = "matches/";
+/// The `appId` of the `txn` action whose version is the id of the last refresh, or 0 once another job has
+/// replaced its rows. A property would do too, but a change of `metaData` fails every concurrent writer.
+pub(super) const LAST_REFRESH: &str = "lazyjoin-refresh";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
@@ -42,7 +47,12 @@ pub(super) struct OldJob {
 pub(super) enum Replaced {
     Nothing,
     Everything,
-    Partitions { columns: Vec<(String, DataType)>, keys: HashSet<String> },
+    /// Every file but those of [`Edit::kept`].
+    AllButKept,
+    Partitions {
+        columns: Vec<(String, DataType)>,
+        keys: HashSet<String>,
+    },
 }
 
 /// What precedes a job's [`Receipt`] in the `appId` of a `txn` action. Unlike the commit itself, that
@@ -55,7 +65,7 @@ pub(super) fn build(
     write: &TableWrite,
     intent: &Intent,
     earlier: Option<&Log>,
-    files: &[DataFile],
+    edit: &Edit,
     old_jobs: &[OldJob],
     matches: Matches,
 ) -> Result<Vec<u8>> {
@@ -66,8 +76,8 @@ pub(super) fn build(
     let mut text = Vec::new();
     let mut append = |action: Value| text.extend(format!("{action}\n").bytes());
 
-    let commit = totals(intent.version, files);
-    let mut info = commit_info(write, &definition, commit, time);
+    let commit = edit.totals(intent.version);
+    let mut info = commit_info(write, &definition, &edit.added, time);
     if let Some(previous) = earlier.map(Log::in_commit_timestamp).transpose()?.flatten() {
         info["inCommitTimestamp"] = (previous + 1).max(time as i64).into();
     }
@@ -83,17 +93,31 @@ pub(super) fn build(
     let prefix = receipt_prefix(&write.job_name);
     let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];
     let old_ids = old_jobs.iter().map(|it| (format!("{OLD_JOB_PREFIX}{}", it.name), it.version));
+    let last_refresh = match write.refreshes {
+        Some(_) => Some(write.job.0),
+        None => replaced_refresh(write, earlier)?.map(|_| 0),
+    };
+    let old_ids = old_ids.chain(last_refresh.map(|job| (LAST_REFRESH.to_owned(), job)));
     for (id, version) in own_ids.map(|id| (id, intent.version)).into_iter().chain(old_ids) {
+        let version = version as i64;
         append(
             json!({ "txn": { "appId": id, "version": version, "lastUpdated": NEVER_OLD_MILLIS } }),
         );
     }
 
-    let replaced = Replaced::by(write.mode, &definition, files)?;
+    let replaced = Replaced::by(write.mode, &definition, edit)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {
         log.visit_files(|file| {
-            if replaced.has(&file["fileConstantValues"]["partitionValues"])? {
-                append(json!({ "remove": removal(file, time) }));
+            let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());
+            match url.ok().and_then(|it| edit.kept.get(&it)) {
+                Some(Some(vector)) => {
+                    append(json!({ "remove": removal(&file, time) }));
+                    append(json!({ "add": with_vector(&file, descriptor(vector, &write.table))? }));
+                }
+                None if replaced.has(&file["fileConstantValues"]["partitionValues"])? => {
+                    append(json!({ "remove": removal(&file, time) }))
+                }
+                _ => {}
             }
             Ok(())
         })?;
@@ -104,7 +128,7 @@ pub(super) fn build(
     let mut last_row_id = earlier.filter(|_| tracks_rows).map(Log::last_row_id).transpose()?;
     let (leaves, indexed) =
         (ResolvedLayout::new(&layout).map_err(unfit)?.leaves(), indexed_columns(metadata));
-    for file in files {
+    for file in &edit.added {
         let keys = layout.partition_by.iter().map(|field| &field.name);
         let mut add = json!({
             "path": utf8_percent_encode(&file.path, ESCAPED).to_string(),
@@ -129,7 +153,17 @@ pub(super) fn build(
     Ok(text)
 }
 
-fn commit_info(write: &TableWrite, definition: &Definition, totals: Commit, time: u64) -> Value {
+/// The refresh whose rows this job would replace.
+pub(super) fn replaced_refresh(write: &TableWrite, log: Option<&Log>) -> Result<Option<JobId>> {
+    log.filter(|_| write.mode.replaces_all()).map_or(Ok(None), Log::last_refresh)
+}
+
+fn commit_info(
+    write: &TableWrite,
+    definition: &Definition,
+    added: &[DataFile],
+    time: u64,
+) -> Value {
     let mut parameters = json!({
         "mode": match write.mode {
             WriteMode::Create => "ErrorIfExists",
@@ -146,9 +180,9 @@ fn commit_info(write: &TableWrite, definition: &Definition, totals: Commit, time
         "operation": "WRITE",
         "operationParameters": parameters,
         "operationMetrics": {
-            "numFiles": totals.files.to_string(),
-            "numOutputRows": totals.rows.to_string(),
-            "numOutputBytes": totals.bytes.to_string(),
+            "numFiles": added.len().to_string(),
+            "numOutputRows": added.iter().map(|it| it.rows).sum::<u64>().to_string(),
+            "numOutputBytes": added.iter().map(|it| it.bytes).sum::<u64>().to_string(),
         },
         // The bare name marks a commit of release 0.1. See `Author::parse`.
         "engineInfo": format!("{ENGINE}/{}", env!("CARGO_PKG_VERSION")),
@@ -159,26 +193,38 @@ fn commit_info(write: &TableWrite, definition: &Definition, totals: Commit, time
 
 /// The `remove` action for one of the kernel's scan rows. A file is identified by its path together
 /// with its deletion vector, so without that the file would stay in the table.
-fn removal(file: Value, time: u64) -> Value {
+fn removal(file: &Value, time: u64) -> Value {
+    let mut action = action_on(file);
+    (action["deletionTimestamp"], action["extendedFileMetadata"]) = (time.into(), true.into());
+    if let Some(mut vector) = file["deletionVector"].as_object().cloned() {
+        vector.retain(|_, value| !value.is_null());
+        action["deletionVector"] = vector.into();
+    }
+    action
+}
+
+/// The `add` action that puts such a file back with another deletion vector.
+fn with_vector(file: &Value, vector: Value) -> Result<Value> {
+    let mut action = action_on(file);
+    action["modificationTime"] = file["modificationTime"].clone();
+    action["stats"] = widened(file["stats"].as_str().unwrap_or_default())?.into();
+    action["deletionVector"] = vector;
+    Ok(action)
+}
+
+/// What those two actions share.
+fn action_on(file: &Value) -> Value {
     let constants = &file["fileConstantValues"];
     let mut action = json!({
         "path": file["path"],
-        "deletionTimestamp": time,
         "dataChange": true,
-        "extendedFileMetadata": true,
         "partitionValues": constants["partitionValues"].as_object().cloned().unwrap_or_default(),
         "size": file["size"],
     });
-    let optional = [
-        (&file, "deletionVector"),
-        (constants, "baseRowId"),
-        (constants, "defaultRowCommitVersion"),
-    ];
-    for (source, key) in optional.into_iter().filter(|(source, key)| !source[key].is_null()) {
-        action[key] = source[key].clone();
-    }
-    if let Some(vector) = action.get_mut("deletionVector").and_then(Value::as_object_mut) {
-        vector.retain(|_, value| !value.is_null());
+    for key in ["baseRowId", "defaultRowCommitVersion"] {
+        if !constants[key].is_null() {
+            action[key] = constants[key].clone();
+        }
     }
     action
 }
@@ -194,8 +240,10 @@ fn indexed_columns(metadata: &Value) -> usize {
 }
 
 impl Replaced {
-    pub fn by(mode: WriteMode, definition: &Definition, files: &[DataFile]) -> Result<Replaced> {
-        if mode != WriteMode::ReplacePartitions {
+    pub fn by(mode: WriteMode, definition: &Definition, edit: &Edit) -> Result<Replaced> {
+        if !edit.kept.is_empty() {
+            return Ok(Replaced::AllButKept);
+        } else if mode != WriteMode::ReplacePartitions {
             return Ok(if mode.replaces_all() { Replaced::Everything } else { Replaced::Nothing });
         }
         let column = |(key, field): (String, Value)| {
@@ -205,7 +253,7 @@ impl Replaced {
             definition.partition_keys()?.into_iter().map(column).collect::<Result<_>>()?;
         let key =
             |file: &DataFile| partition_key(&columns, |at| partition_text(&file.partition[at]));
-        let keys = files.iter().map(key).collect::<Result<_>>()?;
+        let keys = edit.added.iter().map(key).collect::<Result<_>>()?;
         Ok(Replaced::Partitions { columns, keys })
     }
 

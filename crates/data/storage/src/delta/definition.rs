@@ -11,7 +11,7 @@ use lazyjoin_rows::{DeltaColumns, DeltaSchema, LayoutError, ResolvedLayout};
 use serde_json::{Value, json};
 
 use super::columns::declare_target;
-use super::features::{Protocol, check_columns};
+use super::features::{LOCAL_TIME, Protocol, VECTORS, check_columns, is_enabled};
 use super::log::unreadable;
 use crate::Result;
 use crate::output::unfit;
@@ -19,6 +19,7 @@ use crate::output::unfit;
 /// The property of a table that lazyjoin has created, which holds a checksum of the columns that
 /// lazyjoin last gave it. Any other writer's change to them, even a comment, makes it stale.
 const OWN_SCHEMA: &str = "lazyjoin.schemaChecksum";
+const ENABLE_VECTORS: &str = "delta.enableDeletionVectors";
 
 /// The `protocol` and `metaData` actions of a table.
 #[derive(Clone, PartialEq)]
@@ -60,6 +61,13 @@ impl Target {
                 _ => false,
             };
             definition = existing.clone();
+        } else if write.refreshes.is_some() {
+            definition.protocol = definition.protocol.with(VECTORS);
+            definition.metadata["configuration"][ENABLE_VECTORS] = "true".into();
+            warning = Some(format!(
+                "`{}` is created with deletion vectors, which its readers must support",
+                write.table
+            ));
         }
         if takes_columns {
             definition.set_columns(&result, existing.is_none_or(Definition::is_own))?;
@@ -122,6 +130,10 @@ impl Definition {
         Definition { protocol: Protocol::BASIC, metadata, has_column_mapping: false }
     }
 
+    pub fn takes_vectors(&self) -> bool {
+        self.protocol.has(VECTORS) && is_enabled(&self.metadata, ENABLE_VECTORS)
+    }
+
     pub fn schema_string(&self) -> &str {
         self.metadata["schemaString"].as_str().unwrap_or_default()
     }
@@ -164,7 +176,7 @@ impl Definition {
             self.metadata["configuration"][OWN_SCHEMA] = self.schema_checksum().into();
         }
         if result.has_local_time {
-            self.protocol = self.protocol.clone().with_local_time();
+            self.protocol = self.protocol.clone().with(LOCAL_TIME);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Which writer features of Delta lazyjoin honours, and which it refuses by name.
 //!
-//! lazyjoin only adds and removes whole files, which most features allow as they are. It evaluates
+//! lazyjoin only adds and removes files and deletion vectors, which most features allow as they are. It evaluates
 //! no expression of a table, so a table that has any is refused.
 
 use lazyjoin_model::WriteMode;
@@ -10,7 +10,8 @@ use serde_json::Value;
 use super::unsupported;
 use crate::Result;
 
-const LOCAL_TIME: &str = "timestampNtz";
+pub(super) const LOCAL_TIME: &str = "timestampNtz";
+pub(super) const VECTORS: &str = "deletionVectors";
 /// What each writer version up to 6 adds to those before it, without naming it.
 const LEGACY: [(u32, &str); 7] = [
     (2, "appendOnly"),
@@ -25,7 +26,7 @@ const LEGACY: [(u32, &str); 7] = [
 const KNOWN: [&str; 15] = [
     "allowColumnDefaults",
     "clustering",
-    "deletionVectors",
+    VECTORS,
     "domainMetadata",
     "inCommitTimestamp",
     "materializePartitionColumns",
@@ -71,15 +72,15 @@ impl Protocol {
         self.writer_features.iter().flatten().any(|it| it == feature)
     }
 
-    /// The same, with support for timestamps that have no zone.
-    pub fn with_local_time(self) -> Protocol {
-        if self.has(LOCAL_TIME) {
+    /// The same, with a feature that both readers and writers must know.
+    pub fn with(self, feature: &str) -> Protocol {
+        if self.has(feature) {
             return self;
         }
         let implied = LEGACY.iter().filter(|(since, _)| *since <= self.min_writer_version);
         let implied = implied.map(|(_, name)| name.to_string()).collect();
         let mapping = (self.min_reader_version == 2).then(|| "columnMapping".to_owned());
-        let add = |names: Vec<String>| Some([names, vec![LOCAL_TIME.to_owned()]].concat());
+        let add = |names: Vec<String>| Some([names, vec![feature.to_owned()]].concat());
         Protocol {
             min_reader_version: 3,
             min_writer_version: 7,

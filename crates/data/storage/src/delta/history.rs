@@ -9,9 +9,12 @@ use delta_kernel::arrow::json::writer::JsonArray;
 use delta_kernel::commit_range::{CommitRange, DeltaAction};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
+use lazyjoin_model::JobId;
 use serde_json::Value;
 
-use super::commit::{ENGINE, MATCHES_LABEL, OLD_JOB_PREFIX, Replaced, receipt_prefix};
+use super::commit::{
+    ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, Replaced, receipt_prefix,
+};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use crate::Result;
@@ -42,6 +45,11 @@ impl Log {
             commit.matches = matches.unwrap_or_default().0;
         }
         Ok(receipt)
+    }
+
+    pub fn last_refresh(&self) -> Result<Option<JobId>> {
+        let version = guarded(|| self.snapshot.get_app_id_version(LAST_REFRESH, &*self.engine))?;
+        Ok(version.filter(|&it| it != 0).map(|it| JobId(it as u64)))
     }
 
     /// Those of these versions of which the table has no receipt.
@@ -101,7 +109,7 @@ impl Log {
     }
 
     /// The versions from `first` to this one that change rows of the `replaced` files. A compaction
-    /// changes none.
+    /// changes none, but it does move the rows of files that are to be kept.
     pub fn versions_changing(&self, first: u64, replaced: &Replaced) -> Result<Vec<u64>> {
         let (last, mut versions) = (self.snapshot.version(), Vec::new());
         if first > last || matches!(replaced, Replaced::Nothing) {
@@ -117,8 +125,12 @@ impl Log {
                 (guarded(|| commit.get_actions(&*self.engine))?, false);
             while !changes && let Some(batch) = guarded(|| batches.next().transpose())? {
                 for file in json_rows(batch)?.iter().flat_map(|row| [&row["add"], &row["remove"]]) {
-                    changes |=
-                        file["dataChange"] == true && replaced.has(&file["partitionValues"])?;
+                    changes |= match replaced {
+                        Replaced::AllButKept => file.is_object(),
+                        _ => {
+                            file["dataChange"] == true && replaced.has(&file["partitionValues"])?
+                        }
+                    };
                 }
             }
             versions.extend(changes.then(|| commit.version()));

@@ -179,7 +179,7 @@ fn deletes(log: &Log, table: &Url, vector: &DeletionVectorDescriptor) -> Result<
 
 /// A log's paths are percent-encoded, and relative to the table's root unless the file belongs to
 /// another table, as those of a shallow clone do.
-fn resolve(table: &Url, encoded: &str) -> Result<Url> {
+pub(super) fn resolve(table: &Url, encoded: &str) -> Result<Url> {
     let decoded = percent_decode_str(encoded).decode_utf8().map_err(unreadable)?;
     let has_scheme = encoded.split_once(":/").is_some_and(|(start, _)| !start.contains(['/', '=']));
     match decoded.strip_prefix('/') {

@@ -19,6 +19,7 @@ mod obligations;
 mod pruning;
 mod rivals;
 mod statistics;
+mod vectors;
 mod verified;
 mod write;
 
@@ -29,6 +30,7 @@ use lazyjoin_protocol::Fault;
 pub(crate) use self::columns::declare_target;
 pub use self::input::{find_local_delta, list_delta};
 pub(crate) use self::statistics::{INDEXED_COLUMNS, statistics_json};
+pub(crate) use self::vectors::encode_vectors;
 pub(crate) use self::write::{find_commit, intend, named_files, prepare, publish};
 use crate::{Bucket, Result, blocking};
 

@@ -7,6 +7,9 @@ use lazyjoin_rows::{StoredLeaf, scalar_text};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
+use super::log::unreadable;
+use crate::Result;
+
 /// Delta's default for how many leading columns have statistics.
 pub(crate) const INDEXED_COLUMNS: usize = 32;
 
@@ -91,4 +94,12 @@ pub(super) fn partition_text(value: &Option<Scalar>) -> Option<String> {
         Some(Scalar::Timestamp { is_utc: true, .. }) => Some(text.replace(' ', "T") + "Z"),
         _ => Some(text),
     }
+}
+
+/// The same statistics, once some of their rows may be deleted. Numbers keep their spelling.
+pub(super) fn widened(statistics: &str) -> Result<String> {
+    let mut all: BTreeMap<&str, &RawValue> =
+        serde_json::from_str(statistics).map_err(unreadable)?;
+    all.insert("tightBounds", RawValue::FALSE);
+    Ok(serde_json::to_string(&all).expect("it is plain data"))
 }

@@ -2,7 +2,8 @@
 //!
 //! An append conflicts only with a change of the table's columns or partitioning. An overwrite also
 //! conflicts with any commit since the job began that changed rows which it would remove, because
-//! nobody who asked for the overwrite has seen those. Whatever does not conflict is committed on top
+//! nobody who asked for the overwrite has seen those. A refresh that keeps files conflicts with every change
+//! of files or vectors, since even a compaction would bring struck rows back. Whatever does not conflict is committed on top
 //! of the other writers' versions.
 
 use std::collections::HashSet;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use lazyjoin_model::{
-    Commit, DELTA_LOG_FOLDER, DataFile, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, Output,
-    Scalar, TableIdentity, Url, WriteMode,
+    Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, HIDDEN_FOLDER, Intent, JOB_FOLDER_PREFIX,
+    Origin, Output, Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, TableWrite};
@@ -26,7 +27,9 @@ use super::log::{self, Log};
 use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
 use super::{Newest, blocking, version_url};
 use crate::bucket::Entry;
-use crate::output::{Found, Matches, Named, Receipt, intent_for, read_version, refuse_rival};
+use crate::output::{
+    Edit, Found, Matches, Named, Notes, Receipt, Standing, intent_for, read_version, refuse_rival,
+};
 use crate::{Bucket, Result};
 
 /// Delta's default. Without checkpoints, reading a table would replay every night's files.
@@ -50,7 +53,10 @@ fn decode(output: &Output) -> Result<(Base, Vec<OldJob>)> {
     postcard::from_bytes(&output.base).map_err(log::unreadable)
 }
 
-pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<Found<Output>> {
+pub(crate) async fn prepare(
+    bucket: &Bucket,
+    write: &Arc<TableWrite>,
+) -> Result<Found<(Output, Option<Standing>)>> {
     let (table, latest) = (&write.table, bucket.latest_version(&write.table).await?);
     if let Some(commit) = earlier_run(bucket, write, latest).await? {
         return Ok(Found::CommittedEarlier(commit));
@@ -61,24 +67,34 @@ pub(crate) async fn prepare(bucket: &Bucket, write: &Arc<TableWrite>) -> Result<
     };
     let target = read(bucket, write, latest, |write, log| {
         let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0)?;
-        Ok((target, log.map(|it| it.identity(&write.table))))
+        let standing = log.filter(|_| write.refreshes.is_some()).map(|log| {
+            Result::Ok(Standing {
+                origin: Origin {
+                    table: log.identity(&write.table),
+                    version: log.snapshot.version(),
+                },
+                last_refresh: log.last_refresh()?,
+                takes_deletes: target.definition.takes_vectors(),
+            })
+        });
+        Ok((target, log.map(|it| it.identity(&write.table)), standing.transpose()?))
     });
-    let (Target { layout, warning, .. }, identity) = target.await?;
+    let (Target { layout, warning, .. }, identity, standing) = target.await?;
     let unchecked = bucket.check_outside_tables(table, table).await?;
     bucket.probe(&table.join(&format!("{DELTA_LOG_FOLDER}/_{}", write.job))).await?;
     let read = identity.zip(latest).and_then(|(table, latest)| read_version(write, table, latest));
     let base = Base { table: identity, first: next(read.or(latest)), is_input: read.is_some() };
     let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
     let warnings = losses.into_iter().chain(warning).chain(unchecked).collect();
-    Ok(Found::Ready(Output { folder: table.clone(), layout, base, warnings }))
+    Ok(Found::Ready((Output::new(table.clone(), layout, base, warnings), standing)))
 }
 
 /// It builds the whole commit once, because a job cannot fail while it is bound to publish.
 pub(crate) async fn intend(
     bucket: &Bucket,
     Publication { write, output, matches, .. }: &Publication,
-    files: &Arc<Vec<DataFile>>,
-    warnings: &mut Vec<String>,
+    edit: &Arc<Edit>,
+    Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
     let latest = bucket.latest_version(&write.table).await?;
     if let Some(commit) = earlier_run(bucket, write, latest).await? {
@@ -104,30 +120,36 @@ pub(crate) async fn intend(
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
     }
     let intent = intent_for(next(latest));
-    let (own_output, own_files, own_intent) = (output.clone(), files.clone(), intent.clone());
+    let (own_output, own_edit, own_intent) = (output.clone(), edit.clone(), intent.clone());
     let matches = Matches(*matches);
     let checked = read(bucket, write, latest, move |write, log| {
         let target = check_same_table(write, log, &own_output, table)?;
-        commit::build(write, &own_intent, log, &own_files, &old_jobs, matches)?;
-        let replaced = Replaced::by(write.mode, &target.definition, &own_files)?;
+        if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
+            return Err(conflict(write, first, "it turned deletion vectors off"));
+        }
+        commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches)?;
+        let replaced = Replaced::by(write.mode, &target.definition, &own_edit)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
-        Ok((changing.unwrap_or_default(), target.definition.partition_keys()?, token))
+        let refresh = commit::replaced_refresh(write, log)?;
+        Ok((changing.unwrap_or_default(), target.definition.partition_keys()?, token, refresh))
     });
-    let (changing, partition_keys, token) = checked.await?;
+    let (changing, partition_keys, token, refresh) = checked.await?;
+    *replaced_refresh = refresh;
     for version in changing {
         // Two jobs that each replace the whole table take turns, and the later one wins, unless
         // its result is made from the rows that the other has replaced.
         // An entry of this very job was written late, in the place of one that had been cleaned away.
         let other = author(bucket, &write.table, version).await?;
-        let may_win = write.mode.replaces_all() && !is_input && !other.is(write);
+        let may_win =
+            write.mode.replaces_all() && !is_input && edit.kept.is_empty() && !other.is(write);
         if !(may_win && matches!(other, Author::Lazyjoin { replaces_all: true, .. })) {
             return Err(conflict(write, version, "it changed rows that this job would remove"));
         }
     }
     let empty = Some(Scalar::Text(String::new()));
     for (at, (_, field)) in partition_keys.iter().enumerate() {
-        if files.iter().any(|file| file.partition[at] == empty) {
+        if edit.added.iter().any(|file| file.partition[at] == empty) {
             let name = field["name"].as_str().unwrap_or_default();
             let warning =
                 format!("Delta reads the empty strings of partition column `{name}` as null");
@@ -178,21 +200,21 @@ pub(crate) async fn publish(
     bucket: &Bucket,
     Publication { write, output, matches, .. }: &Publication,
     intent: &Intent,
-    files: impl Future<Output = Result<Vec<DataFile>>>,
+    edit: impl Future<Output = Result<Edit>>,
 ) -> Result<StorageResponse> {
     let (table, version) = (&write.table, intent.version);
     let (free, mut is_written_now) = (next(bucket.latest_version(table).await?), false);
     if free < version {
         return Err(log::unreadable(format!("it has lost version {}", version - 1)));
     } else if free == version {
-        let (files, intent, output) = (files.await?, intent.clone(), output.clone());
+        let (edit, intent, output) = (edit.await?, intent.clone(), output.clone());
         let matches = Matches(*matches);
         let build = move |write: &_, log: Option<&_>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(&output)?;
             check_same_table(write, log, &output, base.table)?;
-            commit::build(write, &intent, log, &files, &old_jobs, matches)
+            commit::build(write, &intent, log, &edit, &old_jobs, matches)
         };
         let commit = read(bucket, write, version.checked_sub(1), build).await?;
         is_written_now = bucket.create(&version_url(table, version), commit).await?;
@@ -449,10 +471,9 @@ async fn read<T: Send + 'static>(
 async fn check_vacant(bucket: &Bucket, table: &Url) -> Result<()> {
     let mut entries = pin!(bucket.entries(table)?);
     while let Some(Entry { relative, .. }) = entries.try_next().await? {
-        if !relative
-            .split_once('/')
-            .is_some_and(|(it, _)| it == DELTA_LOG_FOLDER || lazyjoin_model::is_job_folder(it))
-        {
+        if !relative.split_once('/').is_some_and(|(it, _)| {
+            [DELTA_LOG_FOLDER, HIDDEN_FOLDER].contains(&it) || lazyjoin_model::is_job_folder(it)
+        }) {
             return Err(Fault::Unreadable(format!(
                 "it holds `{relative}`, and is not a Delta table; choose an empty folder"
             )));

@@ -145,7 +145,7 @@ impl<'a> DeleteIndex<'a> {
         } else {
             let path = Column { id: PATH_FIELD_ID, kind: PrimitiveType::String, is_nested: false };
             let paths = stated_range(&path, entry, self.metadata);
-            scope = file.referenced_data_file().or(sole_path(file)).map_or(partition, Scope::File);
+            scope = sole_path(file).map_or(partition, Scope::File);
             let is_for_one_file = matches!(scope, Scope::File(_));
             (list, newest) = (self.list(Vec::new())?, sequence_number);
             ranges = Vec::from_iter((!is_for_one_file).then_some(paths));
@@ -280,8 +280,12 @@ fn stated_range(column: &Column, entry: &ManifestEntry, metadata: &Metadata) -> 
     column.range_in(entry, &PartitionSpec::unpartition_spec(), metadata)
 }
 
-/// The one data file that position deletes name, if their bounds are equal and were not cut to a prefix.
-fn sole_path(file: &DataFile) -> Option<String> {
+/// The one data file that position deletes name, if they state it, or if their bounds are equal and were
+/// not cut to a prefix.
+pub(super) fn sole_path(file: &DataFile) -> Option<String> {
+    if let Some(path) = file.referenced_data_file() {
+        return Some(path);
+    }
     let [lower, upper] =
         [file.lower_bounds(), file.upper_bounds()].map(|it| it.get(&PATH_FIELD_ID));
     match lower.filter(|_| lower == upper)?.literal() {

@@ -36,7 +36,9 @@ use lazyjoin_protocol::Fault;
 pub(crate) use self::config::add_s3_settings;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
-pub(crate) use self::write::{data_folder_of, find_commit, intend, named_files, prepare, publish};
+pub(crate) use self::write::{
+    data_folder_of, encode_deletes, find_commit, intend, named_files, prepare, publish,
+};
 use crate::metadata_budget::Claim;
 use crate::steps::StepCounter;
 use crate::{Buckets, Result};

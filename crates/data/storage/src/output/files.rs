@@ -9,7 +9,7 @@ use lazyjoin_rows::{ResolvedLayout, plain_layout, scalar_text};
 use object_store::{Error, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
-use super::{JobFolder, unfit};
+use super::{Edit, JobFolder, unfit};
 use crate::bucket::path;
 use crate::fault::fault;
 use crate::{Result, delta};
@@ -80,13 +80,13 @@ pub(super) fn prepare(write: &TableWrite, stated: Option<&Layout>) -> Result<Out
         Some(layout) => layout.clone(),
         None => plain_layout(&write.result, &write.partition_by).map_err(unfit)?,
     };
-    Ok(Output { folder: write.table.clone(), layout, base: Vec::new(), warnings: Vec::new() })
+    Ok(Output::new(write.table.clone(), layout, Vec::new(), Vec::new()))
 }
 
 pub(super) async fn publish(
     folder: &JobFolder,
     output: &Output,
-    files: impl Future<Output = Result<Vec<DataFile>>>,
+    edit: impl Future<Output = Result<Edit>>,
 ) -> Result<()> {
     let (store, list) = (&folder.bucket.store, path(&folder.url.join(FILE_LIST_NAME))?);
     match store.head(&list).await {
@@ -96,7 +96,7 @@ pub(super) async fn publish(
     }
     let (leaves, mut text) =
         (ResolvedLayout::new(&output.layout).map_err(unfit)?.leaves(), Vec::new());
-    for file in files.await? {
+    for file in edit.await?.added {
         let text_of = |value: &Option<Scalar>| value.as_ref().and_then(scalar_text);
         let column = |(leaf, stats): (&lazyjoin_rows::StoredLeaf, &lazyjoin_model::ColumnStats)| {
             let bounds =

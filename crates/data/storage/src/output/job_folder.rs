@@ -8,6 +8,8 @@
 //!     _staging/index-SERIAL             where each of the task's pieces is
 //!     _staging/lists/RUN-N              the files that one task of the compaction has yielded
 //!     _staging/flags/NAME               says that a commit or a deletion is under way
+//!     lazyjoin-STAGE/                   the same again, for each stage of a refresh
+//! _lazyjoin/lazyjoin-JOB/               a refresh's hidden files, which a vacuum skips
 //! ```
 //!
 //! A table in an object store may ask for its files to be spread over prefixes. They are then in the 16
@@ -27,17 +29,19 @@ use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Checksum, ColumnStats, Commit, DELTA_LOG_FOLDER, DataFile, FILE_LIST_NAME, Failure, FileLists,
-    Intent, JobId, OrphanObjects, PartitionTuple, StoreKind, Url,
+    FileStats, HIDDEN_FILE_PREFIX, HIDDEN_FOLDER, Intent, JobId, OrphanObjects, PartitionTuple,
+    StoreKind, TableFile, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::files::has_other_file_list;
+use super::refresh::RECORD_PREFIX;
 use crate::bucket::{Entry, path};
 use crate::fault::fault;
 use crate::steps::step;
@@ -46,7 +50,7 @@ use crate::{Bucket, Result};
 pub(super) const STAGING: &str = "_staging/";
 pub(super) const LISTS: &str = "_staging/lists/";
 /// For an index or a list. It is enough for thousands of files of a thousand columns.
-const OBJECT_BYTES_MAX: usize = 512 << 20;
+pub(super) const OBJECT_BYTES_MAX: usize = 512 << 20;
 /// Indexes and lists are small, so reading them is a matter of round trips.
 pub(super) const READS_AT_ONCE: usize = 16;
 /// Each holds one piece of a file in memory.
@@ -58,7 +62,7 @@ pub struct JobFolder {
     pub(crate) bucket: Bucket,
     pub(crate) url: Url,
     /// The output's folder, to which the paths of files are relative.
-    parent: Url,
+    pub(super) parent: Url,
 }
 
 /// One piece of a task.
@@ -101,23 +105,33 @@ impl JobFolder {
         !matches!(self.url.store(), StoreKind::Hdfs | StoreKind::SharedFolder)
     }
 
-    fn own_path(&self, shard: Option<u64>) -> String {
+    pub(super) fn own_path(&self, shard: Option<u64>) -> String {
         let own = self.url.relative_to(&self.parent).expect("it was made inside that");
         shard.map_or_else(|| own.into(), |shard| format!("{shard:x}/{own}"))
     }
 
-    /// All that the job has stored, in its folder and in its shards. Names are relative to those.
-    pub(super) async fn entries(&self) -> Result<Vec<Entry>> {
-        self.list(self.has_shards()).await
+    pub(super) fn hidden_url(&self) -> Url {
+        self.parent.hidden_folder().join(&self.own_path(None))
     }
 
-    async fn list(&self, with_shards: bool) -> Result<Vec<Entry>> {
+    /// Whether a refresh or one of its stages has written this file.
+    pub(super) fn is_own(&self, url: &Url) -> bool {
+        url.relative_to(&self.url).or(url.relative_to(&self.hidden_url())).is_some()
+    }
+
+    /// All that the job has stored, in its folder, its shards and its hidden folder. Names are relative to those.
+    pub(super) async fn entries(&self) -> Result<Vec<Entry>> {
+        self.list(self.has_shards(), true).await
+    }
+
+    pub(super) async fn list(&self, with_shards: bool, with_hidden: bool) -> Result<Vec<Entry>> {
         let mut stored: Vec<Entry> = self.bucket.entries(&self.url)?.try_collect().await?;
-        let shards = (0..SHARDS).filter(|_| with_shards).map(|shard| async move {
-            let entries = self.bucket.entries(&self.parent.join(&self.own_path(Some(shard))))?;
-            entries.try_collect::<Vec<_>>().await
-        });
-        stored.extend(try_join_all(shards).await?.into_iter().flatten());
+        let shards = (0..SHARDS).filter(|_| with_shards);
+        let shards = shards.map(|shard| self.parent.join(&self.own_path(Some(shard))));
+        let others = shards
+            .chain(with_hidden.then(|| self.hidden_url()))
+            .map(|url| async move { self.bucket.entries(&url)?.try_collect::<Vec<_>>().await });
+        stored.extend(try_join_all(others).await?.into_iter().flatten());
         Ok(stored)
     }
 
@@ -163,13 +177,49 @@ impl JobFolder {
     /// Ends a task of the compaction, unless another worker has ended it first. The files of the
     /// loser are then orphans.
     pub async fn write_list(&self, run: u64, number: u32, files: &[DataFile]) -> Result<()> {
-        let is_written = self.bucket.create(&self.list_url(run, number), encode(&files)).await?;
+        self.create_once(&self.list_url(run, number), encode(&files)).await
+    }
+
+    /// Afterwards the list exists, with these bytes or with those of a quicker worker.
+    pub(super) async fn create_once(&self, list: &Url, bytes: Vec<u8>) -> Result<()> {
         // A store may also refuse a write that meets another, which may yet fail.
-        match is_written || self.has_list(run, number).await? {
+        match self.bucket.create(list, bytes).await? || self.bucket.exists(list).await? {
             true => Ok(()),
             false => {
                 Err(Fault::StorageUnavailable("another write of the list is under way".into()))
             }
+        }
+    }
+
+    /// Writes a file that is published and has no rows. If it exists, it is read back before the commit.
+    pub(super) async fn create_file(&self, url: &Url, bytes: Vec<u8>) -> Result<DataFile> {
+        let (mut sums, place) = (Checksummer::new(), path(url)?);
+        sums.update(&bytes);
+        let etag =
+            match self.bucket.store.put_opts(&place, bytes.into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => None,
+                outcome => outcome.inspect(|_| step()).map_err(fault)?.e_tag,
+            };
+        let sums = sums.finish();
+        Ok(self.plain_file(url, sums.bytes(), sums.checksum(), etag))
+    }
+
+    pub(super) fn plain_file(
+        &self,
+        url: &Url,
+        bytes: u64,
+        checksum: Checksum,
+        etag: Option<String>,
+    ) -> DataFile {
+        let path = url.relative_to(&self.parent).expect("it is the job's").to_owned();
+        DataFile {
+            path,
+            rows: 0,
+            bytes,
+            checksum,
+            etag,
+            partition: Vec::new(),
+            columns: Vec::new(),
         }
     }
 
@@ -199,8 +249,11 @@ impl JobFolder {
 
     async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
         // The commit waits for each listing, and one that hangs takes a minute.
-        let is_spread = files.iter().any(|it| !it.path.starts_with(&self.own_path(None)));
-        let stored = self.list(is_spread).await?.into_iter().map(|it| it.meta);
+        let elsewhere = files.iter().filter(|it| !it.path.starts_with(&self.own_path(None)));
+        let (hidden, spread): (Vec<_>, Vec<_>) =
+            elsewhere.partition(|it| it.path.starts_with(HIDDEN_FOLDER));
+        let stored =
+            self.list(!spread.is_empty(), !hidden.is_empty()).await?.into_iter().map(|it| it.meta);
         let stored: HashMap<_, _> = stored.map(|it| (it.location, (it.size, it.e_tag))).collect();
         let mut in_doubt = Vec::new();
         for file in &mut files {
@@ -252,9 +305,27 @@ impl JobFolder {
         }
     }
 
+    /// The files of each of a stage's lists, with their rows and bytes.
+    pub async fn gather(&self, lists: FileLists) -> Result<Vec<Vec<TableFile>>> {
+        let describe = |DataFile { path, rows, bytes, .. }| {
+            TableFile::immutable(
+                self.data_url(&path),
+                FileStats { rows, bytes, ..FileStats::default() },
+            )
+        };
+        self.each_list(lists)
+            .map_ok(|files| Vec::from_iter(files.into_iter().map(describe)))
+            .try_collect()
+            .await
+    }
+
     async fn read_lists(&self, lists: FileLists) -> Result<Vec<DataFile>> {
-        let read = |number| self.read_object::<Vec<DataFile>>(self.list_url(lists.run, number));
-        stream::iter(0..lists.count).map(read).buffered(READS_AT_ONCE).try_concat().await
+        self.each_list(lists).try_concat().await
+    }
+
+    fn each_list(&self, lists: FileLists) -> impl Stream<Item = Result<Vec<DataFile>>> {
+        let read = move |number| self.read_object(self.list_url(lists.run, number));
+        stream::iter(0..lists.count).map(read).buffered(READS_AT_ONCE)
     }
 
     pub(super) fn staged(&self, name: &str) -> Url {
@@ -287,13 +358,13 @@ impl Bucket {
         orphans: &OrphanObjects,
         find_commit: impl Future<Output = Result<Option<Commit>>>,
     ) -> Result<()> {
-        let OrphanObjects { job, folder: parent, published, files_digest } = orphans;
-        let folder = JobFolder::new(self.clone(), parent, *job);
+        let &OrphanObjects { job, folder: ref parent, published, files_digest, .. } = orphans;
+        let folder = JobFolder::new(self.clone(), parent, job);
         // The listing has all that is left of the files of these notices.
         let flags = folder.flags().await?;
         let stored = folder.entries().await?;
         let (staged, mut files): (Vec<_>, Vec<_>) =
-            stored.into_iter().partition(|it| it.relative.starts_with(STAGING));
+            stored.into_iter().partition(|it| is_staged(&it.relative));
         let (mut lists, mut unwanted): (Vec<_>, Vec<_>) =
             staged.into_iter().partition(|it| it.relative.starts_with(LISTS));
         let has_listed = files.iter().any(|it| it.relative == FILE_LIST_NAME);
@@ -305,19 +376,22 @@ impl Bucket {
                     || find_commit.await?.is_some(),
             )
         };
-        if let Some(own) = *published {
+        if let Some(own) = published {
             // The commit that this cluster took for its own may be of another's lists.
             let is_own = |it: &Entry| it.relative.starts_with(&lists_of_run(own.run));
             if let Some(digest) = files_digest.filter(|_| lists.iter().all(is_own))
                 && let Some(kept) = folder.published_files(own, digest).await?
             {
                 files.retain(|Entry { relative, meta }| {
-                    relative.ends_with(".parquet") && !kept.contains(&meta.location)
+                    is_publishable(relative) && !kept.contains(&meta.location)
                 });
                 unwanted.append(&mut files);
             }
             // Only a job that has committed, and whose past is known, has both lists and a digest.
             if files_digest.is_some() {
+                if orphans.is_committed {
+                    self.delete(folder.noted_obsolete(&unwanted).await?).await?;
+                }
                 self.delete(flags.all()).await?;
             } else if !flags.is_empty() && has_committed.await? {
                 folder.replace_with_mark(flags).await?;
@@ -383,6 +457,18 @@ impl JobFolder {
     }
 }
 
+/// The folders of a refresh's stages have staged files too.
+pub(super) fn is_staged(relative: &str) -> bool {
+    relative.starts_with(STAGING) || relative.contains(&format!("/{STAGING}"))
+}
+
+/// Whether it is of a kind that a job's lists name if they publish it.
+fn is_publishable(relative: &str) -> bool {
+    let name = relative.rsplit('/').next().unwrap_or(relative);
+    [".parquet", ".bin", ".puffin"].iter().any(|it| name.ends_with(it))
+        || [HIDDEN_FILE_PREFIX, RECORD_PREFIX].iter().any(|it| name.starts_with(it))
+}
+
 pub(super) fn locations(entries: Vec<Entry>) -> Vec<Path> {
     entries.into_iter().map(|it| it.meta.location).collect()
 }
@@ -445,6 +531,7 @@ mod tests {
             folder: table,
             published: Some(FileLists { run: 0, count: 1 }),
             files_digest: Some(digest(&winner)),
+            is_committed: true,
         };
         for list in [&winner, &loser] {
             folder.write_list(0, 0, list).await.unwrap();
@@ -469,8 +556,13 @@ mod tests {
             bucket.create(&folder.url.join(FILE_LIST_NAME), vec![0]).await.unwrap();
         }
         let published = has_committed.then_some(FileLists { run: 1, count: 1 });
-        let orphans =
-            OrphanObjects { job, folder: table, published, files_digest: Some(digest(&own)) };
+        let orphans = OrphanObjects {
+            job,
+            folder: table,
+            published,
+            files_digest: Some(digest(&own)),
+            is_committed: has_committed,
+        };
         bucket.delete_orphans(&orphans, async { Ok(found) }).await.unwrap();
         root.path().join(&other[0].path).exists()
     }
@@ -541,7 +633,13 @@ mod tests {
         async fn clean_up(&self, run: Option<u64>, files_digest: Option<u64>) {
             let published = run.map(|run| FileLists { run, count: 1 });
             let folder = self.folder.parent.clone();
-            let orphans = OrphanObjects { job: JobId(1), folder, published, files_digest };
+            let orphans = OrphanObjects {
+                job: JobId(1),
+                folder,
+                published,
+                files_digest,
+                is_committed: files_digest.is_some(),
+            };
             let find_commit = async {
                 sleep(Duration::from_secs(1)).await;
                 Ok(self.has_commit.get().then(Commit::default))

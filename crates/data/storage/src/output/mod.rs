@@ -8,30 +8,36 @@
 //! - `publish` makes that write, and reads whether it is this job's that is in the table. It says so,
 //!   or that a rival's is, only on the word of something that it has parsed. All else is an error.
 
+mod edit;
 mod files;
 mod flags;
 mod job_folder;
 mod receipt;
+mod refresh;
 mod rivals;
 mod slice;
 mod unnamed;
+mod vectors;
 
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use lazyjoin_model::{Commit, DataFile, Failure, Intent, Output, OutputFormat, Url};
+use lazyjoin_model::{Commit, DataFile, Failure, Intent, JobId, Output, OutputFormat, Url};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{Publication, StorageResponse, TableWrite};
+use lazyjoin_protocol::objects::{Publication, Refreshable, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
+pub(crate) use self::edit::{Edit, Kept};
 pub use self::files::{ListedFile, parse_layout};
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
 pub(crate) use self::receipt::{Matches, Receipt, fingerprint, read_version};
-pub(crate) use self::rivals::{CommitRecords, RECORDS_FOLDER, refuse_rival};
+pub(crate) use self::refresh::Standing;
+pub(crate) use self::rivals::{CommitRecords, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};
 pub(crate) use self::unnamed::Named;
+pub(crate) use self::vectors::{EncodedDeletes, FramedVector};
 use crate::bucket::path;
 use crate::{Bucket, Buckets, Result, delta, iceberg};
 
@@ -42,6 +48,14 @@ pub(crate) enum Found<T> {
     CommittedEarlier(Commit),
 }
 
+/// What an adapter has noticed while it made an intent.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub warnings: Vec<String>,
+    /// The refresh whose record the commit would make obsolete.
+    pub replaced_refresh: Option<JobId>,
+}
+
 impl Buckets {
     /// Changes nothing that a reader can see, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
@@ -50,21 +64,30 @@ impl Buckets {
                 OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await,
                 OutputFormat::Iceberg => iceberg::prepare(self, write).await,
                 OutputFormat::Files(layout) => {
-                    files::prepare(write, layout.as_ref()).map(Found::Ready)
+                    files::prepare(write, layout.as_ref()).map(|it| Found::Ready((it, None)))
                 }
             }
         };
-        let output: Output = match self.in_turn(write, &write.table, finding).await? {
-            Found::Ready(output) => output,
-            Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
-        };
+        let (output, standing): (Output, Option<Standing>) =
+            match self.in_turn(write, &write.table, finding).await? {
+                Found::Ready(found) => found,
+                Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
+            };
+        let is_foreign = standing.as_ref().is_some_and(|it| it.last_refresh.is_none());
+        if is_foreign && write.refreshes == Some(Refreshable::OwnTable) {
+            return Err(Failure::TableExists(write.table.to_string()).into());
+        }
         ResolvedLayout::new(&output.layout)
             .and_then(|it| it.check(&write.result))
             .map_err(unfit)?;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // This makes the folder of the flags, for which a file system that fills up might have no room later.
         folder.bucket.probe(&folder.flag_url("probe")).await?;
-        Ok(StorageResponse::Prepared(output.into()))
+        if write.refreshes.is_none() {
+            return Ok(StorageResponse::Prepared(output.into()));
+        }
+        let base = self.base(write, &output, standing).await?;
+        Ok(StorageResponse::PreparedRefresh(output.into(), base.into()))
     }
 
     /// Checks that the job's files are all there and can be committed, and returns the next intent.
@@ -74,25 +97,31 @@ impl Buckets {
     }
 
     async fn inspect_now(&self, publication: &Publication) -> Result<StorageResponse> {
-        let Publication { write, output, lists, .. } = publication;
+        let Publication { write, output, lists, successor, .. } = publication;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
-        let files = Arc::new(folder.stored_files(*lists).await?);
+        if let Some(successor) = successor {
+            folder.assemble(successor, output, *lists).await?;
+        }
+        let files = folder.stored_files(*lists).await?;
         folder.sync_folders_of(&files).await?;
-        let mut warnings = Vec::new();
+        let files_digest = job_folder::digest(&files);
+        let edit = Arc::new(edit_of(publication, &folder, files).await?);
+        let mut notes = Notes::default();
         let found = match write.format {
             OutputFormat::Delta => {
-                delta::intend(&folder.bucket, publication, &files, &mut warnings).await?
+                delta::intend(&folder.bucket, publication, &edit, &mut notes).await?
             }
-            OutputFormat::Iceberg => {
-                iceberg::intend(self, publication, &files, &mut warnings).await?
-            }
+            OutputFormat::Iceberg => iceberg::intend(self, publication, &edit, &mut notes).await?,
             OutputFormat::Files(_) => Found::Ready(intent_for(0)),
         };
+        if let Some(job) = notes.replaced_refresh {
+            folder.note_obsolete(job, successor.as_ref().map(|it| &it.record)).await?;
+        }
         Ok(match found {
             Found::Ready(intent) => StorageResponse::Inspected {
-                totals: totals(intent.version, &files),
-                intent: Intent { files_digest: job_folder::digest(&files), ..intent },
-                warnings,
+                totals: edit.totals(intent.version),
+                intent: Intent { files_digest, ..intent },
+                warnings: notes.warnings,
             },
             Found::CommittedEarlier(commit) => StorageResponse::Committed(commit),
         })
@@ -123,12 +152,14 @@ impl Buckets {
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         // An adapter looks for its commit before it awaits the files, since their lists are deleted
         // after a commit. They are checked again because a vacuum may have run while the job was bound.
-        let files = folder.claimed_files(*lists, intent);
+        let edit = async {
+            edit_of(publication, &folder, folder.claimed_files(*lists, intent).await?).await
+        };
         let response = match write.format {
-            OutputFormat::Delta => delta::publish(&folder.bucket, publication, intent, files).await,
-            OutputFormat::Iceberg => iceberg::publish(self, write, output, intent, files).await,
+            OutputFormat::Delta => delta::publish(&folder.bucket, publication, intent, edit).await,
+            OutputFormat::Iceberg => iceberg::publish(self, write, output, intent, edit).await,
             OutputFormat::Files(_) => {
-                files::publish(&folder, output, files).await.map(|()| StorageResponse::Published(0))
+                files::publish(&folder, output, edit).await.map(|()| StorageResponse::Published(0))
             }
         }?;
         // The job may fail next, and its own claim would keep its files from being deleted.
@@ -199,10 +230,16 @@ pub(crate) fn intent_for(version: u64) -> Intent {
     Intent { version, time_millis, ..Intent::default() }
 }
 
-pub(crate) fn totals(version: u64, files: &[DataFile]) -> Commit {
-    let rows = files.iter().map(|file| file.rows).sum();
-    let bytes = files.iter().map(|file| file.bytes).sum();
-    Commit { version, files: files.len() as u64, rows, bytes, ..Commit::default() }
+/// `files` are those that the job's lists name.
+async fn edit_of(
+    publication: &Publication,
+    folder: &JobFolder,
+    files: Vec<DataFile>,
+) -> Result<Edit> {
+    match publication.write.refreshes {
+        Some(_) => folder.read_edit(publication.lists.run, files).await,
+        None => Ok(Edit::adding(files)),
+    }
 }
 
 pub(crate) fn unfit(error: impl Into<LayoutError>) -> Fault {

@@ -13,8 +13,6 @@ use lazyjoin_protocol::objects::TableWrite;
 use crate::bucket::Entry;
 use crate::{Bucket, Result};
 
-/// Readers, vacuums and the removal of orphan files all skip a name that begins so.
-pub(crate) const RECORDS_FOLDER: &str = "_lazyjoin";
 /// No reader may take a record for a version, as it might if the name began with the number.
 const PREFIX: &str = "commit-";
 /// A rival's write may still be on its way when the next job looks, so a commit is checked this often.
@@ -31,7 +29,7 @@ pub(crate) struct CommitRecords {
 impl CommitRecords {
     /// They lie in the folder of the table's `metadata`, so that they are deleted with the table.
     pub fn new(bucket: &Bucket, metadata: &Url) -> CommitRecords {
-        CommitRecords { bucket: bucket.clone(), folder: metadata.join(RECORDS_FOLDER) }
+        CommitRecords { bucket: bucket.clone(), folder: metadata.hidden_folder() }
     }
 
     pub async fn add(&self, version: u64, job_name: &str) -> Result<()> {

@@ -10,7 +10,7 @@ use lazyjoin_model::{ICEBERG_PREFIX, OutputFormat};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ForgottenWrite;
 
-use super::job_folder::{JobFolder, LISTS, STAGING, locations};
+use super::job_folder::{JobFolder, LISTS, is_staged, locations};
 use crate::bucket::Entry;
 use crate::{Buckets, Result, delta, iceberg};
 
@@ -48,7 +48,7 @@ impl Buckets {
         let (lists, others): (Vec<_>, Vec<_>) =
             stored.into_iter().partition(|it| it.relative.starts_with(LISTS));
         let (staged, mut files): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|it| it.relative.starts_with(STAGING));
+            others.into_iter().partition(|it| is_staged(&it.relative));
         let (mut is_final, has_files) = (false, !files.is_empty());
         let mut is_answered = false;
         let (write, folder, has_commit, has_answer) =

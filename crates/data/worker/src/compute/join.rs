@@ -73,7 +73,7 @@ impl JoinWork {
             written?;
         let (took, syncing) = (queued.elapsed() - waited, Instant::now());
         match destination {
-            Some(it) => upload_pieces(&node, &it, segment, draft, pieces, &steps).await?,
+            Some(it) => upload_pieces(&node, &it, segment, draft, stats, pieces, &steps).await?,
             None => {
                 let commit = node.disk.file_ops.run(move || draft.commit(segment, &stats));
                 commit.stepping(&steps).await?;
@@ -108,9 +108,9 @@ impl JoinWork {
                 .map_err(join_fault)?;
         }
         let (resolved, scratch) = (&self.resolved, &|| new_scratch(node));
-        let joined = match &self.destination {
+        let joined = match self.destination.as_ref().and_then(|it| it.layout.as_ref()) {
             None => lazyjoin_rows::join(resolved, self.input, context, &mut out, scratch),
-            Some(Destination { layout, .. }) => lazyjoin_rows::join_in_layout(
+            Some(layout) => lazyjoin_rows::join_in_layout(
                 resolved, layout, self.input, context, &mut out, scratch,
             ),
         };

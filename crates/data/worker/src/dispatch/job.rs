@@ -56,7 +56,10 @@ impl JobInfo {
         let destination = descriptor.output.as_ref().filter(|_| resolved.is_ok()).map(|output| {
             let layout = ResolvedLayout::with_encodings(&output.layout, descriptor.spec.encodings);
             let layout = layout.map_err(|error| Fault::Unreadable(error.to_string()))?;
-            Ok(Destination { folder: output.folder.clone(), layout })
+            Ok(Destination {
+                folder: output.folder.clone(),
+                layout: Some(layout).filter(|_| !output.is_hidden),
+            })
         });
         let (resolved, destination) = match destination.transpose() {
             Ok(destination) => (resolved, destination),

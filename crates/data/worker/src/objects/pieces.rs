@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{SegmentId, Url};
+use lazyjoin_model::{FileStats, SegmentId, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Piece, ResolvedLayout};
 use lazyjoin_storage::{IndexEntry, JobFolder, Place, uploading};
@@ -22,7 +22,8 @@ const OBJECTS_AT_ONCE: usize = 4;
 #[derive(Clone)]
 pub struct Destination {
     pub folder: Url,
-    pub layout: ResolvedLayout,
+    /// Without one, each segment is written as for the worker's own store, and uploaded whole.
+    pub layout: Option<ResolvedLayout>,
 }
 
 /// A piece that may be published as it is becomes an object of its own, and all others share one.
@@ -31,12 +32,18 @@ pub async fn upload_pieces(
     destination: &Destination,
     segment: SegmentId,
     draft: Draft,
+    stats: FileStats,
     pieces: Vec<Piece>,
     steps: &Steps,
 ) -> Result<(), Fault> {
-    if pieces.is_empty() {
+    if stats.rows == 0 {
         return Ok(());
     }
+    let Some(layout) = &destination.layout else {
+        let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];
+        let url = destination.folder.hidden_file(segment);
+        return upload(node, &url, &draft.into(), &whole, steps).await.map(drop);
+    };
     let folder =
         JobFolder::new(bucket(node, &destination.folder).await?, &destination.folder, segment.job);
     let (mut index, mut objects, mut pack, mut offset) = (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -44,12 +51,12 @@ pub async fn upload_pieces(
         let (bytes, stretch) = (range.end - range.start, Stretch { range, checksum });
         let place = match columns {
             Some(columns) => {
-                let folders = destination.layout.folders(&partition);
+                let folders = layout.folders(&partition);
                 let path = folder.data_path(
                     &folders,
                     segment.serial,
                     objects.len(),
-                    destination.layout.spreads_files(),
+                    layout.spreads_files(),
                 );
                 objects.push((folder.data_url(&path), vec![stretch]));
                 Place::Alone { path, columns, etag: None }

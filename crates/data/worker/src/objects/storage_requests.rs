@@ -9,7 +9,7 @@ use lazyjoin_model::{Marks, Origin, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
-use lazyjoin_storage::{Buckets, Found, counting_steps, list_delta, list_iceberg};
+use lazyjoin_storage::{Buckets, Found, JobFolder, counting_steps, list_delta, list_iceberg};
 
 use super::compaction::compact;
 use super::{Download, bucket};
@@ -51,6 +51,17 @@ pub async fn run_storage_request(
         }
         StorageRequest::Compact(task) => {
             compact(node, &task, watch).await?;
+            StorageResponse::Compacted
+        }
+        StorageRequest::Gather(job, parent, lists) => {
+            let folder = JobFolder::new(bucket(node, &parent).await?, &parent, job);
+            StorageResponse::Gathered(folder.gather(lists).await?)
+        }
+        StorageRequest::WriteDeletes(task) => {
+            let parent = &task.output.folder;
+            JobFolder::new(bucket(node, parent).await?, parent, task.job)
+                .write_deletes(&task)
+                .await?;
             StorageResponse::Compacted
         }
         StorageRequest::Inspect(publication) => {

@@ -10,19 +10,24 @@ use iceberg::spec::{
     Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct,
     Transform,
 };
+use lazyjoin_model::Url;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::true_partition::true_partition;
 use super::{REPLACES_TABLE, summary};
+use crate::iceberg::deletes::sole_path;
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::ranges::{Column, Range, is_stored};
+use crate::output::Kept;
 use crate::{Buckets, Result};
 
 /// The rows that a commit takes out of its table.
 pub(super) enum Replaced<'a> {
     Nothing,
     Everything,
+    /// Every data file but these, and the delete files of those that go or get new ones.
+    AllBut(&'a Kept),
     /// Those that the job has written rows to.
     Partitions {
         spec: &'a PartitionSpec,
@@ -104,6 +109,14 @@ impl<'a> Replaced<'a> {
         match self {
             Replaced::Nothing => Overlap::None,
             Replaced::Everything => Overlap::Whole,
+            Replaced::AllBut(kept) => {
+                let find = |path: &str| kept.get(&Url::in_metadata(path).ok()?);
+                let stays = match file.content_type() {
+                    DataContentType::Data => find(file.file_path()).is_some(),
+                    _ => sole_path(file).and_then(|it| find(&it)) == Some(&None),
+                };
+                if stays { Overlap::None } else { Overlap::Whole }
+            }
             Replaced::Partitions { spec: ours, values, rounded_values, sources } => {
                 if ours.spec_id() == spec.spec_id() {
                     if may_be_rounded(file, spec)
@@ -168,6 +181,7 @@ impl<'a> Replaced<'a> {
     /// Whether any snapshot after `base` has added or removed rows that this would remove. One that
     /// cannot be examined any more is taken to have done so. A compaction changes no rows, and of two
     /// joins that replace the whole table the later one simply wins, unless it `reads_table`.
+    /// A refresh that keeps files relies on all of them, so for it every snapshot counts.
     pub async fn is_changed_since(
         &self,
         base: Option<i64>,
@@ -177,6 +191,7 @@ impl<'a> Replaced<'a> {
     ) -> Result<bool> {
         let columns = match self {
             Replaced::Nothing => return Ok(false),
+            Replaced::AllBut(_) => return Ok(metadata.table.current_snapshot_id() != base),
             Replaced::Everything => ColumnTypes::new(),
             Replaced::Partitions { sources, .. } => {
                 sources.iter().map(|it| (it.id, it.kind.clone())).collect()

@@ -9,22 +9,24 @@ use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, Schema,
     SnapshotRetention, TableMetadata,
 };
-use lazyjoin_model::{DataFile, Failure, Intent, WriteMode};
+use lazyjoin_model::{Failure, Intent, WriteMode};
 use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
+use super::deletes::describe_deletes;
 use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_right_to_commit, destination};
 use super::publish::Proposal;
 use super::{
-    Base, FINGERPRINT, JOB_NAME, MATCHES, REPLACES_TABLE, check_defaults, committed_earlier,
-    conflict, decode, encode, receipt_property, refused, rivals, secure, snapshot_id, summary,
+    Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, REPLACES_TABLE, check_defaults,
+    committed_earlier, conflict, decode, encode, last_refresh, receipt_property, refused, rivals,
+    secure, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
-use crate::output::{Found, Matches, Receipt, fingerprint, totals};
+use crate::output::{Edit, Found, Matches, Notes, Receipt, fingerprint};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -35,16 +37,16 @@ const TOTALS: [[&str; 3]; 6] = [
     ["total-data-files", "added-data-files", "deleted-data-files"],
     ["total-records", "added-records", "deleted-records"],
     ["total-files-size", "added-files-size", "removed-files-size"],
-    ["total-delete-files", "", "removed-delete-files"],
-    ["total-position-deletes", "", "removed-position-deletes"],
+    ["total-delete-files", "added-delete-files", "removed-delete-files"],
+    ["total-position-deletes", "added-position-deletes", "removed-position-deletes"],
     ["total-equality-deletes", "", "removed-equality-deletes"],
 ];
 
 pub(crate) async fn intend(
     buckets: &Buckets,
     Publication { write, output, matches, .. }: &Publication,
-    files: &[DataFile],
-    warnings: &mut Vec<String>,
+    edit: &Edit,
+    Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
     let metadata = table.load(buckets).await?;
@@ -60,11 +62,12 @@ pub(crate) async fn intend(
     let receipt = Receipt {
         job: write.job,
         fingerprint: fingerprint(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH))),
-        commit: totals(snapshot_id(write.job) as u64, files),
+        commit: edit.totals(snapshot_id(write.job) as u64),
     };
     let matches = Matches(*matches);
-    let files = describe(files, &output.folder, &base)?;
+    let files = describe(&edit.added, &output.folder, &base)?;
     let replaced = match write.mode {
+        _ if !edit.kept.is_empty() => Replaced::AllBut(&edit.kept),
         WriteMode::Create | WriteMode::Append => Replaced::Nothing,
         WriteMode::Replace | WriteMode::ReplaceSchema => Replaced::Everything,
         WriteMode::ReplacePartitions => Replaced::partitions_of(&files, &base.spec, &base.schema),
@@ -104,8 +107,13 @@ pub(crate) async fn intend(
         let losses = rivals::check(buckets, write, &table, metadata).await?;
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
         carry_over(write, metadata, &replaced, &mut writer).await?;
+        let deletes = describe_deletes(buckets, metadata, &edit.kept, &base).await?;
+        if !deletes.is_empty() && base.takes_vectors != (version >= FormatVersion::V3) {
+            return Err(conflict(write, &metadata.table, "it changed the table's format version"));
+        }
+        writer.add(&deletes, ManifestContentType::Deletes, &base).await?;
     }
-    writer.add(&files, &base).await?;
+    writer.add(&files, ManifestContentType::Data, &base).await?;
 
     let parent = current.and_then(|it| it.current_snapshot_id());
     let sequence_number = current.map_or(1, |it| it.next_sequence_number());
@@ -139,6 +147,13 @@ pub(crate) async fn intend(
         let properties =
             json!({ receipt_property(&write.job_name): format!("{receipt}/{matches}") });
         updates.push(json!({ "action": "set-properties", "updates": properties }));
+    }
+    *replaced_refresh = current.filter(|_| write.mode.replaces_all()).and_then(last_refresh);
+    if write.refreshes.is_some() {
+        let properties = json!({ LAST_REFRESH: write.job.to_string() });
+        updates.push(json!({ "action": "set-properties", "updates": properties }));
+    } else if replaced_refresh.is_some() {
+        updates.push(json!({ "action": "remove-properties", "removals": [LAST_REFRESH] }));
     }
     let proposal = Proposal {
         requirements: requirements(current),

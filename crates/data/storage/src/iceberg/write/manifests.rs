@@ -37,17 +37,28 @@ pub(super) struct ManifestsWriter<'a> {
 }
 
 impl ManifestsWriter<'_> {
-    pub async fn add(&mut self, files: &[DataFile], base: &Base) -> Result<()> {
+    pub async fn add(
+        &mut self,
+        files: &[DataFile],
+        content: ManifestContentType,
+        base: &Base,
+    ) -> Result<()> {
+        let names = match content {
+            ManifestContentType::Data => ["added-data-files", "added-records", "added-files-size"],
+            ManifestContentType::Deletes => {
+                ["added-delete-files", "added-position-deletes", "added-files-size"]
+            }
+        };
         for files in files.chunks(FILES_PER_MANIFEST) {
             for file in files {
-                self.count(["added-data-files", "added-records", "added-files-size"], file);
+                self.count(names, file);
             }
             let files = files.to_vec();
             // A negative sequence number is inherited from the snapshot.
             let fill = |writer: &mut ManifestWriter| {
                 files.into_iter().try_for_each(|it| writer.add_file(it, -1))
             };
-            self.write(&base.schema, &base.spec, ManifestContentType::Data, fill).await?;
+            self.write(&base.schema, &base.spec, content, fill).await?;
         }
         Ok(())
     }
@@ -189,7 +200,8 @@ pub(super) fn describe(
     base.schema.as_struct().fields().iter().for_each(|it| collect_leaves(it, false, &mut leaves));
     let partition_type = base.spec.partition_type(&base.schema).map_err(unreadable)?;
     let describe = |file: &lazyjoin_model::DataFile| {
-        assert_eq!(file.columns.len(), leaves.len(), "the file has the layout's leaves");
+        // A refresh may have added a hidden one.
+        assert!(file.columns.len() >= leaves.len(), "the file has the layout's leaves");
         let value = |(value, field): (&Option<_>, &Arc<iceberg::spec::NestedField>)| {
             let kind =
                 field.field_type.as_primitive_type().expect("a partition value is primitive");

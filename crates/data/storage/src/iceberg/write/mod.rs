@@ -12,6 +12,7 @@
 
 mod conflicts;
 mod definition;
+mod deletes;
 mod hint;
 mod intend;
 mod manifests;
@@ -31,6 +32,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::deletes::encode_deletes;
 pub(crate) use self::intend::intend;
 pub(crate) use self::named::{data_folder_of, find_commit, named_files};
 pub(crate) use self::prepare::prepare;
@@ -46,6 +48,8 @@ const JOB_NAME: &str = "lazyjoin.job";
 const FINGERPRINT: &str = "lazyjoin.fingerprint";
 const MATCHES: &str = "lazyjoin.matches";
 const REPLACES_TABLE: &str = "lazyjoin.replaces-table";
+/// The property that has the id of the last refresh, until another job replaces its rows.
+const LAST_REFRESH: &str = "lazyjoin.refresh";
 
 /// What a job knew of its table when it began. It is kept in the job's `Output`.
 #[derive(Serialize, Deserialize)]
@@ -58,6 +62,9 @@ struct Base {
     spec: PartitionSpec,
     /// `None` if there was no table.
     existing: Option<Existing>,
+    /// Whether rows are deleted by vectors, and not by position deletes.
+    #[serde(default)]
+    takes_vectors: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +124,10 @@ fn receipt_property(job_name: &str) -> String {
 
 fn receipt(job_name: &str, table: &TableMetadata) -> Option<Receipt> {
     Receipt::parse(table.properties().get(&receipt_property(job_name))?)
+}
+
+fn last_refresh(table: &TableMetadata) -> Option<JobId> {
+    u64::from_str_radix(table.properties().get(LAST_REFRESH)?, 16).ok().map(JobId)
 }
 
 fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {

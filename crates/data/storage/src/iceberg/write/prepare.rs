@@ -5,29 +5,34 @@ use std::pin::pin;
 use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema};
-use lazyjoin_model::{Commit, Failure, ICEBERG_PREFIX, Layout, Output, Url, WriteMode};
+use lazyjoin_model::{
+    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Url, WriteMode,
+};
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
 use super::hint::STAGED_HINT;
 use super::{
-    Base, Existing, JOB_NAME, committed_earlier, definition, encode, refused, rivals, secure,
-    summary,
+    Base, Existing, JOB_NAME, committed_earlier, definition, encode, last_refresh, refused, rivals,
+    secure, summary,
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, parse_loaded, version_hint};
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, RECORDS_FOLDER, read_version};
+use crate::output::{Found, Standing, read_version};
 use crate::{Buckets, Result};
 
 /// As many as Iceberg lists by default.
 const EARLIER_FILES_MAX: usize = 100;
 
-pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Found<Output>> {
+pub(crate) async fn prepare(
+    buckets: &Buckets,
+    write: &TableWrite,
+) -> Result<Found<(Output, Option<Standing>)>> {
     let table = destination(write).await?;
-    let (mut warnings, mut spreads_files) = (Vec::new(), false);
+    let (mut warnings, mut spreads_files, mut standing) = (Vec::new(), false, None);
     let (base, data_path) = match table.load(buckets).await? {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
@@ -48,6 +53,12 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
             let property = |name| metadata.table.properties().get(name);
             spreads_files = property("write.object-storage.enabled")
                 .is_some_and(|it| it.eq_ignore_ascii_case("true"));
+            let version = base.existing.as_ref().and_then(|it| it.snapshot_id).unwrap_or(0) as u64;
+            standing = Some(Standing {
+                origin: Origin { table: metadata.identity(MAIN_BRANCH), version },
+                last_refresh: last_refresh(&metadata.table),
+                takes_deletes: metadata.table.format_version() > FormatVersion::V1,
+            });
             (base, property("write.data.path").cloned())
         }
         None => (new_table(buckets, write, &table).await?, None),
@@ -65,7 +76,7 @@ pub(crate) async fn prepare(buckets: &Buckets, write: &TableWrite) -> Result<Fou
         stores_partition_columns: true,
         spreads_files,
     };
-    Ok(Found::Ready(Output { folder, layout, base: encode(&base), warnings }))
+    Ok(Found::Ready((Output::new(folder, layout, encode(&base), warnings), standing)))
 }
 
 /// Where a table's data files go. `data_path` is its property `write.data.path`.
@@ -204,7 +215,8 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
         spec_id: table.default_partition_spec_id(),
     };
     let (uuid, location) = (table.uuid().to_string(), table.location().to_owned());
-    Ok(Base { uuid, location, schema, spec, existing: Some(existing) })
+    let takes_vectors = table.format_version() >= FormatVersion::V3;
+    Ok(Base { uuid, location, schema, spec, existing: Some(existing), takes_vectors })
 }
 
 /// The engine writes null for what the result lacks, where other writers would write the default.
@@ -229,7 +241,7 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
     let Table::InCatalog { catalog, namespace, name } = table else {
         check_vacant(buckets, write, &write.table).await?;
         let (uuid, location) = (Uuid::new_v4().to_string(), write.table.to_string());
-        return Ok(Base { uuid, location, schema, spec, existing: None });
+        return Ok(Base { uuid, location, schema, spec, existing: None, takes_vectors: false });
     };
     // Staging creates no table. It asks where it would be, and which ids its fields and spec would have.
     let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
@@ -254,6 +266,7 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
         schema: Schema::clone(staged.current_schema()),
         spec: PartitionSpec::clone(staged.default_partition_spec()),
         existing: None,
+        takes_vectors: false,
     })
 }
 
@@ -267,7 +280,7 @@ async fn check_vacant(buckets: &Buckets, write: &TableWrite, folder: &Url) -> Re
         let is_first_commit = [VERSION_HINT, "metadata/v1.metadata.json"]
             .contains(&&*entry.relative)
             || entry.relative.starts_with(STAGED_HINT)
-            || entry.relative.starts_with(&format!("metadata/{RECORDS_FOLDER}/"));
+            || entry.relative.starts_with(&format!("metadata/{HIDDEN_FOLDER}/"));
         if !is_first_commit && !entry.relative.contains(lazyjoin_model::JOB_FOLDER_PREFIX) {
             let name = entry.relative;
             return Err(refused(

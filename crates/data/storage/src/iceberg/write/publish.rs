@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
-use lazyjoin_model::{DataFile, Intent, JOB_FOLDER_PREFIX, Output, Url};
+use lazyjoin_model::{Intent, JOB_FOLDER_PREFIX, Output, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
+use crate::output::Edit;
 use crate::{Buckets, Result};
 
 /// The most metadata files that are searched for an expired snapshot.
@@ -45,7 +46,7 @@ pub(crate) async fn publish(
     write: &TableWrite,
     output: &Output,
     intent: &Intent,
-    files: impl Future<Output = Result<Vec<DataFile>>>,
+    edit: impl Future<Output = Result<Edit>>,
 ) -> Result<StorageResponse> {
     let (proposal, table): (Proposal, _) = (decode(&intent.token)?, destination(write).await?);
     let is_due = |metadata: Option<&Metadata>| match metadata {
@@ -56,7 +57,7 @@ pub(crate) async fn publish(
     let (mut metadata, mut failure, mut may_be_under_way) =
         (table.load(buckets).await?, None, false);
     if is_due(metadata.as_ref())? {
-        files.await?;
+        edit.await?;
         match &table {
             Table::InCatalog { catalog, namespace, name } => {
                 // The answer has all the metadata again.
