@@ -39,9 +39,11 @@ def expect(db, query):
 def check(db, result, expected):
     """The ways in which the files in the folder `result` are wrong."""
     relation = table(result, any(Path(result).glob("*=*/")))
-    if not files(result):
+    if Path(result, "_delta_log").is_dir():
+        relation = delta_table(db, result)
+    elif not files(result):
         return ["it has no Parquet files"]
-    if count_schemas(db, result) > 1:
+    elif count_schemas(db, result) > 1:
         return ["its files differ in schema"]
     found = columns(db, relation)
     if found.keys() != expected["columns"].keys():
@@ -122,6 +124,15 @@ def side_of(query, side):
 
 def table(folder, has_partition_columns=False):
     return f"read_parquet({files(folder)}, hive_partitioning = {has_partition_columns})"
+
+
+def delta_table(db, folder):
+    """The rows that `deltalake` finds in a Delta table. They can be read once."""
+    from deltalake import DeltaTable, QueryBuilder
+    from pyarrow import RecordBatchReader
+
+    db.register("delta", RecordBatchReader.from_stream(QueryBuilder().register("t", DeltaTable(folder)).execute("SELECT * FROM t")))
+    return "delta"
 
 
 def files(folder):

@@ -89,6 +89,11 @@ impl Checker {
         Ok(Self { python, work_dir: std::env::temp_dir() })
     }
 
+    /// The same, with the `deltalake` that reads a result which is a Delta table.
+    pub fn install_with_delta() -> Result<Self> {
+        python::install("delta", crate::trials::DELTA_REQUIREMENTS).and_then(|_| Self::install())
+    }
+
     /// Puts DuckDB's temporary files under `work_dir`.
     pub fn working_in(self, work_dir: &Path) -> Self {
         Self { work_dir: work_dir.into(), ..self }

@@ -86,9 +86,29 @@ impl<'a> SeaweedFs<'a> {
         self.run_client(&["download", &Self::url(table), &dir.to_string_lossy()])
     }
 
+    /// Commits a version of a Delta table that has exactly the files of `dir`, and uploads those that are new.
+    pub fn commit(&self, dir: &Path, table: &str) -> Result<()> {
+        self.run_client(&["commit", &dir.to_string_lossy(), &Self::url(table)])
+    }
+
+    /// Brings the copy of a Delta table in `dir` up to date, and returns its folder.
+    pub fn mirror(&self, table: &str, dir: &Path) -> Result<PathBuf> {
+        let copy = dir.join(table);
+        self.run_client(&["mirror", &Self::url(table), &copy.to_string_lossy()]).map(|()| copy)
+    }
+
+    /// The size of a Delta table's live files, their deletion vectors and its hidden files.
+    pub fn live_bytes(&self, table: &str) -> Result<u64> {
+        serde_json::from_str(&self.ask_client(&["size", &Self::url(table)])?).doing("read a size")
+    }
+
     fn run_client(&self, arguments: &[&str]) -> Result<()> {
+        self.ask_client(arguments).map(drop)
+    }
+
+    fn ask_client(&self, arguments: &[&str]) -> Result<String> {
         let mut command = self.network.command(self.host, &self.python);
         command.arg("-").args(arguments).envs(Self::env(Self::address(self.host)));
-        run_tool(command, |_| Ok(CLIENT.into())).map(drop)
+        run_tool(command, |_| Ok(CLIENT.into()))
     }
 }

@@ -16,7 +16,7 @@ const ICEBERG_JARS: [&str; 2] = [
     "org.apache.iceberg:iceberg-spark-runtime-4.1_2.13:1.12.0",
     "org.apache.iceberg:iceberg-aws-bundle:1.12.0",
 ];
-const DELTA_REQUIREMENTS: &str = "deltalake==1.7.0\n";
+pub(crate) const DELTA_REQUIREMENTS: &str = "deltalake==1.7.0\n";
 pub(crate) const DELTA_JARS: [&str; 5] = [
     "io.delta:delta-spark_4.1_2.13:4.4.1",
     "io.delta:delta-storage:4.4.1",
@@ -31,13 +31,16 @@ pub fn run_trial(name: &str, binary: &Path, arguments: &[impl AsRef<str>]) -> Re
     let mut python = Command::new("nice");
     python.arg(python::install("trials", REQUIREMENTS)?);
     python.arg(format!("{FOLDER}/{name}.py")).arg("--binary").arg(binary);
-    let table_format = match name {
-        "iceberg" => Some((ICEBERG_REQUIREMENTS, &ICEBERG_JARS[..])),
-        "delta" => Some((DELTA_REQUIREMENTS, &DELTA_JARS[..])),
+    if ["iceberg", "delta", "refresh"].contains(&name) {
+        python::install("iceberg", ICEBERG_REQUIREMENTS)?;
+        python::install("delta", DELTA_REQUIREMENTS)?;
+    }
+    let jars = match name {
+        "iceberg" => Some(&ICEBERG_JARS[..]),
+        "delta" => Some(&DELTA_JARS[..]),
         _ => None,
     };
-    if let Some((requirements, jars)) = table_format {
-        python::install(name, requirements)?;
+    if let Some(jars) = jars {
         python.arg("--spark").arg(install_spark(SPARK_VERSION)?);
         python.arg("--jars").arg(python::install_jars(name, jars)?);
     }

@@ -15,6 +15,7 @@ from deltalake import DeltaTable, QueryBuilder, write_deltalake
 from lake.engine import Engine, assert_same, spark_rows
 from lake.histories import VALUES, History
 from lake.spark import start_session
+from nights.formats import spark_reads_and_vacuums_a_refreshed_delta_table
 
 SETTINGS = {
     "sql.extensions": "io.delta.sql.DeltaSparkSessionExtension",
@@ -180,6 +181,7 @@ def main():
         without_spark = pool.map(lambda seed: deltalake_history(trial, seed, options.rounds), seeds)
         trial.spark = start_session(options.spark, options.jars, home, SETTINGS)
         rare_types(trial)
+        spark_reads_and_vacuums_a_refreshed_delta_table(trial)
         for seed in seeds:
             SparkHistory(trial, seed).run(options.rounds)
             print(f"ok      history {seed} of Spark", flush=True)

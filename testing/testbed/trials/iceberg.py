@@ -14,6 +14,7 @@ from lake import reads, writes
 from lake.engine import Engine
 from lake.histories import History
 from lake.servers import Lake, start_spark
+from nights.formats import spark_reads_and_expires_a_refreshed_iceberg_table
 
 CASES_AT_ONCE = 4
 
@@ -66,7 +67,7 @@ def main():
     for seed in range(options.seed, options.seed + options.histories):
         catalog, version = [("folder", 1), ("lake", 2), ("folder", 3), ("lake", 1), ("folder", 2), ("lake", 3)][seed % 6]
         cases[f"history {seed} of Spark, in format version {version}"] = functools.partial(history, catalog, version, seed, options.rounds)
-    cases |= {case.__name__: case for case in reads.WITHOUT_SPARK + writes.WITHOUT_SPARK + writes.WITH_SPARK + reads.WITH_SPARK}
+    cases |= {case.__name__: case for case in reads.WITHOUT_SPARK + writes.WITHOUT_SPARK + writes.WITH_SPARK + reads.WITH_SPARK + [spark_reads_and_expires_a_refreshed_iceberg_table]}
     cases = {name: case for name, case in cases.items() if options.only in name}
     with tempfile.TemporaryDirectory(prefix="lazyjoin-iceberg-") as home, Lake(Path(home)) as lake, ThreadPoolExecutor(1 + CASES_AT_ONCE) as pool:
         starting_spark = pool.submit(start_spark, options.spark, options.jars, lake, Path(home))

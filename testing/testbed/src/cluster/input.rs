@@ -1,7 +1,8 @@
 //! Scatters input files over the workers, so that each sees only its own copies.
 
 use std::cmp::Reverse;
-use std::fs;
+use std::path::Path;
+use std::{fs, io};
 
 use rayon::prelude::*;
 
@@ -29,10 +30,48 @@ impl Cluster {
         copies: usize,
         seed: u64,
     ) -> Result<Vec<Vec<usize>>> {
+        let holders = self.place_new(data, racks, copies, seed)?;
+        let vouching: &[_] = if copies == 1 { &["--min-copies", "1"] } else { &[] };
+        self.attach_both(data, vouching).map(|()| holders)
+    }
+
+    /// Deletes the input files that `data` no longer has, puts each new one on two workers, and attaches both tables again.
+    pub fn attach_changes(&self, data: &Dataset, seed: u64) -> Result<()> {
+        let workers = Vec::from_iter(0..self.spec.workers);
+        for (&worker, table) in workers.iter().flat_map(|it| data.tables().map(|table| (it, table)))
+        {
+            let copies = self.input_dir(worker).join(&table.name);
+            create_dir(&copies)?;
+            delete_absent(&copies, &table.dir).doing("delete expired input")?;
+        }
+        self.place_new(data, &workers, 2, seed)?;
+        self.attach_both(data, &["--replace"])
+    }
+
+    fn attach_both(&self, data: &Dataset, flags: &[&str]) -> Result<()> {
+        for table in data.tables() {
+            self.run(&[&["attach", &table.name, &table.name], flags].concat())?.succeeded()?;
+        }
+        Ok(())
+    }
+
+    /// Places the files that no worker has yet.
+    fn place_new(
+        &self,
+        data: &Dataset,
+        racks: &[usize],
+        copies: usize,
+        seed: u64,
+    ) -> Result<Vec<Vec<usize>>> {
+        let is_new = |(table, file): &(&Table, &TableFile)| {
+            !(0..racks.len())
+                .any(|it| self.input_dir(it).join(&table.name).join(&file.name).exists())
+        };
         let mut files: Vec<(&Table, &TableFile)> = data
             .tables()
             .into_iter()
             .flat_map(|table| table.files.iter().map(move |file| (table, file)))
+            .filter(is_new)
             .collect();
         // Placing the largest files first leaves the small ones to even out the workers' shares.
         files.sort_by_key(|(_, file)| Reverse(file.bytes));
@@ -41,19 +80,14 @@ impl Cluster {
             .par_iter()
             .zip(&holders)
             .try_for_each(|((table, file), holders)| self.place(table, file, holders))?;
-        for table in data.tables() {
-            let vouching: &[_] = if copies == 1 { &["--min-copies", "1"] } else { &[] };
-            self.run(&[&["attach", &table.name, &table.name], vouching].concat())?.succeeded()?;
-        }
         Ok(holders)
     }
 
     fn place(&self, table: &Table, file: &TableFile, holders: &[usize]) -> Result<()> {
         let mut source = table.dir.join(&file.name);
         for &worker in holders {
-            let dir = self.input_dir(worker).join(&table.name);
-            create_dir(&dir)?;
-            let copy = dir.join(&file.name);
+            let copy = self.input_dir(worker).join(&table.name).join(&file.name);
+            create_dir(&copy.with_file_name(""))?;
             fs::hard_link(&source, &copy)
                 .or_else(|_| fs::copy(&source, &copy).map(drop))
                 .doing(format_args!("copy {}", source.display()))?;
@@ -62,4 +96,19 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Deletes what the folder `copies` has and `originals` lacks.
+fn delete_absent(copies: &Path, originals: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(copies)? {
+        let name = entry?.file_name();
+        let (copy, original) = (copies.join(&name), originals.join(&name));
+        match (copy.is_dir(), original.exists()) {
+            (true, true) => delete_absent(&copy, &original)?,
+            (true, false) => fs::remove_dir_all(copy)?,
+            (false, false) => fs::remove_file(copy)?,
+            (false, true) => {}
+        }
+    }
+    Ok(())
 }

@@ -31,8 +31,11 @@ class Engine:
         own |= {"HOME": str(self.home), "AWS_EC2_METADATA_DISABLED": "true"}
         return subprocess.Popen([self.binary, *map(str, arguments), "--json"], env=own | self.env, cwd=self.home, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
+    def resources(self):
+        return [] if "LAZYJOIN_COORDINATORS" in self.env else ["--memory=256MiB", "--threads=2"]
+
     def start_copy(self, table, into, *flags):
-        resources = [] if "LAZYJOIN_COORDINATORS" in self.env or "--threads=1" in flags else ["--memory=256MiB", "--threads=2"]
+        resources = [] if "--threads=1" in flags else self.resources()
         nothing = f"file://{self.nothing}" if "LAZYJOIN_COORDINATORS" in self.env else self.nothing
         return self.start("join", table, nothing, "--on=id", "--how=anti", f"--into={into}", *resources, *flags)
 

@@ -34,6 +34,16 @@ fn delta_tables_with_random_histories_are_read_as_spark_and_deltalake_read_them(
 }
 
 #[test]
+fn refreshes_agree_with_duckdb_after_every_night_of_random_histories() {
+    passes("refresh", "--only history");
+}
+
+#[test]
+fn a_refreshed_delta_or_iceberg_table_is_right_whatever_befalls_it_between_nights() {
+    passes("refresh", "--only format");
+}
+
+#[test]
 fn streamed_and_spilled_pages_come_through_unchanged() {
     passes("writers", "--rows 20000 --only pyarrow_zstd_v2");
 }

@@ -45,7 +45,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     let outcome = (first_seed..first_seed + options.runs)
         .try_for_each(|seed| comparison.run_round(&scenarios, seed));
 
-    let size = options.size(Setup::default())?;
+    let size = options.size.of(Setup::default())?;
     println!(
         "\n{} workers at {}, {} and --memory {} each; {} {}; seeds from {first_seed}; pairs are median/worst",
         size.workers,
@@ -153,11 +153,11 @@ impl<'a> Comparison<'a> {
             Engine::Lazyjoin { original, .. } => (placement.into(), original.display().to_string()),
         };
         let label = format!("{}-{contender}-{seed}", scenario.name);
-        let size = options.size(scenario.setup)?;
+        let size = options.size.of(scenario.setup)?;
         let calm_seconds = calm.map_or(0.0, |calm| calm.seconds);
         let checker = &self.checker;
         let data_for = |setup: Setup| {
-            let bytes = options.size(setup)?.input_per_worker.0 * size.workers as u64;
+            let bytes = options.size.of(setup)?.input_per_worker.0 * size.workers as u64;
             let files = (size.files_per_worker * size.workers) as f64 * setup.files_times;
             let recipe = Recipe {
                 source: options.source,

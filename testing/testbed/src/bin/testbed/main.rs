@@ -13,6 +13,8 @@
 mod comparison;
 mod figures;
 mod injector;
+mod month;
+mod month_report;
 mod options;
 mod plot;
 mod proxy;
@@ -94,9 +96,9 @@ enum Command {
         how: String,
     },
     /// Run `memory`, whose tables strain a worker, `writers`, whose files come from other libraries, `read_back`, whose results other libraries read,
-    /// or `iceberg` and `delta`, whose tables are shared with Spark and with those formats' Python libraries.
+    /// `refresh`, whose tables change every night, or `iceberg` and `delta`, whose tables are shared with Spark and with those formats' Python libraries.
     Trial {
-        #[arg(value_parser = ["memory", "writers", "read_back", "iceberg", "delta"])]
+        #[arg(value_parser = ["memory", "writers", "read_back", "iceberg", "delta", "refresh"])]
         name: String,
         /// Passed on to the trial. `-- --help` lists what it accepts.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -118,6 +120,8 @@ enum Command {
     LimitCpu { process: u32, cores: f64 },
     /// Give an S3 server a real store's latency, rates and faults. Prints its address, and then its counts for each line of standard input.
     StoreProxy(proxy::ProxyOptions),
+    /// Refresh a table for a month, and report what the nights cost. Exits with 1 if a join failed or was wrong.
+    Month(Box<month::MonthOptions>),
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
     Scenario(Box<options::Options>),
 }
@@ -184,6 +188,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let _limit = CpuLimit::start(process, cores)?;
             std::io::read_to_string(std::io::stdin())?;
         }
+        Command::Month(options) => month::run(&options)?,
         Command::Scenario(options) => return comparison::run(&options),
     }
     Ok(ExitCode::SUCCESS)

@@ -51,27 +51,8 @@ pub struct Options {
     #[arg(long, allow_hyphen_values = true)]
     pub worker_arg: Vec<String>,
 
-    /// The name of a size in testing/scenarios, or the path of a TOML file. The flags below override its parts.
-    #[arg(long, default_value = "standard", help_heading = "Size")]
-    size: String,
-    #[arg(long, help_heading = "Size")]
-    workers: Option<usize>,
-    /// The rate of a healthy worker's link each way, such as 100Mbit.
-    #[arg(long, help_heading = "Size")]
-    rate: Option<Rate>,
-    #[arg(long, help_heading = "Size")]
-    mtu: Option<u32>,
-    /// Each link's queue [default: 50 ms at the healthy rate, and at least 64 packets].
-    #[arg(long, help_heading = "Size")]
-    queue: Option<ByteSize>,
-    #[arg(long, help_heading = "Size")]
-    input_per_worker: Option<ByteSize>,
-    #[arg(long, help_heading = "Size")]
-    files_per_worker: Option<usize>,
-    #[arg(long, help_heading = "Size")]
-    memory: Option<ByteSize>,
-    #[arg(long, help_heading = "Size")]
-    threads: Option<usize>,
+    #[command(flatten)]
+    pub size: SizeOptions,
     /// Limit the coordinators' links too.
     #[arg(long, help_heading = "Size")]
     pub coordinator_rate: Option<Rate>,
@@ -99,6 +80,31 @@ pub struct Options {
     pub plot: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct SizeOptions {
+    /// The name of a size in testing/scenarios, or the path of a TOML file. The flags below override its parts.
+    #[arg(long, default_value = "standard", help_heading = "Size")]
+    size: String,
+    #[arg(long, help_heading = "Size")]
+    workers: Option<usize>,
+    /// The rate of a healthy worker's link each way, such as 100Mbit.
+    #[arg(long, help_heading = "Size")]
+    rate: Option<Rate>,
+    #[arg(long, help_heading = "Size")]
+    mtu: Option<u32>,
+    /// Each link's queue [default: 50 ms at the healthy rate, and at least 64 packets].
+    #[arg(long, help_heading = "Size")]
+    queue: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    input_per_worker: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    files_per_worker: Option<usize>,
+    #[arg(long, help_heading = "Size")]
+    memory: Option<ByteSize>,
+    #[arg(long, help_heading = "Size")]
+    threads: Option<usize>,
+}
+
 /// The cluster and the amount of input, as the files in `sizes/` define them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,9 +119,9 @@ pub struct Size {
     pub threads: usize,
 }
 
-impl Options {
+impl SizeOptions {
     /// The named size, overridden by the flags, and then scaled by the scenario's setup.
-    pub fn size(&self, setup: Setup) -> Result<Size> {
+    pub fn of(&self, setup: Setup) -> Result<Size> {
         const MEMORY_MIN: ByteSize = ByteSize::mib(16);
         let named: Size = lazyjoin_scenarios::read_definition(&self.size)?;
         let times = |bytes: ByteSize, factor: f64| ByteSize((bytes.0 as f64 * factor) as u64);

@@ -1,0 +1,60 @@
+"""Refreshes results through seeded random histories of changes, and compares them with DuckDB's join after every night."""
+
+import argparse
+import functools
+import sys
+import tempfile
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+from cluster import Cluster
+from iceberg import CASES_AT_ONCE, passes
+from lake.engine import Engine
+from lake.servers import Lake
+from nights import formats
+from nights.history import random_history
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", required=True, help="the testbed supplies this")
+    parser.add_argument("--seed", type=int, default=0, help="that of the first history")
+    parser.add_argument(
+        "--histories",
+        type=int,
+        default=12,
+        help="12 have every join both ways round, and 60 have each into every kind of result",
+    )
+    parser.add_argument("--nights", type=int, default=6)
+    parser.add_argument("--only", default="", help="run only the cases with this in their names")
+    options = parser.parse_args()
+    warnings.simplefilter("ignore")
+
+    seeds = range(options.seed, options.seed + options.histories)
+    cases = {
+        f"history {seed}": functools.partial(random_history, seed, options.nights) for seed in seeds
+    } | formats.CASES
+    cases = {name: case for name, case in cases.items() if options.only in name}
+    with tempfile.TemporaryDirectory(prefix="lazyjoin-refresh-") as home, Lake(Path(home)) as lake:
+        home, env = Path(home), lake.aws | lake.variables()
+        for folder in ["input", "shared"]:
+            (home / folder).mkdir()
+        with (
+            Cluster(options.binary, home, 3, 256, f"--shared={home}/shared", env=env) as cluster,
+            ThreadPoolExecutor(CASES_AT_ONCE) as pool,
+        ):
+            engine = Engine(Path(options.binary).resolve(), home, env)
+            nodes = {
+                name: value for name, value in cluster.env.items() if name.startswith("LAZYJOIN_")
+            }
+            trial = SimpleNamespace(
+                home=home, lake=lake, engine=engine, on_cluster=engine.using(env | nodes)
+            )
+            outcomes = list(pool.map(functools.partial(passes, trial), cases, cases.values()))
+    sys.exit(not (outcomes and all(outcomes)))
+
+
+if __name__ == "__main__":
+    main()
