@@ -220,6 +220,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [N5. `export` refuses a table whose files differ](bug-n5-export-of-files-that-differ.md)
 - [N6. A worker that slept while a standby had its address vouches for an old log](bug-n6-a-standby-and-a-sleeper.md)
 - [A coordinator that runs twice](a-coordinator-that-runs-twice.md)
+- [Workers that come and go](workers-that-come-and-go.md)
+- [Making a lost segment again](making-a-lost-segment-again.md)
 - [N7. Two drops of one table both succeed](bug-n7-two-drops-succeed.md)
 - [A connection to a capped worker on the same machine could crawl](bug-new-a-capped-socket-crawls.md)
 - [A cluster deleted the table that its restored copy had committed](bug-new-a-cluster-deletes-what-its-copy-committed.md)

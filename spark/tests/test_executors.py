@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -113,6 +114,43 @@ def test_a_killed_or_decommissioned_executor_costs_no_row_and_leaves_nothing_beh
         assert nodes(folder)
     wait_for(lambda: not nodes(folder), "the nodes to end")
     wait_for(lambda: not local_paths(folder, "lazyjoin*"), "their files to go")
+
+
+def test_a_result_that_is_lost_while_it_is_read_is_made_again_and_no_row_comes_twice(
+    folder, tmp_path
+):
+    settings = {"spark.sql.files.maxPartitionBytes": "256k"}
+    with session(folder, "local-cluster[3,1,1024]", **settings) as spark:
+        prepare(spark, folder)
+        wait_for(lambda: spark.sparkContext.defaultParallelism == 3, "the executors")
+
+        def read(rows):
+            """The first task reads all of its rows, and the others stop after one until told to go on."""
+            ids = [next(rows).id]
+            try:
+                (tmp_path / "first").mkdir()
+            except FileExistsError:
+                while not (tmp_path / "go").exists():
+                    time.sleep(0.05)
+            return [ids + [row.id for row in rows]]
+
+        def has_one_finished() -> bool:
+            tracker = spark.sparkContext.statusTracker()
+            stages = [tracker.getStageInfo(it) for it in tracker.getActiveStageIds()]
+            return any(it and "collect" in it.name and it.numCompletedTasks for it in stages)
+
+        with counting(spark) as joins, ThreadPoolExecutor() as pool:
+            rows = spark.sql("SELECT * FROM noise a JOIN noise b USING (id)").rdd
+            answer = pool.submit(rows.mapPartitions(read).collect)
+            try:
+                wait_for(has_one_finished, "a task to finish")
+                for process in [*executors(spark).values(), *nodes(folder, "hosted worker")]:
+                    with suppress(psutil.NoSuchProcess):
+                        process.kill()
+            finally:
+                (tmp_path / "go").touch()
+            assert sorted(id for ids in answer.result() for id in ids) == list(range(ROWS))
+        assert joins == Joins(completed=1)
 
 
 def states(folder: Path) -> list[str]:

@@ -30,12 +30,16 @@ sealed trait Cluster {
 
   /** The id of the executor in which the worker with this address runs. */
   def executorOf(worker: String): Option[String]
+
+  /** False once Spark has lost the worker's executor, which it knows sooner than the cluster does. */
+  def mayHave(worker: String): Boolean
 }
 
 /** A cluster that the user runs, with its own workers and their own credentials. */
 final class StandingCluster(val client: Client) extends Cluster {
   override def ref: ClusterRef = StandingRef(client)
   override def executorOf(worker: String): Option[String] = None
+  override def mayHave(worker: String): Boolean = true
 }
 
 /** A coordinator beside the driver, and a worker in each executor that has had a task for it. */
@@ -62,4 +66,5 @@ final class HostedCluster private[cluster] (val credentials: Credentials, conf: 
   override def ref: ClusterRef = HostedRef(id)
   override def executorOf(worker: String): Option[String] =
     workers.collectFirst { case (executor, Some(`worker`)) => executor }
+  override def mayHave(worker: String): Boolean = executorOf(worker).isDefined
 }

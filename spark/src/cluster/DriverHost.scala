@@ -33,6 +33,9 @@ final class DriverHost extends SparkListener with DriverPlugin {
   /** By the name of its job, what answers the tasks of each running join. */
   val joins: TrieMap[String, PollJoin => Verdict] = TrieMap.empty
 
+  /** The same for the tasks that read each result. */
+  val results: TrieMap[String, Locate => Location] = TrieMap.empty
+
   /** Spark reports these through its metrics sinks. `wroteFiles` counts some of those `completed`. */
   val completed, wroteFiles, givenBack = new Counter
 
@@ -59,10 +62,11 @@ final class DriverHost extends SparkListener with DriverPlugin {
 
   /** The right to use a cluster, for one join and then for as long as its result may be read. */
   final class Lease private[DriverHost] (val cluster: Cluster, val job: String) {
-    @volatile var hasTable = false
+    @volatile var tables = List.empty[String]
 
     def release(): Unit = if (leases.remove(this).isDefined) {
-      if (hasTable) Try(cluster.client.run("drop", job))
+      results.remove(job)
+      tables.foreach(table => Try(cluster.client.run("drop", table)))
       stopUnused()
     }
   }
@@ -104,6 +108,7 @@ final class DriverHost extends SparkListener with DriverPlugin {
     case WorkerStarted(id, executor, address) =>
       clusters.get(id).foreach(_.workers.updateWith(executor)(_ => address.map(Some(_))))
       None
+    case asked: Locate => results(asked.job)(asked)
     case poll: PollJoin =>
       joins.get(poll.job).fold(Verdict(isReleased = true, isDecommissioning = false, Nil))(_(poll))
   }

@@ -25,6 +25,8 @@ final class ExecutorHost extends ExecutorPlugin {
   def poll(job: String, task: Int): Verdict =
     ask(PollJoin(job, plugin.executorID, task)).asInstanceOf[Verdict]
 
+  def locate(asked: Locate): Location = ask(asked).asInstanceOf[Location]
+
   private[cluster] def workerOf(cluster: String): Client = synchronized {
     workers.getOrElseUpdate(cluster, start(cluster)).client
   }

@@ -1,6 +1,6 @@
 package io.lazyjoin.spark.cluster
 
-import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectInputStream, ObjectOutputStream}
+import java.io._
 
 import scala.util.Using
 
@@ -20,7 +20,11 @@ private object Messages {
   }
 
   def decode(bytes: AnyRef): AnyRef =
-    new ObjectInputStream(new ByteArrayInputStream(bytes.asInstanceOf[Array[Byte]])).readObject()
+    new ObjectInputStream(new ByteArrayInputStream(bytes.asInstanceOf[Array[Byte]])) {
+      // Inside one of Scala's collections, the default would be the loader of Scala's library.
+      override def resolveClass(described: ObjectStreamClass): Class[_] =
+        Class.forName(described.getName, false, Messages.getClass.getClassLoader)
+    }.readObject()
 }
 
 /** Answered with a [[WorkerPlan]]. */
@@ -44,3 +48,14 @@ final case class PollJoin(job: String, executor: String, task: Int)
 
 /** @param news lines for Spark's UI, each of which is given to only one task */
 final case class Verdict(isReleased: Boolean, isDecommissioning: Boolean, news: Seq[String])
+
+/** Asks where the rows are that a join first put in these segments. Answered with a [[Location]]. */
+final case class Locate(job: String, segments: Seq[Int], hasFailed: Boolean)
+
+sealed trait Location
+final case class Found(table: String, segments: Seq[Segment]) extends Location
+
+/** The task asks again. */
+case object Recomputing extends Location
+
+final case class Segment(version: String, index: Int, rows: Long, bytes: Long)

@@ -1,17 +1,15 @@
 package io.lazyjoin.spark.execution
 
-import java.nio.file.{Files, Path}
 import java.util.UUID
 
 import scala.collection.mutable
-import scala.util.{Try, Using}
+import scala.util.Using
 
 import com.fasterxml.jackson.databind.JsonNode
-import io.lazyjoin.spark.{Json, Settings}
-import io.lazyjoin.spark.cluster.{Command, DriverHost, LazyJoinException}
+import io.lazyjoin.spark.Settings
+import io.lazyjoin.spark.cluster.{DriverHost, LazyJoinException}
 import io.lazyjoin.spark.planner.JoinRequest
 import io.lazyjoin.spark.tables.Credentials
-import org.apache.commons.io.FileUtils
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.lazyjoin.SparkInternals
 import org.apache.spark.rdd.RDD
@@ -32,7 +30,11 @@ final case class Folder(url: String, layout: AnyRef) extends Destination
  * @param lease must be released once the result is no longer needed
  * @param reserved the RDD of the join's [[Reservation]], which must be kept for just as long
  */
-final class Joined(val summary: JsonNode, val lease: DriverHost#Lease, val reserved: RDD[_])
+final class Joined(
+    val summary: JsonNode,
+    val command: JoinCommand,
+    val lease: DriverHost#Lease,
+    val reserved: RDD[_])
 
 /** Runs one join on the driver, from starting the cluster to the commit, and reports on it. */
 final class JoinRun(session: SparkSession, credentials: Credentials, metrics: JoinMetrics)
@@ -63,47 +65,32 @@ final class JoinRun(session: SparkSession, credentials: Credentials, metrics: Jo
     metrics.set("filesSize", sizes.sum)
 
     val lease = DriverHost.current.lease(job, credentials, settings)
-    val folder = Files.createTempDirectory(SparkInternals.localFolder(context.getConf), job)
-    def file(name: String, json: Any): Path = Files.write(folder.resolve(name), Json.bytes(json))
     try {
-      val into = destination match {
-        case ClusterTable => Seq(s"--into=$job")
-        case Folder(url, layout) => Seq(s"--into=$url", s"--layout=${file("layout.json", layout)}")
+      val scratch = SparkInternals.localFolder(context.getConf)
+      val command =
+        new JoinCommand(request, lease.cluster.client, credentials, settings.stallTimeout, scratch)
+      val (into, layout) = destination match {
+        case ClusterTable => (Seq(s"--into=$job", "--keep-cuts"), None)
+        case Folder(url, layout) => (Seq(s"--into=$url"), Some(layout))
       }
-      val arguments =
-        Seq("join", s"list:${file("left.json", left)}", s"list:${file("right.json", right)}") ++
-          request.options ++ into ++ Seq(s"--job-id=$job", "--generated-job-id") ++
-          settings.stallTimeout.map("--stall-timeout=" + _)
-      lease.hasTable = destination == ClusterTable
+      if (destination == ClusterTable) lease.tables ::= job
       val tasks = sizes.sum / conf.filesMaxPartitionBytes
       Using.resource(new Reservation(context, job, lease.cluster, tasks)) { reservation =>
-        // The JVM would garble any letter of an argument that the machine's locale lacks.
-        val summary = follow(s"@${file("arguments.json", arguments)}", lease, reservation)
+        reservation.awaitWorkers()
+        val summary =
+          command.run(job, into, layout, show(_, lease, reservation), () => reservation.check())
+        summary.get("warnings").forEach(warning => logWarning(s"lazyjoin: ${warning.asText}"))
+        reservation.finish()
+        metrics.setTotals(summary)
         DriverHost.current.completed.inc()
         if (destination != ClusterTable) DriverHost.current.wroteFiles.inc()
-        new Joined(summary, lease, reservation.rdd)
+        new Joined(summary, command, lease, reservation.rdd)
       }
     } catch {
       case error: Throwable =>
-        Try(lease.cluster.client.run("cancel", job))
         lease.release()
         throw error
-    } finally FileUtils.deleteQuietly(folder.toFile)
-  }
-
-  private def follow(arguments: String, lease: DriverHost#Lease, reservation: Reservation) = {
-    reservation.awaitWorkers()
-    val environment = lease.cluster.client.environment ++ credentials.environment
-    val onProgress = show(_, lease, reservation)
-    val summary =
-      Using.resource(new Command(Seq(arguments), environment, false, onProgress)) { command =>
-        while (!command.hasEndedWithin(JoinRun.CheckMillis)) reservation.check()
-        command.result()
-      }
-    summary.get("warnings").forEach(warning => logWarning(s"lazyjoin: ${warning.asText}"))
-    reservation.finish()
-    metrics.setTotals(summary)
-    summary
+    }
   }
 
   private def show(progress: JsonNode, lease: DriverHost#Lease, reservation: Reservation): Unit = {
@@ -127,7 +114,6 @@ final class JoinRun(session: SparkSession, credentials: Credentials, metrics: Jo
 }
 
 object JoinRun {
-  private val CheckMillis = 100L
 
   /** Whether lazyjoin or its binary failed, here or in a task, as opposed to a cancellation. */
   private def isOurs(error: Throwable): Boolean =

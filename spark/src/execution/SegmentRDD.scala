@@ -2,11 +2,11 @@ package io.lazyjoin.spark.execution
 
 import java.lang.ref.Cleaner
 
+import scala.annotation.tailrec
 import scala.collection.mutable
-import scala.jdk.CollectionConverters._
 
-import io.lazyjoin.spark.cluster.{ClusterRef, DriverHost}
-import org.apache.spark.{Partition, SparkContext, TaskContext}
+import io.lazyjoin.spark.cluster._
+import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.vectorized.ColumnarBatch
@@ -20,7 +20,7 @@ private final class SegmentRDD private (
     @transient private val joined: Joined,
     @transient private val planned: Array[Partition],
     cluster: ClusterRef,
-    table: String,
+    job: String,
     shape: BatchShape)
     extends RDD[ColumnarBatch](context, Nil) {
 
@@ -31,13 +31,28 @@ private final class SegmentRDD private (
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
     val segments = partition.asInstanceOf[SegmentPartition].segments
-    val reader = new SegmentReader(cluster.connect(), table, segments, shape, task)
+    @tailrec def locate(hasFailed: Boolean): Found =
+      ExecutorHost.current.locate(Locate(job, segments.map(_.index), hasFailed)) match {
+        case found: Found => found
+        case Recomputing if task.isInterrupted() => throw new TaskKilledException
+        case Recomputing =>
+          Thread.sleep(SegmentRDD.PollMillis)
+          locate(hasFailed = false)
+      }
+    val (client, found) = (cluster.connect(), locate(hasFailed = false))
+    val reader = new SegmentReader(client, found, segments.map(_.rows).sum, shape, task)
     task.addTaskCompletionListener[Unit](_ => reader.close())
-    reader
+    Iterator.unfold(reader) { _ =>
+      try reader.nextOption().map(_ -> reader)
+      catch {
+        // As after a failed fetch of a shuffle, Spark runs the task again and counts no failure.
+        case _: LazyJoinException if locate(hasFailed = true) != found =>
+          throw new TaskKilledException(
+            "the rows that it was reading were lost, and are made again")
+      }
+    }
   }
 }
-
-private final case class Segment(version: String, index: Int, rows: Long, bytes: Long)
 
 private final case class SegmentPartition(
     index: Int,
@@ -46,15 +61,18 @@ private final case class SegmentPartition(
     extends Partition
 
 private object SegmentRDD {
+  private val PollMillis = 200L
   private val cleaner = Cleaner.create()
 
   def apply(context: SparkContext, conf: SQLConf, joined: Joined, shape: BatchShape): SegmentRDD = {
     val lease = joined.lease
     cleaner.register(joined, () => lease.release())
+    val result = new JoinResult(joined.command, lease)
+    DriverHost.current.results(lease.job) = result.locate
     // This is the rule by which Spark sizes the tasks that read files.
     val taskBytes = (joined.summary.get("bytes").asLong / context.defaultParallelism)
       .max(conf.filesOpenCostInBytes).min(conf.filesMaxPartitionBytes)
-    val groups = byReader(lease).toSeq.flatMap { case (location, segments) =>
+    val groups = byReader(result, lease).toSeq.flatMap { case (location, segments) =>
       pack(segments, taskBytes).map(location -> _)
     }
     val partitions = groups.zipWithIndex.map { case ((location, segments), index) =>
@@ -64,7 +82,9 @@ private object SegmentRDD {
   }
 
   /** Gives each segment to the executor, among those that hold it, that has the least to read. */
-  private def byReader(lease: DriverHost#Lease): Map[Option[String], Seq[Segment]] = {
+  private def byReader(
+      result: JoinResult,
+      lease: DriverHost#Lease): Map[Option[String], Seq[Segment]] = {
     val executors = DriverHost.current.executors
     def locationOf(worker: String) = for {
       id <- lease.cluster.executorOf(worker)
@@ -73,13 +93,8 @@ private object SegmentRDD {
 
     val locations = mutable.Map.empty[String, Option[String]]
     val loads = mutable.Map.empty[Option[String], Long].withDefaultValue(0)
-    val listing = lease.cluster.client.run("segments", lease.job)
-    val version = listing.get("exact_version").asText
-    val listed = listing.get("segments").asScala.toSeq
-    val assigned = listed.filter(_.get("rows").asLong > 0).map { json =>
-      val segment =
-        Segment(version, json.get("index").asInt, json.get("rows").asLong, json.get("bytes").asLong)
-      val holders = json.get("holders").asScala.map(_.get("address").asText)
+    val assigned = result.first.filter(_.segment.rows > 0).map { listed =>
+      import listed.{holders, segment}
       val reader = holders.flatMap(it => locations.getOrElseUpdate(it, locationOf(it)))
         .minByOption(it => loads(Some(it)))
       loads(reader) += segment.bytes

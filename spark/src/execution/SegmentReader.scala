@@ -4,7 +4,7 @@ import java.io.{BufferedInputStream, IOException}
 
 import scala.jdk.CollectionConverters._
 
-import io.lazyjoin.spark.cluster.{Client, Command, LazyJoinException}
+import io.lazyjoin.spark.cluster.{Client, Command, Found, LazyJoinException}
 import org.apache.arrow.memory.RootAllocator
 import org.apache.arrow.vector.ipc.ArrowStreamReader
 import org.apache.arrow.vector.types.pojo.{ArrowType, Field, FieldType, Schema}
@@ -18,12 +18,14 @@ import org.apache.spark.sql.vectorized.{ArrowColumnVector, ColumnarBatch, Column
  */
 private final class SegmentReader(
     client: Client,
-    table: String,
-    segments: Seq[Segment],
+    found: Found,
+    rows: Long,
     shape: BatchShape,
     task: TaskContext)
     extends Iterator[ColumnarBatch]
     with AutoCloseable {
+
+  import found.{segments, table}
 
   private val command = {
     val arguments = Seq("cat", table, s"--segments=${segments.map(_.index).mkString(",")}") ++
@@ -35,7 +37,7 @@ private final class SegmentReader(
   private val stream = new ArrowStreamReader(new BufferedInputStream(command.output), allocator) {
     override protected def readSchema(): Schema = shape.withText(super.readSchema())
   }
-  private var rowsLeft = segments.map(_.rows).sum
+  private var rowsLeft = rows
   private var isLoaded, hasEnded = false
 
   override def hasNext: Boolean = {

@@ -166,6 +166,7 @@ impl<'a> Fields<'a> {
             is_sole_writer: false,
             refresh: false,
             priority: Default::default(),
+            cuts: Default::default(),
             is_name_generated: false,
             token: None,
             name: self.get("job")?,

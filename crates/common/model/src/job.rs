@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checksum, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Side, Sides,
-    Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Side,
+    Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct JobRequest {
     /// A repeat need not share this either.
     #[serde(default)]
     pub priority: Priority,
+    #[serde(default)]
+    pub cuts: Cuts,
 }
 
 impl JobRequest {
@@ -61,6 +63,7 @@ impl JobRequest {
             is_sole_writer: false,
             refresh: false,
             priority: Priority::Normal,
+            cuts: Cuts::Forgotten,
         }
     }
 
@@ -143,6 +146,7 @@ pub struct JoinRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most jobs commit")]
 pub enum Outcome {
     Committed(Summary),
     /// Nothing was published, and nothing ever will be.

@@ -9,6 +9,7 @@
 mod block_level;
 mod build;
 mod cover;
+mod cuts;
 mod deletes;
 mod destination;
 mod effort;
@@ -53,6 +54,7 @@ mod workers;
 pub use block_level::BlockLevel;
 pub use build::Build;
 pub use cover::{Cover, Extent};
+pub use cuts::{Cuts, EarlierCuts};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};
 pub use destination::{
     Commit, Compaction, FileLists, Intent, OrphanObjects, Output, OutputFormat, WriteMode,

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Estimate, Extent, Groups, JobId, Part, Partitioning, Schema, Side, Sides, Sieve, Span,
-    StagePlan, WorkerId,
+    EarlierCuts, Estimate, Extent, Groups, JobId, Part, Partitioning, Schema, Side, Sides, Sieve,
+    Span, StagePlan, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Plan {
     /// Present if the result is cut by groups.
     #[serde(default)]
     pub groups: Option<Groups>,
+    /// No task crosses these. There are none unless the join repeats another.
+    #[serde(default)]
+    pub earlier_cuts: EarlierCuts,
 }
 
 /// Who should scan which splits of the big table, and join their rows in the local hot partitions.

@@ -25,6 +25,9 @@ pub struct Summary {
     pub table_version: Option<u64>,
     /// The list of its files, if they are for its caller to commit.
     pub file_list: Option<Url>,
+    /// If the join was [cut like](crate::Cuts::Like) an earlier one, the earlier segment of which each is a piece.
+    #[serde(default)]
+    pub origins: Vec<u32>,
     /// For each side of a join, unless its tasks could not count exactly.
     pub matches: Sides<Option<MatchCounts>>,
     pub phases: Phases,

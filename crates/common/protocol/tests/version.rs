@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 782140686),
-        ("Response", digest::<Response>(), 1700782989),
+        ("Request", digest::<Request>(), 1038956700),
+        ("Response", digest::<Response>(), 412216834),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
         ("Order", digest::<Order>(), 3997021769),
-        ("Event", digest::<Event>(), 3434255036),
+        ("Event", digest::<Event>(), 3827242046),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 305816168),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1262199978),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 890622183),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1929890523),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -373,7 +373,7 @@ impl Jobs {
         let Ended { job, outcome } = self.ended.get_mut(name).expect("it has ended");
         job.join = None;
         if let Outcome::Committed(summary) = outcome {
-            summary.workers = Vec::new();
+            (summary.workers, summary.origins) = Default::default();
         }
         if self.ended_bytes > ENDED_BYTES_MAX {
             // One that a manifest brought back abridged gets no shorter, so it keeps its digest.

@@ -12,6 +12,7 @@ mod forgotten;
 mod intents;
 mod jobs;
 mod keys;
+mod recipe;
 mod recovery;
 mod stages;
 mod tables;

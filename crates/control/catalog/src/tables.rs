@@ -10,6 +10,8 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::recipe::Recipe;
+
 use crate::is_recoverable;
 
 /// A worker that was away for more tombstones than this keeps its garbage, which wastes space but
@@ -52,6 +54,9 @@ pub struct Version {
     /// Present if a refresh made it.
     #[serde(default)]
     pub record: Option<Arc<Record>>,
+    /// Present if its join kept its cuts. No manifest has it.
+    #[serde(default)]
+    pub recipe: Option<Arc<Recipe>>,
 }
 
 impl Version {
@@ -66,7 +71,8 @@ impl Version {
         for file in table.all_files_mut() {
             file.holders.retain(|&holder| roster.get(holder).is_some());
         }
-        let mut version = Version { name, order, table, redundancy: None, record: None };
+        let mut version =
+            Version { name, order, table, redundancy: None, record: None, recipe: None };
         for file in version.table.all_files() {
             if let Location::Store(segment) = file.location {
                 if !roster.spreads(redundancy, file.holders.iter().copied()) {

@@ -23,6 +23,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         result: Schema::default(),
         partitioning: Partitioning::plain(0, 1),
         estimates: Sides::default(),
+        earlier_cuts: Default::default(),
         groups: None,
         local_hot_sets: None,
         splits: Sides::default(),

@@ -140,7 +140,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);
-    let version = Box::new(Version { name, order, table, redundancy, record });
+    let version = Box::new(Version { name, order, table, redundancy, record, recipe: None });
     let restored = log.apply(RecoveryCommand::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
 }

@@ -36,6 +36,7 @@ fn table(job: u64, rows: u64) -> Table {
 fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentId; 1]) {
     let (part, popular) = (Part { index: 0, count: 1 }, Default::default());
     let plan = Plan {
+        earlier_cuts: Default::default(),
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
         partitioning: Partitioning { seed: 0, partitions: 1, local_hot_partitions: 0, popular },

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, JoinType, Plan, Policy, SegmentId, Sides, WorkerId};
+use lazyjoin_model::{EarlierCuts, JobId, JoinType, Plan, Policy, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::session::{JobOrder, Order, Task, Twin};
 
 use crate::forecast::{Backlog, Forecast};
@@ -19,6 +19,7 @@ use crate::{ByWorker, Copies, Shares, Step, View};
 #[derive(Clone, Debug)]
 pub(crate) struct JoinState {
     pub job: JobId,
+    earlier_cuts: EarlierCuts,
     pub shares: Shares,
     pub sizes: Sizes,
     pub passes: Passes,
@@ -64,6 +65,7 @@ impl JoinState {
         });
         JoinState {
             job,
+            earlier_cuts: plan.earlier_cuts.clone(),
             shares: Shares::new(policy),
             sizes: Sizes::new(plan, shipped_bytes),
             passes: Passes::new(plan.extent(), how),
@@ -104,6 +106,7 @@ impl JoinState {
         view: View,
         out: &mut Vec<Step>,
     ) {
+        let cover = self.earlier_cuts.confine(cover);
         self.local_hot.note_assigned(cover, self.sizes.cost(cover));
         let id = self.new_id();
         // Twins pull their own rows, which only a local hot set can afford in place of a slice.
@@ -179,6 +182,7 @@ impl JoinState {
         self.senders.review_replicas(view, out);
         self.senders.relieve_full_disks(&mut new_id, view, out);
         self.senders.relieve_crawling_holders(&self.forecast, new_id, view, &self.shares, out);
+        self.senders.seconds_left = self.forecast.seconds_left;
         self.senders.review(view, &self.shares, out);
     }
 

@@ -129,6 +129,7 @@ mod tests {
             partitioning: Partitioning { local_hot_partitions: 2, ..Partitioning::plain(0, 4) },
             splits: Sides { left: vec![split], right: vec![split; 4] },
             estimates: Sides::from_fn(|_| Estimate::whole(&[])),
+            earlier_cuts: Default::default(),
             groups: None,
             local_hot_sets: Some(LocalHotPartitions { side: Side::Right, owners: owners.into() }),
             stage: None,

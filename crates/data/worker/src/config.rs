@@ -34,6 +34,8 @@ pub struct Config {
     pub machine: Option<String>,
     pub rack: Option<String>,
     pub tenure: Tenure,
+    /// For how long a draining worker is free to stay, though others could take over sooner.
+    pub notice: std::time::Duration,
     pub scrub: ScrubConfig,
     /// The `lazyjoin` executable, which is run as a child process to try files that may have
     /// crashed a worker. Without it, such files are read like any other.

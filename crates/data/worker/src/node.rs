@@ -66,6 +66,8 @@ pub struct Node {
     pub coordinators: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
     pub drain: CancellationToken,
+    /// See [`Config`](crate::Config).
+    pub notice: std::time::Duration,
     pub notices: mpsc::UnboundedSender<Notice>,
 }
 
@@ -109,6 +111,7 @@ impl Node {
             input_threads: InputThreads::default(),
             input: Input(input),
             program: None,
+            notice: Default::default(),
             store: Arc::new(Store::new(disk.clone(), notices.clone())),
             authorizer: Authorizer::default(),
             witness: Witness::load(disk.clone())?,

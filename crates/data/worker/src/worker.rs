@@ -73,7 +73,7 @@ impl Worker {
         timeout(INPUT_TIME_MAX, node.input_threads.calls.at("").run(move |_| mount.refresh()))
             .await
             .ok();
-        node.program = config.program;
+        (node.program, node.notice) = (config.program, config.notice);
         crate::folder_pool::serve_shared_folders();
         node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);
 

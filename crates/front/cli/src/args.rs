@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{
-    Address, Encodings, FailureDomain, JoinSpec, JoinType, Marks, Policy, Priority, Sides,
+    Address, Encodings, FailureDomain, JobId, JoinSpec, JoinType, Marks, Policy, Priority, Sides,
     Timestamp,
 };
 use lazyjoin_protocol::client::LISTED_JOBS_MAX;
@@ -480,6 +480,12 @@ pub struct JoinArgs {
     /// Iceberg table where such a program could erase or hide a commit
     #[arg(long)]
     pub sole_writer: bool,
+    /// For a host: remember where the result is cut into segments
+    #[arg(long, hide = true, conflicts_with = "refresh")]
+    pub keep_cuts: bool,
+    /// For a host: make each segment of this version again, in one or more pieces
+    #[arg(long, hide = true, value_name = "VERSION", conflicts_with_all = ["refresh", "keep_cuts"], value_parser = |it: &str| u64::from_str_radix(it, 16).map(JobId))]
+    pub cut_like: Option<JobId>,
     #[command(flatten, next_help_heading = "With no cluster")]
     pub resources: Resources,
 }

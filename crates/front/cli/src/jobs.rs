@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files};
 use lazyjoin_model::{
-    AttachOptions, Checksum, JobRequest, JoinRequest, Outcome, Summary, Url, Work,
+    AttachOptions, Checksum, Cuts, JobRequest, JoinRequest, Outcome, Summary, Url, Work,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Progress};
 use serde_json::json;
@@ -48,6 +48,9 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
         write,
         is_sole_writer: args.sole_writer,
         refresh: args.refresh,
+        cuts: args
+            .cut_like
+            .map_or(if args.keep_cuts { Cuts::Kept } else { Cuts::Forgotten }, Cuts::Like),
         ..request
     };
     let (lists, marks) = (FileLists::take_from(&mut request)?, args.input.marks());

@@ -130,6 +130,8 @@ pub fn worker_with(
         machine: args.machine,
         rack: args.rack,
         tenure,
+        // Somebody is waiting to start a stable worker again.
+        notice: if tenure == Tenure::Ephemeral { args.drain_time } else { Duration::ZERO },
         scrub: args.scrub.config(),
         program: process::own_program(),
     };

@@ -367,6 +367,7 @@ async fn with_nodes<T>(
         machine: None,
         rack: None,
         tenure: Default::default(),
+        notice: Default::default(),
         scrub: Default::default(),
     };
     let worker = Worker::start(config, security.clone()).await.map_err(CliError::failed)?;

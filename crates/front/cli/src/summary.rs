@@ -92,6 +92,9 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     if let Some(list) = &summary.file_list {
         json["file_list"] = json!(list);
     }
+    if !summary.origins.is_empty() {
+        json["origins"] = json!(summary.origins);
+    }
     extend(&mut json, json!(summary.traffic));
     extend(&mut json, refresh_json(&refreshed(request, summary)));
     json

@@ -364,6 +364,7 @@ pub fn plan() -> Plan {
         local_hot_sets: None,
         stage: None,
         groups: None,
+        earlier_cuts: Default::default(),
         sieve: None,
     }
 }

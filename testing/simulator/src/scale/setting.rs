@@ -245,6 +245,7 @@ impl Setting {
             is_sole_writer: false,
             refresh: false,
             priority: Default::default(),
+            cuts: Default::default(),
             is_name_generated: false,
             token: None,
             name: format!("{name}-{scenario}"),

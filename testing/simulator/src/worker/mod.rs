@@ -292,6 +292,7 @@ impl Process {
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.traffic)).collect(),
             disk_stalled: self.disk_stuck_since.is_some_and(|at| env.now > at + DISK_STALLED_AFTER),
             draining: self.signalled_at.is_some(),
+            notice: Duration::ZERO,
             ..self.meter.take_usage()
         };
         self.emit(Event::Heartbeat(heartbeat), env);

@@ -51,6 +51,7 @@ pub enum ListedState {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most jobs have ended")]
 pub enum JobState {
     Running(Progress),
     Ended(Outcome),

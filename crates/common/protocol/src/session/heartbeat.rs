@@ -44,6 +44,8 @@ pub struct Heartbeat {
     pub disk_stalled: bool,
     /// The worker is about to stop, and wants no new work.
     pub draining: bool,
+    /// For how long after it began to drain the worker is free to stay, if that saves work.
+    pub notice: Duration,
 }
 
 /// How much of a task's input, or of a copy, has arrived.

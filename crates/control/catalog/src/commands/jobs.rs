@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazyjoin_history::JobHistory;
-use lazyjoin_ledger::{Confirmations, Entry};
+use lazyjoin_ledger::{Accepted, Confirmations, Entry};
 use lazyjoin_model::{
     CommitOrder, Failure, Incarnation, JobId, JobRequest, Outcome, Plan, Record, Redundancy, Sides,
     Summary, Table, TableFile, WorkerId,
@@ -12,6 +12,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
+use crate::recipe::Recipe;
 use crate::{Catalog, Denial, Job, Refresh, Version, intents, is_recoverable, with_totals};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,6 +150,9 @@ impl Catalog {
     ) -> Result<(), Denial> {
         let join = self.jobs.join(job).ok_or(Denial::NotRunning)?;
         let files = join.ledger.manifest(confirmations, &self.roster)?;
+        let origin = |it: &Accepted| join.plan.earlier_cuts.origin_of(it.segment.cover);
+        let origins: Option<Vec<_>> = join.ledger.segments().map(origin).collect();
+        let summary = Summary { origins: origins.unwrap_or_default(), ..summary };
         self.publish(Table::new(job, join.plan.result.clone(), files), None, summary)
     }
 
@@ -181,8 +185,12 @@ impl Catalog {
             return Err(Failure::InputReplaced(name).into());
         }
         let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
-        let version =
-            Version { record, ..Version::new(name, order, table, job.redundancy, &self.roster)? };
+        let recipe = Recipe::of(job).map(Arc::new);
+        let version = Version {
+            record,
+            recipe,
+            ..Version::new(name, order, table, job.redundancy, &self.roster)?
+        };
         let summary = with_totals(summary, &version.table.files, version.redundancy);
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Denial, JobCommand};
 use lazyjoin_model::{
-    Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
+    Cuts, Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
@@ -185,7 +185,9 @@ impl Submission {
         cluster: &mut Asker,
     ) -> bool {
         let (now, request) = (cluster.fleet.now(), &self.request);
-        self.await_workers_until.take_if(|until| !cluster.is_awaiting_workers() || *until <= now);
+        // With no worker there are no samples, and so no local hot sets.
+        let lacks_workers = cluster.is_awaiting_workers() || cluster.fleet.live().next().is_none();
+        self.await_workers_until.take_if(|until| !lacks_workers || *until <= now);
         let is_ready = self.await_workers_until.is_none()
             && match &request.work {
                 Work::Join(join)
@@ -275,7 +277,11 @@ impl Submission {
         check_name(&request.name)?;
         check_places(request)?;
         let Work::Join(join) = &request.work else { return Ok(None) };
-        self.planning.plan(&with_listings(join, request), cluster).map(Some)
+        let mut planned = self.planning.plan(&with_listings(join, request), cluster)?;
+        if let Cuts::Like(version) = request.cuts {
+            planned.plan = cluster.catalog().repeat_plan(version, &join.spec, &planned.plan)?;
+        }
+        Ok(Some(planned))
     }
 
     fn redundancy(&self, cluster: Observer) -> Result<Redundancy, Failure> {
@@ -349,6 +355,11 @@ fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
 /// a table's name.
 fn check_places(request: &JobRequest) -> Result<(), Failure> {
     match &request.work {
+        _ if request.cuts != Cuts::Forgotten
+            && (Url::is_meant_by(&request.into) || request.refresh) =>
+        {
+            Err(Failure::BadRequest("only a plain join into the cluster keeps its cuts".into()))
+        }
         Work::Join(_) if Url::is_meant_by(&request.into) => match request.into.contains('*') {
             true => Err(Failure::BadUrl),
             false => Url::parse(&request.into).map(drop),

@@ -55,7 +55,8 @@ struct Worker {
     /// Since when any of its resources has been short of typical.
     slow_since: Option<Duration>,
     queue_delay: QueueDelayMeter,
-    draining: bool,
+    /// Present while it drains.
+    may_stay_until: Option<Duration>,
     retiring: bool,
     disk_stalled: bool,
     threads: Threads,
@@ -150,7 +151,8 @@ impl Fleet {
         let worker = &mut self.workers[id];
         worker.heard_at = self.now;
         worker.silent = false;
-        worker.draining = heartbeat.draining;
+        let until = worker.may_stay_until.unwrap_or(self.now.saturating_add(heartbeat.notice));
+        worker.may_stay_until = heartbeat.draining.then_some(until);
         worker.disk_stalled = heartbeat.disk_stalled;
         worker.threads.hear(heartbeat);
         let hung = worker.threads.lost() as u32;
@@ -253,11 +255,19 @@ impl Fleet {
     }
 
     pub fn is_draining(&self, worker: WorkerId) -> bool {
-        self.workers[worker].draining
+        self.workers[worker].may_stay_until.is_some()
+    }
+
+    /// Whether the worker is draining, but is sound and free to stay for longer than this.
+    pub(crate) fn has_notice_for(&self, id: WorkerId, seconds: f64) -> bool {
+        let left = self.workers[id].may_stay_until.and_then(|until| until.checked_sub(self.now));
+        self.is_live(id)
+            && !self.is_disk_stalled(id)
+            && left.is_some_and(|it| it.as_secs_f64() > seconds.max(0.0))
     }
 
     pub fn is_leaving(&self, worker: WorkerId) -> bool {
-        self.workers[worker].draining || self.workers[worker].retiring
+        self.is_draining(worker) || self.workers[worker].retiring
     }
 
     pub fn are_all_threads_hung(&self, worker: WorkerId) -> bool {

@@ -33,6 +33,7 @@ fn assigns_every_local_hot_set(
         partitioning: Partitioning { local_hot_partitions: 1, ..Partitioning::plain(0, 2) },
         splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
         estimates: tables.map(|table| Estimate::whole(&table.files)),
+        earlier_cuts: Default::default(),
         groups: None,
         local_hot_sets: Some(LocalHotPartitions { side: Side::Left, owners: owners.into() }),
         stage: None,

@@ -194,6 +194,7 @@ impl<'a> Draft<'a> {
             estimates: self.estimates,
             stage: self.stage.clone(),
             local_hot_sets,
+            earlier_cuts: Default::default(),
             groups,
             sieve: self.sieve.map(|(sieve, _)| sieve),
         }

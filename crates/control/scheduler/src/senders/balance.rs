@@ -25,7 +25,7 @@ impl Senders {
         let usual = self.scan_time.unwrap_or(floor);
         let allowed = (usual * OVERDUE_FACTOR).max(floor).min(view.wait_max);
         let overdue_before = view.fleet.now().checked_sub(allowed);
-        let job = self.job;
+        let (job, seconds_left) = (self.job, self.seconds_left);
         let mut overdue = ByWorker::<u32>::default();
         for &(worker, at) in self.splits.iter().flat_map(|state| &state.scans) {
             overdue[worker] += u32::from(Some(at) < overdue_before);
@@ -39,7 +39,9 @@ impl Senders {
         let jammed = Vec::from_iter(jammed);
         let is_able = |state: &SplitState, worker| {
             let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
-            let can_serve = view.fleet.state(worker) == WorkerState::Up
+            // Nothing is scanned again for a worker that leaves only after the join has ended.
+            let can_serve = (view.fleet.state(worker) == WorkerState::Up
+                || view.fleet.has_notice_for(worker, seconds_left / MARGIN))
                 && !(view.stands_still() && view.fleet.serves_nobody(worker));
             let is_hung = |work| work == Computation::Scan(job, state.id);
             let can_scan = view.fleet.takes_work(worker)

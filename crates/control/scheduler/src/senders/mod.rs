@@ -62,6 +62,8 @@ pub(crate) struct Senders {
     /// A moving average of the time from ordering a scan to its end.
     scan_time: Option<Duration>,
     review_due_at: Duration,
+    /// The forecast for the whole join.
+    pub seconds_left: f64,
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
     temporary_replicas: BTreeMap<FileId, TemporaryReplica>,
@@ -104,6 +106,8 @@ struct Sender {
     scans: u32,
     /// Spares a new job a pass over all splits for every worker.
     has_begun: bool,
+    /// Whether readers have been drawn since its session began.
+    was_drawn: bool,
     scanned_bytes: f64,
 }
 
@@ -157,6 +161,7 @@ impl Senders {
             fair_load: 0.0,
             scan_time: None,
             review_due_at: Duration::ZERO,
+            seconds_left: 0.0,
             moves: 0,
             temporary_replicas: BTreeMap::new(),
         }
@@ -324,6 +329,7 @@ impl Senders {
 
     /// Forgets all that the worker had, since it is about to say what it has.
     pub fn forget(&mut self, worker: WorkerId) {
+        self.workers[worker].was_drawn = false;
         if !self.workers[worker].has_begun {
             return;
         }

@@ -2,7 +2,8 @@
 //!
 //! Any worker could, but weighing every worker for every split at every tick would cost the square
 //! of the cluster's size. So each such split has a few *readers*, who stand in for holders. One
-//! that can take no work and has nothing of the split is replaced.
+//! that can take no work and has nothing of the split is replaced. When a worker joins, the readers of
+//! every split that nobody has begun are drawn again, so that it gets its share of those.
 
 use lazyjoin_model::{Location, WorkerId};
 
@@ -15,6 +16,10 @@ const READERS: usize = 3;
 impl Senders {
     pub(super) fn choose_readers(&mut self, view: View) {
         let willing: Vec<_> = view.fleet.willing().collect();
+        let mut has_newcomer = false;
+        for &worker in &willing {
+            has_newcomer |= !std::mem::replace(&mut self.workers[worker].was_drawn, true);
+        }
         for (at, state) in self.splits.iter_mut().enumerate() {
             if !matches!(state.file(view).location, Location::Object(_)) {
                 continue;
@@ -26,7 +31,7 @@ impl Senders {
                 true => view.fleet.is_live(worker),
                 false => view.fleet.takes_work(worker),
             };
-            readers.retain(is_fit);
+            readers.retain(|it| is_fit(it) && (state.is_begun() || !has_newcomer));
             let known = state.owner.iter().chain(&state.scanned_by).copied();
             for worker in known.filter(is_fit) {
                 if !readers.contains(&worker) {

@@ -26,6 +26,7 @@ fn planned(passing_part: f64) -> Sizes {
         partitioning: Partitioning::plain(0, EXTENT.partitions),
         splits: EXTENT.splits.map(|&count| vec![split; count as usize]),
         estimates,
+        earlier_cuts: Default::default(),
         groups: None,
         local_hot_sets: None,
         stage: None,

@@ -45,6 +45,19 @@ fn a_worker_whose_input_hangs_loses_all_its_splits_and_still_gets_tasks() {
 }
 
 #[test]
+fn what_a_leaving_worker_has_scanned_is_scanned_again_only_if_the_join_would_outlast_its_notice() {
+    for (seconds, is_scanned_again) in [(0, true), (3600, false)] {
+        let mut script = scanned(8, 0);
+        script.leaving = Some((SLOW, std::time::Duration::from_secs(seconds)));
+        (0..20).for_each(|_| script.tick());
+        assert_eq!(!script.scans.is_empty(), is_scanned_again);
+        script.drive(|schedule, view, _| assert!(schedule.needs(SLOW, view)));
+        let ticks = script.tick_until(|script| !script.scans.is_empty());
+        assert!(u64::from(ticks) <= 10 * seconds);
+    }
+}
+
+#[test]
 fn of_two_held_tasks_over_the_same_cells_only_one_is_accepted() {
     for is_second_written in [true, false] {
         let mut script = Script::new(Partitioning::plain(0, 8));

@@ -33,6 +33,8 @@ pub struct Script {
     pub hung: Option<WorkerId>,
     /// Both disks are busy all the time, and this one gets next to nothing done.
     pub slow_disk: Option<WorkerId>,
+    /// The worker that drains, and its notice.
+    pub leaving: Option<(WorkerId, Duration)>,
 }
 
 impl Script {
@@ -44,6 +46,7 @@ impl Script {
         let plan = Plan {
             inputs: tables.map(|table| table.job),
             result: Schema::default(),
+            earlier_cuts: Default::default(),
             groups: None,
             local_hot_sets: (partitioning.local_hot_partitions > 0)
                 .then_some(LocalHotPartitions { side: Side::Left, owners }),
@@ -91,6 +94,7 @@ impl Script {
             starved,
             hung,
             slow_disk,
+            leaving: None,
         }
     }
 
@@ -165,6 +169,9 @@ impl Script {
             if let Some(slow) = self.slow_disk {
                 let work = if slow == worker { 1 } else { 1000 };
                 (heartbeat.interval, heartbeat.disk) = (interval, Usage { work, busy: interval });
+            }
+            if let Some((_, notice)) = self.leaving.filter(|it| it.0 == worker) {
+                (heartbeat.draining, heartbeat.notice) = (true, notice);
             }
             self.fleet.hear(worker, &heartbeat);
         }

@@ -467,6 +467,7 @@ impl Dispatcher {
             uploads: node.objects.uploads.take_usage(now),
             disk_stalled: node.disk.is_stalled(now),
             draining: node.drain.is_cancelled(),
+            notice: node.notice,
         };
         node.metrics.note(&heartbeat);
         outbox.send(Event::Heartbeat(heartbeat));

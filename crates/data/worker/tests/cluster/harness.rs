@@ -70,6 +70,7 @@ impl Harness {
             machine: None,
             rack: None,
             tenure: Default::default(),
+            notice: Default::default(),
             shared: Vec::new(),
             scrub: Default::default(),
         }

@@ -18,6 +18,7 @@ mod commands;
 mod compatibility;
 mod copies;
 mod credentials;
+mod cuts;
 mod data_folders;
 mod delta_inputs;
 mod delta_tables;

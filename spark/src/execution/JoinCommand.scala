@@ -1,0 +1,55 @@
+package io.lazyjoin.spark.execution
+
+import java.nio.file.{Files, Path}
+
+import scala.util.{Try, Using}
+
+import com.fasterxml.jackson.databind.JsonNode
+import io.lazyjoin.spark.Json
+import io.lazyjoin.spark.cluster.{Client, Command}
+import io.lazyjoin.spark.planner.JoinRequest
+import io.lazyjoin.spark.tables.Credentials
+import org.apache.commons.io.FileUtils
+
+/**
+ * The `lazyjoin join` for a request, which can be run more than once. It keeps no part of Spark's plan,
+ * which must stay free to be garbage-collected.
+ */
+final class JoinCommand(
+    request: JoinRequest,
+    client: Client,
+    credentials: Credentials,
+    stallTimeout: Option[String],
+    scratch: Path) {
+  private val (left, right) = (request.leftFiles, request.rightFiles)
+  private val options = request.options ++ stallTimeout.map("--stall-timeout=" + _)
+  private val CheckMillis = 100L
+
+  /** Returns the job's summary. The job is cancelled if `check` throws. */
+  def run(
+      job: String,
+      into: Seq[String],
+      layout: Option[AnyRef],
+      onProgress: JsonNode => Unit,
+      check: () => Unit): JsonNode = {
+    val folder = Files.createTempDirectory(scratch, job)
+    def file(name: String, json: Any): Path = Files.write(folder.resolve(name), Json.bytes(json))
+    try {
+      val arguments =
+        Seq("join", s"list:${file("left.json", left)}", s"list:${file("right.json", right)}") ++
+          options ++ into ++ layout.map(it => s"--layout=${file("layout.json", it)}") ++
+          Seq(s"--job-id=$job", "--generated-job-id")
+      // The JVM would garble any letter of an argument that the machine's locale lacks.
+      val line = Seq(s"@${file("arguments.json", arguments)}")
+      val environment = client.environment ++ credentials.environment
+      Using.resource(new Command(line, environment, false, onProgress)) { command =>
+        while (!command.hasEndedWithin(CheckMillis)) check()
+        command.result()
+      }
+    } catch {
+      case error: Throwable =>
+        Try(client.run("cancel", job))
+        throw error
+    } finally FileUtils.deleteQuietly(folder.toFile)
+  }
+}
