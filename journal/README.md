@@ -103,6 +103,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Refresh, a design: the algebra, and what a night costs](refresh.md)
 - [Refresh, a design: state, safety and the order of work](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
+- [A refreshed Delta or Iceberg table](refreshed-lakes.md)
 - [The layout of a result, a design](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)
