@@ -88,6 +88,7 @@ impl Transfers {
         let pulling = Pulling::new(Limits {
             early_task_bytes_max: u64::MAX,
             block_bytes_max: capacity.block_bytes_max,
+            block_memory_bytes: u64::MAX,
             wanted_splits_max: u64::MAX,
             local_pulls: 2,
             joins: capacity.scans as usize,

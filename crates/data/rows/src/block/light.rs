@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use super::{BLOCK_BYTES_MAX, Block, LIGHT_BYTES_MAX, Subject, numbers};
 use crate::bits::{Cursor, put_varint, varint_bytes};
-use crate::column::dictionary::{CodeMap, Dictionary};
+use crate::column::dictionary::Dictionary;
 use crate::column::{Batch, Column, SLOT_BYTES, length_of, place, short};
 use crate::piece::{self, Form, Packer, Piece, Unpacker, Unread};
 
@@ -57,15 +57,14 @@ pub fn assemble(
 /// A block of all the rows of `batch`, which has at least one. Returns `None` unless it is sure to
 /// decode to at most `bytes_max`.
 pub fn pack(subject: Subject, batch: &Batch, bytes_max: usize) -> Option<Block> {
-    let rows = Vec::from_iter(0..batch.rows() as u32);
     // The block must carry its dictionaries, so it gets ones with only the entries that it uses.
     let recoded = |column: &Column| {
-        let mut plain = Column::new(column.values.kind);
-        plain.extend_from(column, &rows, &mut CodeMap::default());
+        let mut plain = column.clone();
+        plain.values.forget_dictionary();
         plain.with_own_dictionary(BLOCK_BYTES_MAX / 4).unwrap_or(plain)
     };
     let batch = Batch { columns: batch.columns.iter().map(recoded).collect() };
-    let packer = Packer::new(&batch, None, false).cut(&vec![0; rows.len()], 1);
+    let packer = Packer::new(&batch, None, false).cut(&vec![0; batch.rows()], 1);
     let mut bounds = vec![0];
     packer.pieces().iter().for_each(|piece| bounds.push(bounds[bounds.len() - 1] + piece.bytes()));
     let bytes = packer.write(&bounds, bounds[bounds.len() - 1]);

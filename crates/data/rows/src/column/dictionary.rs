@@ -18,6 +18,7 @@ use super::distinct::{Distinct, Numbering};
 use super::short::{self, PADDING};
 use super::{Column, Kind, Values, length_of, place, reserve, start_of};
 use crate::bits::width;
+use crate::simd::vectorized;
 
 /// If this many strings hardly repeat, no more are looked at.
 const TRIAL: usize = 512;
@@ -89,21 +90,21 @@ impl Dictionary {
         self.length_max
     }
 
-    /// The code of the string at `place` in a column that has this dictionary, unless it is a literal.
+    /// Gives the code of a place in a column that has this dictionary, unless it is a literal's.
     #[inline(always)]
-    pub fn code(&self, place: u64) -> Option<usize> {
-        let end = start_of(place) + length_of(place);
-        let code = usize::from(u16::from_le_bytes(*self.data.get(end..end + 2)?.first_chunk()?));
-        (self.places.get(code) == Some(&place)).then_some(code)
+    pub fn coder(&self) -> impl Fn(u64) -> Option<usize> + Copy {
+        let (data, places) = (self.data.as_slice(), self.places.as_slice());
+        #[inline(always)]
+        move |place| {
+            let end = start_of(place) + length_of(place);
+            let code = usize::from(u16::from_le_bytes(*data.get(end..end + 2)?.first_chunk()?));
+            (places.get(code) == Some(&place)).then_some(code)
+        }
     }
 
-    /// The [`short::hash`] of the string at `place` in `data`, which begins with this dictionary.
-    #[inline(always)]
-    pub fn hash(&self, data: &[u8], place: u64) -> u64 {
-        match self.code(place) {
-            Some(code) => self.hashes[code],
-            None => short::hash(data, place),
-        }
+    /// The [`short::hash`] of each entry, by its code.
+    pub fn hashes(&self) -> &[u64] {
+        &self.hashes
     }
 
     /// The place of the entry that equals the string at `place` in any `data`.
@@ -130,28 +131,37 @@ impl CodeMap {
     /// Never a valid place.
     const UNKNOWN: u64 = u64::MAX;
 
-    /// Prepares for the codes of `dictionary`, and forgets those of any other.
-    pub fn select(&mut self, dictionary: &Arc<Dictionary>) {
+    /// Replaces each of `words` by what `compute` makes of it. That is called only once for each
+    /// entry of `dictionary` that `code_of` names, and whenever it names none. Those of any other
+    /// dictionary are forgotten.
+    #[inline(always)]
+    pub fn map(
+        &mut self,
+        dictionary: &Arc<Dictionary>,
+        words: &mut [u64],
+        code_of: impl Fn(u64) -> Option<usize>,
+        mut compute: impl FnMut(u64) -> u64,
+    ) {
         if self.of.as_ref() != Some(dictionary) {
             self.clear();
             self.words.resize(self.words.len().max(dictionary.places.len()), Self::UNKNOWN);
             self.of = Some(dictionary.clone());
         }
-    }
-
-    #[inline(always)]
-    pub fn get(&mut self, code: usize, compute: impl FnOnce() -> u64) -> u64 {
-        match self.words[code] {
-            Self::UNKNOWN => self.learn(code, compute),
-            word => word,
+        let mapped = self.words.as_mut_slice();
+        for word in words {
+            let code = code_of(*word);
+            *word = match code.map_or(Self::UNKNOWN, |code| mapped[code]) {
+                Self::UNKNOWN => {
+                    let computed = compute(*word);
+                    if let Some(code) = code {
+                        mapped[code] = computed;
+                        self.known.push(code as u16);
+                    }
+                    computed
+                }
+                known => known,
+            };
         }
-    }
-
-    #[cold]
-    fn learn(&mut self, code: usize, compute: impl FnOnce() -> u64) -> u64 {
-        self.known.push(code as u16);
-        self.words[code] = compute();
-        self.words[code]
     }
 
     pub fn clear(&mut self) {
@@ -177,22 +187,35 @@ impl Values {
         self.dictionary = Some(dictionary.clone());
     }
 
+    /// Makes literals of the coded rows. They keep their places.
+    pub fn forget_dictionary(&mut self) {
+        self.dictionary = None;
+    }
+
     /// As [`Values::store`], but a string that the dictionary has is not copied.
     #[inline(always)]
     pub fn intern(&mut self, data: &[u8], at: u64) -> u64 {
-        if let Some(dictionary) = &self.dictionary
-            && let Some(entry) = dictionary.find(data, at)
-        {
-            return entry;
+        if length_of(at) == 0 {
+            return 0;
         }
-        std::hint::select_unpredictable(length_of(at) == 0, 0, self.store(data, at))
+        let entry = self.dictionary.as_ref().and_then(|dictionary| dictionary.find(data, at));
+        entry.unwrap_or_else(|| self.store(data, at))
     }
 
     /// The total length of the literals among the values from `start` on.
     pub fn literal_bytes(&self, start: usize) -> usize {
-        let first = self.dictionary.as_ref().map_or(0, |it| it.data.len()) as u32;
-        let length = |&word: &u64| if start_of(word) as u32 >= first { length_of(word) } else { 0 };
-        if self.kind == Kind::Bytes { self.words[start..].iter().map(length).sum() } else { 0 }
+        let first = place(self.dictionary.as_ref().map_or(0, |it| it.data.len()), 0);
+        let words = if self.kind == Kind::Bytes { &self.words[start..] } else { &[] };
+        vectorized(
+            #[inline(always)]
+            || {
+                let mut bytes = 0;
+                for &word in words {
+                    bytes += if word >= first { length_of(word) } else { 0 };
+                }
+                bytes
+            },
+        )
     }
 }
 
@@ -204,24 +227,19 @@ impl Column {
         reserve(&mut self.nulls, rows.len());
         reserve(&mut self.values.words, rows.len());
         match source.has_nulls() {
-            true => self.nulls.extend(rows.iter().map(|&row| source.nulls[row as usize])),
+            true => gather(&source.nulls, rows, &mut self.nulls),
             false => self.nulls.resize(start + rows.len(), false),
         }
-        let (mut words, all) = (std::mem::take(&mut self.values.words), theirs.words.as_slice());
-        words.extend(rows.iter().map(|&row| all[row as usize]));
-        if let Some(dictionary) = theirs.dictionary() {
-            copies.select(dictionary);
-            for word in &mut words[start..] {
-                let (ours, string) = (&mut self.values, *word);
-                *word = match dictionary.code(string) {
-                    Some(code) => copies.get(code, || ours.intern(&theirs.data, string)),
-                    None => ours.intern(&theirs.data, string),
-                };
+        let mut words = std::mem::take(&mut self.values.words);
+        gather(&theirs.words, rows, &mut words);
+        let (ours, added) = (&mut self.values, &mut words[start..]);
+        match (theirs.dictionary(), ours.dictionary()) {
+            _ if theirs.kind != Kind::Bytes => {}
+            (Some(coded), _) => {
+                copies.map(coded, added, coded.coder(), |it| ours.intern(&theirs.data, it))
             }
-        } else if theirs.kind == Kind::Bytes {
-            for word in words[start..].iter_mut().filter(|word| **word != 0) {
-                *word = self.values.intern(&theirs.data, *word);
-            }
+            (None, Some(_)) => added.iter_mut().for_each(|it| *it = ours.intern(&theirs.data, *it)),
+            (None, None) => short::append_all(&theirs.data, added, &mut ours.data),
         }
         self.values.words = words;
     }
@@ -247,9 +265,27 @@ impl Column {
     }
 }
 
+/// Appends these `rows` of `items`. Most are usually consecutive, and those are copied together.
+fn gather<T: Copy>(items: &[T], rows: &[u32], out: &mut Vec<T>) {
+    const STEP: usize = 16;
+    let (steps, rest) = rows.as_chunks::<STEP>();
+    for step in steps {
+        match (0..STEP).fold(0, |gaps, at| gaps | step[at] ^ (step[0] + at as u32)) {
+            0 => out.extend_from_slice(&items[step[0] as usize..][..STEP]),
+            _ => out.extend(step.iter().map(|&row| items[row as usize])),
+        }
+    }
+    out.extend(rest.iter().map(|&row| items[row as usize]));
+}
+
 /// The places of the strings that repeat most, if at least half of all strings repeat. A dictionary
 /// that mostly misses is not worth a look-up for every row.
 fn frequent(values: &Values, mut room_bytes: usize) -> Option<Vec<u64>> {
+    /// Fewer strings would not repay the work.
+    const ROWS_MIN: usize = 32;
+    if values.len() < ROWS_MIN {
+        return None;
+    }
     let step = values.len().div_ceil((room_bytes / 8).max(TRIAL));
     let (mut sample, mut sample_bytes) = (Vec::new(), 0);
     for &word in values.words.iter().step_by(step) {

@@ -6,7 +6,8 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::short;
-use super::{Column, Kind, map_places};
+use super::{Column, Kind};
+use crate::simd::vectorized;
 
 /// Scrambles a word, one to one.
 #[inline]
@@ -33,31 +34,44 @@ pub fn key_hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
 /// changing any one number in a row always changes its hash.
 pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
     const NULL: u64 = 0x1319_8a2e_0370_7344;
-    let step =
-        |hash: u64, word: u64| (hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29);
-    let mut hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
-    for Column { values, nulls } in columns {
-        let (mut words, of_strings) = (&values.words[rows.clone()], &mut Vec::new());
-        if let Some(dictionary) = values.dictionary() {
-            of_strings.extend(words.iter().map(|&place| dictionary.hash(&values.data, place)));
-            words = of_strings;
-        } else if values.kind == Kind::Bytes {
-            *of_strings = map_places(
-                words,
-                #[inline(always)]
-                |place| short::hash(&values.data, place),
-            );
-            words = of_strings;
-        }
-        hashes.iter_mut().zip(words).for_each(|(hash, &word)| *hash = step(*hash, word));
-        let nulls = &nulls[rows.clone()];
-        if nulls.iter().fold(false, |any, &null| any | null) {
-            let pairs = hashes.iter_mut().zip(nulls);
-            pairs.for_each(|(hash, &null)| *hash ^= NULL & u64::from(null).wrapping_neg());
-        }
-    }
-    hashes.iter_mut().for_each(|hash| *hash = mix(*hash));
-    hashes
+    let step = |hash: u64, word: u64, null: bool| {
+        (hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29)
+            ^ NULL & u64::from(null).wrapping_neg()
+    };
+    let mut all_hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
+    let (hashes, of_empty) = (all_hashes.as_mut_slice(), short::hash(&[], 0));
+    vectorized(
+        #[inline(always)]
+        move || {
+            for Column { values, nulls } in columns {
+                let (words, data) = (&values.words[rows.clone()], values.data.as_slice());
+                let rows = hashes.iter_mut().zip(words).zip(&nulls[rows.clone()]);
+                if let Some(dictionary) = values.dictionary() {
+                    let (code_of, of_entries) = (dictionary.coder(), dictionary.hashes());
+                    for ((hash, &word), &null) in rows {
+                        let own = match code_of(word) {
+                            Some(code) => of_entries[code],
+                            None => short::hash(data, word),
+                        };
+                        *hash = step(*hash, own, null);
+                    }
+                } else if values.kind == Kind::Bytes {
+                    for ((hash, &word), &null) in rows {
+                        let own = if word == 0 { of_empty } else { short::hash(data, word) };
+                        *hash = step(*hash, own, null);
+                    }
+                } else {
+                    for ((hash, &word), &null) in rows {
+                        *hash = step(*hash, word, null);
+                    }
+                }
+            }
+            for hash in hashes {
+                *hash = mix(*hash);
+            }
+        },
+    );
+    all_hashes
 }
 
 /// Maps a hash evenly onto `0..count`.

@@ -43,6 +43,38 @@ pub fn append(data: &[u8], place: u64, out: &mut Vec<u8>) {
     }
 }
 
+/// Appends the strings to `out`, and changes their `places` to those of the copies. An empty string's is zero.
+pub fn append_all(data: &[u8], places: &mut [u64], out: &mut Vec<u8>) {
+    crate::simd::vectorized(
+        #[inline(always)]
+        move || {
+            let (mut end, mut bytes) = (out.len(), 0);
+            for &place in &*places {
+                bytes += length_of(place);
+            }
+            reserve(out, bytes + WINDOW_BYTES);
+            out.resize(end + bytes + WINDOW_BYTES, 0);
+            let copies = out.as_mut_slice();
+            for place in places {
+                let (length, string_at) = (length_of(*place), std::mem::take(place));
+                if length > 0 {
+                    match window(data, string_at) {
+                        Some(window) => copies[end..end + WINDOW_BYTES].copy_from_slice(window),
+                        None => copy_exactly(string(data, string_at), &mut copies[end..]),
+                    }
+                    (*place, end) = (super::place(end, length), end + length);
+                }
+            }
+            out.truncate(end);
+        },
+    );
+}
+
+#[inline(never)]
+fn copy_exactly(string: &[u8], out: &mut [u8]) {
+    out[..string.len()].copy_from_slice(string);
+}
+
 #[inline(always)]
 pub fn equal(data: &[u8], place: u64, other_data: &[u8], other_place: u64) -> bool {
     length_of(place) == length_of(other_place)

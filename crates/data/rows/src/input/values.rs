@@ -17,7 +17,7 @@ use super::hybrid::HybridDecoder;
 use super::source::PageSource;
 use super::{BATCH_ROWS_MAX, Result, check_size, corrupt};
 use crate::bits::{bits_at, unpack};
-use crate::column::{Values, place};
+use crate::column::{Values, place, short};
 use crate::schema::Physical;
 
 /// The values of the `Encoding` enum in `parquet.thrift`.
@@ -313,6 +313,7 @@ fn read_buffered(
     out: &mut Values,
 ) -> usize {
     let (buffered, fixed) = (source.buffered(), physical.plain_bytes());
+    let (first, mut room_bytes) = (out.len(), bytes_max.saturating_sub(out.data.len()));
     let (mut at, mut done) = (0, 0);
     while done < count {
         let (start, length) = match (fixed, buffered[at..].first_chunk()) {
@@ -320,15 +321,13 @@ fn read_buffered(
             (None, Some(&length)) => (at + 4, u32::from_le_bytes(length) as usize),
             (None, None) => break,
         };
-        if start + length > buffered.len()
-            || out.data.len() + length >= bytes_max
-            || length > LONG_BYTES
-        {
+        if start + length > buffered.len() || length >= room_bytes || length > LONG_BYTES {
             break;
         }
-        out.push_string(buffered, place(start, length));
-        (at, done) = (start + length, done + 1);
+        out.words.push(place(start, length));
+        (at, done, room_bytes) = (start + length, done + 1, room_bytes - length);
     }
+    short::append_all(buffered, &mut out.words[first..], &mut out.data);
     source.skip_buffered(at);
     done
 }

@@ -17,8 +17,10 @@ use crate::column::dictionary::CodeMap;
 use crate::column::hash::row_hashes;
 use crate::piece::{Piece, Unpacker};
 
-/// Pieces are forwarded only if they have at least this many times the bytes of their frames.
+/// Pieces are forwarded only if they have at least this many times the bytes of their frames, beyond
+/// the forms that repacked blocks would need too.
 const FRAMES_DIVISOR: usize = 10;
+const FORM_BYTES_USUAL: usize = 16;
 /// Bounds the memory that describes the pieces of one block.
 const PIECES_MAX: usize = 4096;
 /// So many bytes show how well the pieces compress, if that is a few rows.
@@ -98,8 +100,10 @@ impl<'a> Maker<'a> {
             let is_whole = self.merge.filter.is_none()
                 && pieces[0].decoded_bytes_max() <= bytes_max
                 && pieces.iter().all(|it| it.frame.columns == self.batch.columns.len());
-            let frame_bytes_max =
-                pieces.iter().map(|it| it.bytes.len()).sum::<usize>() / FRAMES_DIVISOR;
+            let sum = |bytes: fn(&Piece) -> usize| pieces.iter().map(bytes).sum::<usize>();
+            let repacked_blocks = sum(|it| it.decoded_bytes_max()).div_ceil(BLOCK_BYTES_MAX);
+            let frame_bytes_max = sum(|it| it.bytes.len()) / FRAMES_DIVISOR
+                + repacked_blocks * self.batch.columns.len() * FORM_BYTES_USUAL;
             match is_whole.then(|| light::assemble(subject, &self.bytes, &pieces, frame_bytes_max))
             {
                 Some(Some(block)) => self.blocks.push(block),

@@ -24,11 +24,20 @@ const READ_BYTES: u64 = 256 << 10;
 /// Bytes that are kept in memory or on disk. Offsets count from the first of them.
 pub trait ReadAt: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// All of the bytes, if they can be read where they are.
+    fn in_memory(&self) -> Option<&[u8]> {
+        None
+    }
 }
 
 impl ReadAt for Vec<u8> {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+
+    fn in_memory(&self) -> Option<&[u8]> {
+        Some(self)
     }
 }
 
@@ -237,6 +246,11 @@ impl Merge {
     /// Copies the wanted cells of `span` out of the runs, and stops early once it has `bytes_max`.
     fn gather(&self, span: Span, bytes_max: usize) -> Result<Gathered, MergeError> {
         let mut gathered = Gathered::default();
+        let within = |run: &Run| run.bytes_before(span.end) - run.bytes_before(span.start);
+        let expected_bytes = self.runs.iter().map(|it| within(&it.run)).sum::<u64>() as usize;
+        gathered
+            .bytes
+            .reserve_exact((expected_bytes + expected_bytes / 8).min(bytes_max + (64 << 10)));
         let mut buffer = Vec::new();
         let from = self.resume.unwrap_or_default();
         for (position, StoredRun { run, bytes }) in self.runs.iter().enumerate().skip(from.run) {
@@ -244,8 +258,9 @@ impl Merge {
             if position == from.run {
                 granules.start = granules.start.max(from.granule);
             }
-            // The part of the run that is in `buffer`.
-            let mut buffered = 0..0;
+            // The part of the run that is at hand, in memory or else in `buffer`.
+            let in_memory = bytes.in_memory();
+            let mut buffered = 0..in_memory.map_or(0, |bytes| bytes.len() as u64);
             for granule in granules.clone() {
                 // A long row is merged by itself, so that nothing keeps its copies alive.
                 let is_long = run.is_long_row(granule);
@@ -256,17 +271,18 @@ impl Merge {
                     return Ok(gathered);
                 }
                 let (start, end) = (run.offset(granule), run.offset(granule + 1));
+                oversized::load((end - start) as usize);
                 if end > buffered.end {
                     let ends = (granule + 1..=granules.end).map(|next| run.offset(next));
                     buffered = start
                         ..ends.take_while(|end| end - start <= READ_BYTES).last().unwrap_or(end);
-                    oversized::load((buffered.end - start) as usize);
-                    buffer.resize((buffered.end - start) as usize, 0);
-                    let read = bytes.read_exact_at(&mut buffer, start);
+                    let length = (buffered.end - start) as usize;
+                    buffer.resize(length.max(buffer.len()), 0);
+                    let read = bytes.read_exact_at(&mut buffer[..length], start);
                     read.map_err(|source| MergeError::Read { run: position, source })?;
                 }
-                let bytes =
-                    &buffer[(start - buffered.start) as usize..(end - buffered.start) as usize];
+                let bytes = &in_memory.unwrap_or(&buffer)
+                    [(start - buffered.start) as usize..(end - buffered.start) as usize];
                 let cells =
                     run.cells(granule, bytes).ok_or(MergeError::Corrupt { run: position })?;
                 let cells_before = gathered.cells.len();

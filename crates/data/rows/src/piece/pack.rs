@@ -12,7 +12,7 @@ use super::{PLAIN, ROWS_MAX, SPECIAL};
 use crate::bits::{store_varint, varint_bytes};
 use crate::column::scale::{Decimals, Divisor};
 use crate::column::{Batch, Kind, Values, length_of, start_of};
-use crate::simd::vectorized;
+use crate::simd::{prefetch, vectorized};
 
 /// What a piece may take as it is, and once decoded, unless it has only one row.
 const BYTES_MAX: u64 = 16 << 10;
@@ -42,7 +42,8 @@ pub struct PlannedPiece {
 }
 
 /// The pieces while they are written. Every bit of `bytes` is zero until then.
-struct Output {
+struct Output<'a> {
+    pieces: &'a [PlannedPiece],
     bytes: Vec<u8>,
     /// For each piece, the bit at which its lanes end so far, and the byte at which its text begins.
     lane_ends: Vec<usize>,
@@ -113,13 +114,15 @@ impl<'a> Packer<'a> {
     /// Returns `length` bytes that have each piece at its offset in `starts`, and zeros between them.
     pub fn write(&self, starts: &[usize], length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length + WINDOW_BYTES];
+        // A fresh page that is read before it is written faults twice.
+        bytes.iter_mut().step_by(4096).for_each(|byte| *byte = std::hint::black_box(0));
         let placed = || self.pieces.iter().zip(starts.iter().copied());
         let begin = |(piece, start): (&PlannedPiece, usize)| {
             8 * (start + store_varint(piece.rows.into(), &mut bytes[start..]))
         };
         let lane_ends = placed().map(begin).collect();
         let text_starts = placed().map(|(piece, start)| start + piece.bytes()).collect();
-        let mut out = Output { bytes, lane_ends, text_starts };
+        let mut out = Output { pieces: &self.pieces, bytes, lane_ends, text_starts };
         for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
             out.column(self.frame.form(at), &column.values, tags, &self.piece_of);
         }
@@ -175,7 +178,7 @@ impl PlannedPiece {
     }
 }
 
-impl Output {
+impl Output<'_> {
     fn column(&mut self, form: &Form, values: &Values, tags: &Tags, piece_of: &[u32]) {
         let (width, low) = (form.tag_width(), form.tags[0]);
         match tags {
@@ -224,6 +227,9 @@ impl Output {
         if width == 0 {
             return;
         }
+        if items.len() > 4 * self.pieces.len() {
+            self.fetch(width);
+        }
         // With whole words, a processor can forward each store to the next load of the same piece.
         let ((words, _), ends) = (self.bytes.as_chunks_mut::<8>(), self.lane_ends.as_mut_slice());
         vectorized(
@@ -236,11 +242,21 @@ impl Output {
                 for (&item, &piece) in items.iter().zip(pieces) {
                     let (field, at) = (field(item), ends[piece as usize]);
                     ends[piece as usize] = at + width;
-                    add(&mut words[at / 64 + 1], field >> 1 >> (63 - at % 64));
+                    add(&mut words[(at + width) / 64], field >> 1 >> (63 - at % 64));
                     add(&mut words[at / 64], field << (at % 64));
                 }
             },
         );
+    }
+
+    /// Brings into the cache what a lane is about to write. Only one row in many begins a cache line,
+    /// so the lane's own loop would wait for each of those in turn.
+    fn fetch(&self, width: u32) {
+        const LINE_BITS: usize = 512;
+        for (piece, &start) in self.pieces.iter().zip(&self.lane_ends) {
+            let end = start + (piece.rows * width) as usize + LINE_BITS;
+            (start..end).step_by(LINE_BITS).for_each(|bit| prefetch(&self.bytes, bit / 8));
+        }
     }
 
     /// Puts each string in front of the text of its piece.

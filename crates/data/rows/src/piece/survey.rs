@@ -127,7 +127,7 @@ fn usual_length(values: &Values) -> Option<usize> {
     const SAMPLE: usize = 256;
     let mut counts = [0; pattern::LENGTH_MAX + 2];
     for &word in values.words.iter().step_by(values.len().div_ceil(SAMPLE).max(1)) {
-        if values.dictionary().is_none_or(|it| it.code(word).is_none()) {
+        if values.dictionary().is_none_or(|it| it.coder()(word).is_none()) {
             counts[length_of(word).min(pattern::LENGTH_MAX + 1)] += 1;
         }
     }
@@ -136,17 +136,24 @@ fn usual_length(values: &Values) -> Option<usize> {
 }
 
 fn string_tags(values: &Values, nulls: &[bool], pattern_length: Option<usize>) -> Tags {
-    let special = pattern_length.map_or(u32::MAX, |length| length as u32);
-    let of_literal = |&word: &u64| if length_of(word) as u32 == special { SPECIAL } else { PLAIN };
-    let tags = match values.dictionary() {
-        None => values.words.iter().map(of_literal).collect(),
-        Some(dictionary) => {
-            let of_entry = |code| FIRST_ENTRY + code as u16;
-            let tag =
-                |word: &u64| dictionary.code(*word).map_or_else(|| of_literal(word), of_entry);
-            values.words.iter().map(tag).collect()
-        }
-    };
+    let (mut tags, special) = (vec![0; values.len()], pattern_length.unwrap_or(usize::MAX));
+    let rows = tags.iter_mut().zip(&values.words);
+    let of_literal = move |word| if length_of(word) == special { SPECIAL } else { PLAIN };
+    vectorized(
+        #[inline(always)]
+        move || match values.dictionary().map(|dictionary| dictionary.coder()) {
+            None => {
+                for (tag, &word) in rows {
+                    *tag = of_literal(word);
+                }
+            }
+            Some(code_of) => {
+                for (tag, &word) in rows {
+                    *tag = code_of(word).map_or(of_literal(word), |code| FIRST_ENTRY + code as u16);
+                }
+            }
+        },
+    );
     Tags::of(tags, nulls)
 }
 
@@ -231,7 +238,6 @@ impl Tags {
 
     /// Those of `items` whose rows have this tag.
     pub fn select<'a, T: Copy>(&self, tag: u16, items: &'a [T]) -> Cow<'a, [T]> {
-        const STEP: usize = 16;
         let tags = match self {
             &Tags::All(all) => return if all == tag { items } else { &[] }.into(),
             Tags::Each(tags) => tags,
@@ -239,10 +245,7 @@ impl Tags {
         let count =
             |tags: &[u16]| tags.iter().map(|&it| u32::from(it == tag)).sum::<u32>() as usize;
         let (mut selected, mut end) = (vec![items[0]; count(tags) + 1], 0);
-        for (items, tags) in items.chunks(STEP).zip(tags.chunks(STEP)) {
-            if end + 1 == selected.len() {
-                break;
-            }
+        if selected.len() > 1 {
             for (&item, &it) in items.iter().zip(tags) {
                 selected[end] = item;
                 end += usize::from(it == tag);

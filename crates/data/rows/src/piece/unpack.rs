@@ -161,11 +161,10 @@ impl Unpacker {
                 words.extend(codes.map(|code| places[code]))
             }
             Some((other, places)) => {
-                copies.select(other);
-                words
-                    .extend(codes.map(|code| {
-                        copies.get(code, || values.intern(other.data(), places[code]))
-                    }));
+                let start = words.len();
+                words.extend(codes.map(|code| code as u64));
+                let copy = |code| values.intern(other.data(), places[code as usize]);
+                copies.map(other, &mut words[start..], |code| Some(code as usize), copy);
             }
         }
         values.words = words;

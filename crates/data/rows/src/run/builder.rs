@@ -47,6 +47,7 @@ pub struct RunBuilder {
     /// The partition of each row, counted from the first of `keep`.
     partitions: Vec<u32>,
     literal_bytes: usize,
+    string_columns: usize,
 }
 
 /// Where the pieces and the granules of a run lie.
@@ -72,6 +73,7 @@ impl RunBuilder {
             copies: vec![CodeMap::default(); kinds.len()],
             partitions: Vec::new(),
             literal_bytes: 0,
+            string_columns: kinds.iter().filter(|&&kind| kind == Kind::Bytes).count(),
         }
     }
 
@@ -232,8 +234,6 @@ impl RunBuilder {
 
     /// The sum over the columns of one amount for numbers, and another for strings.
     fn sum_by_kind(&self, of_number: usize, of_string: usize) -> usize {
-        let amount =
-            |it: &Column| if it.values.kind == Kind::Bytes { of_string } else { of_number };
-        self.staged.columns.iter().map(amount).sum()
+        self.string_columns * of_string + (self.copies.len() - self.string_columns) * of_number
     }
 }

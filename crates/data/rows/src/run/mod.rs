@@ -145,6 +145,8 @@ impl Run {
         granule: usize,
         bytes: &'a [u8],
     ) -> Option<impl Iterator<Item = Cell<'a>> + use<'a>> {
+        // A granule is too short for the processor to learn to read ahead in it.
+        (0..bytes.len().min(16 << 10)).step_by(64).for_each(|at| crate::simd::prefetch(bytes, at));
         let (cells, stated) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
         let (mut cursor, mut partition) = (Cursor(cells), self.granules[granule].first_partition());
         let names_sources = self.sources() > 1;

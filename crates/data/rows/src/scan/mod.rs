@@ -5,6 +5,7 @@
 
 mod delete_files;
 mod long_texts;
+mod popular_keys;
 mod rewrite;
 mod route;
 mod sample;
@@ -36,6 +37,9 @@ const MEMORY_BYTES_MAX: usize = 512 << 20;
 const PAGES_DIVISOR: usize = 3;
 const BATCH_DIVISOR: usize = 24;
 const DICTIONARY_DIVISOR: usize = 128;
+/// A batch of a wide table may have twice its share, to come nearer to this. With only a few rows in
+/// it, the work for each column would outweigh that for the values.
+const BATCH_BYTES_PER_COLUMN: usize = 2 << 10;
 /// A run grows to this share even if the pages have overrun theirs, since tiny runs are slow to merge.
 const RUN_MIN_DIVISOR: usize = 16;
 
@@ -118,7 +122,10 @@ pub fn scan(
 ) -> Result<Scanned, ScanError> {
     let memory_bytes = context.memory_bytes.min(MEMORY_BYTES_MAX);
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, memory_bytes).excluding_merges();
-    let batch_bytes = (memory_bytes / BATCH_DIVISOR).min(2 << 20);
+    let wide_bytes = resolved.kinds(split.id.side, Content::Rows).len() * BATCH_BYTES_PER_COLUMN;
+    let batch_bytes = (memory_bytes / BATCH_DIVISOR)
+        .min(2 << 20)
+        .max(wide_bytes.min(2 * memory_bytes / BATCH_DIVISOR).min(8 << 20));
     let page_bytes = memory_bytes / PAGES_DIVISOR;
     let mut reader =
         StageReader::open(resolved, split, page_bytes, batch_bytes, context.cancelled)?;

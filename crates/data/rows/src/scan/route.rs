@@ -5,14 +5,12 @@
 //! position in the split. So a second scan of the split, on any worker and with any memory, gives
 //! the same answer.
 
-use std::collections::HashSet;
-
-use foldhash::fast::RandomState;
 use lazyjoin_model::{
     Fingerprint, Partitioning, RowChecksum, Side, Span, SplitId, SplitTotals, StageKind, StagePlan,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::popular_keys::PopularKeys;
 use crate::ResolvedJoin;
 use crate::column::Batch;
 use crate::column::hash::{key_hashes, mix, reduce, row_hashes};
@@ -25,7 +23,7 @@ pub struct Router {
     /// The partitions for popular keys and null keys, which stay on the scanning worker if they
     /// can.
     local_hot: Span,
-    popular: HashSet<Fingerprint, RandomState>,
+    popular: PopularKeys,
     /// Whether the join emits this side's unmatched rows. If not, rows that a null key keeps from
     /// matching are dropped here.
     keeps_null_keys: bool,
@@ -51,7 +49,7 @@ impl Router {
                 or_all(partitioning.shuffled())
             },
             local_hot: or_all(partitioning.local_hot()),
-            popular: partitioning.popular.iter().copied().collect(),
+            popular: PopularKeys::of(&partitioning.popular),
             keeps_null_keys: resolved.how().keeps_unmatched(split.side),
             split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
             position: 0,
@@ -63,30 +61,33 @@ impl Router {
     /// dropped.
     pub fn route(&mut self, batch: &Batch, rows: usize) -> Vec<Option<u32>> {
         let within = |span: Span, hash| span.start + reduce(hash, span.len());
+        let (popular, spans) = (&self.popular, [self.shuffled, self.local_hot]);
         let route = |&hash: &u64| {
-            let is_popular = self.popular.contains(&Fingerprint::of(hash));
-            Some(within(if is_popular { self.local_hot } else { self.shuffled }, hash))
+            Some(within(spans[usize::from(popular.has(Fingerprint::of(hash)))], hash))
         };
         let keys = &batch.columns[..self.resolved.keys()];
-        let hashes = key_hashes(keys, 0..rows, self.seed);
-        let mut routes: Vec<_> = hashes.iter().map(route).collect();
-        for key in self.resolved.strict_keys(batch) {
-            for row in (0..rows).filter(|&row| key.nulls[row]) {
+        let mut routes = Vec::with_capacity(rows);
+        for hashes in key_hashes(keys, 0..rows, self.seed).chunks(256) {
+            hashes.iter().for_each(|&hash| popular.prefetch(Fingerprint::of(hash)));
+            routes.extend(hashes.iter().map(route));
+        }
+        let (mut hashes, mut dropped) = (row_hashes(&batch.columns, 0..rows), 0);
+        for key in self.resolved.strict_keys(batch).iter().filter(|key| key.has_nulls()) {
+            for (row, _) in key.nulls[..rows].iter().enumerate().filter(|(_, null)| **null) {
                 // Such rows match nothing, so they are spread evenly by their position.
                 let hash =
                     xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
-                routes[row] = self.keeps_null_keys.then_some(within(self.local_hot, hash));
-            }
-        }
-        for (route, hash_sum) in routes.iter().zip(row_hashes(&batch.columns, 0..rows)) {
-            match route {
-                Some(_) => self.totals.shipped += RowChecksum { rows: 1, hash_sum },
-                None => {
-                    self.totals.dropped_rows += 1;
-                    self.totals.dropped_null_keys += 1;
+                if self.keeps_null_keys {
+                    routes[row] = Some(within(self.local_hot, hash));
+                } else if routes[row].take().is_some() {
+                    (hashes[row], dropped) = (0, dropped + 1);
                 }
             }
         }
+        let hash_sum = hashes.into_iter().fold(0, u64::wrapping_add);
+        self.totals.shipped += RowChecksum { rows: rows as u64 - dropped, hash_sum };
+        self.totals.dropped_rows += dropped;
+        self.totals.dropped_null_keys += dropped;
         self.position += rows as u64;
         routes
     }

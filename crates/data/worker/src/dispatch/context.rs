@@ -26,6 +26,7 @@ impl Context {
     pub fn new(node: Arc<Node>) -> Context {
         let pulling = Pulling::new(Limits {
             block_bytes_max: node.budget.capacity().block_bytes_max,
+            block_memory_bytes: node.budget.blocks.memory_bytes,
             wanted_splits_max: node.budget.wanted_splits_max,
             early_task_bytes_max: node.budget.early_task_bytes_max(),
             local_pulls: node.budget.merges,

@@ -76,6 +76,8 @@ pub enum Action {
 pub struct Limits {
     /// The memory and scratch for the blocks of all open tasks.
     pub block_bytes_max: u64,
+    /// The part of that which is memory.
+    pub block_memory_bytes: u64,
     /// Bounds the memory that describes open tasks, though a few tasks are always allowed.
     pub wanted_splits_max: u64,
     /// Bounds the tasks that wait for the scan. Their blocks are spilled, and receivers drift apart

@@ -159,7 +159,11 @@ impl Policy<'_> {
         // Another job's may wait for long, if that is held in the middle of its scan.
         let early =
             self.tasks.iter().filter(|fetch| fetch.task.id.job == job && fetch.is_growing());
+        // While tasks queue for the joins, one more would only be spilled and read again.
+        let would_wait_on_disk = unjoined > self.limits.joins
+            && block_bytes + newest.task.bytes > self.limits.block_memory_bytes;
         newest.task.bytes <= room
+            && !would_wait_on_disk
             && early.map(|fetch| fetch.task.bytes).sum::<u64>() < self.limits.early_task_bytes_max
             && unjoined < UNJOINED_TASKS_PER_JOIN * self.limits.joins
             && self.tasks.len() < open_max

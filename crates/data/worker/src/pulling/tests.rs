@@ -30,6 +30,7 @@ impl Script {
     fn new(me: u32, how: JoinType, left: u32, right: u32) -> Script {
         let limits = Limits {
             block_bytes_max: 1000 * MIB,
+            block_memory_bytes: 1000 * MIB,
             wanted_splits_max: 200_000,
             early_task_bytes_max: 1000 * MIB,
             local_pulls: 2,
@@ -368,6 +369,22 @@ fn no_task_is_asked_for_without_space_for_its_blocks() {
     script.pulling.release(SegmentId { job: JOB, serial: 1 });
     script.wait(MILLI);
     assert_eq!(script.task_requests, 2);
+}
+
+#[test]
+fn no_task_is_asked_for_that_would_only_wait_on_disk_for_the_joins() {
+    let mut script = Script::with_peers(1);
+    script.pulling.limits.block_memory_bytes = MIB;
+    for serial in [1, 2] {
+        script.task(serial, MIB);
+        script.end(1, WHOLE);
+    }
+    let before = script.task_requests;
+    script.task(3, MIB);
+    assert_eq!((before, script.task_requests), (3, 3));
+    script.pulling.release(SegmentId { job: JOB, serial: 1 });
+    script.wait(MILLI);
+    assert_eq!(script.task_requests, 4);
 }
 
 #[derive(Clone, Debug)]

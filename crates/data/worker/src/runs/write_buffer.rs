@@ -187,4 +187,8 @@ impl ReadAt for HeldRun {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.bytes.read_exact_at(buffer, offset)
     }
+
+    fn in_memory(&self) -> Option<&[u8]> {
+        Some(&self.bytes)
+    }
 }

@@ -87,24 +87,33 @@ impl Trains {
             && self.slow_trains.get(&peer).is_none_or(|&count| count < PEER_PATIENCE)
     }
 
-    /// Whether the trains that began since some moment came at this rate together, over the time in
-    /// which any of them was on its way.
+    /// Whether the latest trains came at this rate. Any part of them gives a lower bound too, and the
+    /// quicker half leaves out those that waited for a slow peer or for a processor.
     fn reaches(&self, bytes_per_second: f64) -> bool {
         let mut trains = Vec::from_iter(&self.recent);
-        trains.sort_by_key(|train| train.time.start);
-        // Stretches of time that do not overlap, the earliest last.
-        let (mut stretches, mut busy, mut bytes) =
-            (Vec::<Range<Instant>>::new(), Duration::ZERO, 0);
-        trains.iter().rev().any(|train| {
-            let Range { start, mut end } = train.time;
-            while let Some(joined) = stretches.pop_if(|next| next.start <= end) {
-                (busy, end) = (busy - (joined.end - joined.start), end.max(joined.end));
-            }
-            stretches.push(start..end);
-            (busy, bytes) = (busy + (end - start), bytes + train.bytes);
-            bytes >= WINDOW_BYTES_MIN && bytes as f64 >= bytes_per_second * busy.as_secs_f64()
-        })
+        let slowness = |it: &Train| (it.time.end - it.time.start).as_secs_f64() / it.bytes as f64;
+        trains.sort_by(|one, other| slowness(one).total_cmp(&slowness(other)));
+        [trains.len() / 2, trains.len()]
+            .into_iter()
+            .any(|count| came_at(&mut trains[..count], bytes_per_second))
     }
+}
+
+/// Whether those of `trains` that began since some moment came at this rate together, over the time
+/// in which any of them was on its way.
+fn came_at(trains: &mut [&Train], bytes_per_second: f64) -> bool {
+    trains.sort_by_key(|train| train.time.start);
+    // Stretches of time that do not overlap, the earliest last.
+    let (mut stretches, mut busy, mut bytes) = (Vec::<Range<Instant>>::new(), Duration::ZERO, 0);
+    trains.iter().rev().any(|train| {
+        let Range { start, mut end } = train.time;
+        while let Some(joined) = stretches.pop_if(|next| next.start <= end) {
+            (busy, end) = (busy - (joined.end - joined.start), end.max(joined.end));
+        }
+        stretches.push(start..end);
+        (busy, bytes) = (busy + (end - start), bytes + train.bytes);
+        bytes >= WINDOW_BYTES_MIN && bytes as f64 >= bytes_per_second * busy.as_secs_f64()
+    })
 }
 
 #[cfg(test)]
@@ -149,9 +158,19 @@ mod tests {
     fn a_hiccup_changes_nothing_and_a_lasting_change_soon_does() {
         let mut link = Link::new();
         assert!(link.carry(5, 0..4, 3.0) && link.carry(5, 0..4, 0.1) && link.carry(50, 0..4, 1.5));
-        assert!(!link.carry(15, 0..4, 0.3));
+        assert!(!link.carry(25, 0..4, 0.3));
         assert!(!link.carry(50, 0..4, 1.5));
         assert!(link.carry(1, 0..4, 3.0));
+    }
+
+    #[test]
+    fn a_receiver_that_is_often_starved_still_finds_its_link_fast() {
+        let mut link = Link::new();
+        for _ in 0..10 {
+            link.carry(2, 0..1, 3.0);
+            link.carry(1, 0..1, 0.05);
+        }
+        assert!(link.trains.is_fast_from(WorkerId(0)));
     }
 
     #[test]
