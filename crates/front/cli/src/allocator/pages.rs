@@ -79,9 +79,10 @@ impl PageRecycler {
     }
 
     /// Returns the pages' address, or null, and whether they are freshly mapped and therefore zero.
-    fn allocate(&self, bytes: usize) -> (*mut u8, bool) {
+    /// If it can, it takes them from a free range of `roomy_bytes`, so that they can grow in place.
+    fn allocate(&self, bytes: usize, roomy_bytes: usize) -> (*mut u8, bool) {
         let mut pages = self.pages();
-        if let Some(start) = pages.take_best_fit(bytes) {
+        if let Some(start) = pages.take_best_fit(bytes, roomy_bytes) {
             return (ptr::with_exposed_provenance_mut(start), false);
         }
         pages.note_used(bytes);
@@ -135,12 +136,12 @@ fn paged(layout: Layout) -> Option<usize> {
 unsafe impl GlobalAlloc for PageRecycler {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as the caller promises.
-        paged(layout).map_or_else(|| unsafe { System.alloc(layout) }, |it| self.allocate(it).0)
+        paged(layout).map_or_else(|| unsafe { System.alloc(layout) }, |it| self.allocate(it, it).0)
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let (start, is_zero) = match paged(layout) {
-            Some(bytes) => self.allocate(bytes),
+            Some(bytes) => self.allocate(bytes, bytes),
             // glibc's `calloc` takes a lock where its `malloc` has a cache for each thread. The
             // compiler would turn this back into `calloc` if it saw through.
             // SAFETY: as the caller promises.
@@ -171,7 +172,11 @@ unsafe impl GlobalAlloc for PageRecycler {
                 _ => None,
             };
             resized.unwrap_or_else(|| {
-                let moved = self.alloc(wanted);
+                // A buffer that has grown will probably grow again.
+                let moved = paged(wanted).map_or_else(
+                    || System.alloc(wanted),
+                    |it| self.allocate(it, it.saturating_mul(4)).0,
+                );
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(start, size.min(layout.size()));
                     self.dealloc(start, layout);
@@ -187,8 +192,10 @@ impl Pages {
         self.by_length.range((bytes, 0)..).next().map(|&(_, start)| start)
     }
 
-    fn take_best_fit(&mut self, bytes: usize) -> Option<usize> {
-        self.best_fit(bytes).filter(|&start| self.take_at(start, bytes))
+    fn take_best_fit(&mut self, bytes: usize, roomy_bytes: usize) -> Option<usize> {
+        self.best_fit(roomy_bytes)
+            .or_else(|| self.best_fit(bytes))
+            .filter(|&start| self.take_at(start, bytes))
     }
 
     /// Takes `bytes` from the free range that begins at `start`. Returns false if there is no such
