@@ -100,6 +100,8 @@ pub struct JoinInput<H> {
     /// Whether the file should be the same, byte for byte, as that of any other join of these rows
     /// in as much memory. That takes more time, and can fail for a partition that far exceeds it.
     pub is_reproducible: bool,
+    /// Whether the result may be a few percent larger, to save time. A reproducible join ignores it.
+    pub is_link_fast: bool,
 }
 
 /// The description of a segment that has been written.
@@ -196,9 +198,12 @@ fn join_into<H: BlockHandle>(
     resolved: &ResolvedJoin,
     input: JoinInput<H>,
     context: ExecContext<'_>,
-    writer: ResultWriter<'_>,
+    mut writer: ResultWriter<'_>,
 ) -> Result<Joined, JoinError> {
-    let JoinInput { blocks, owns, result_rows_max, is_reproducible } = input;
+    let JoinInput { blocks, owns, result_rows_max, is_reproducible, is_link_fast } = input;
+    if is_link_fast && !is_reproducible {
+        writer.expect_fast_link();
+    }
     let (_, rows_bytes) = shares(context.memory_bytes);
     with_blocks(resolved, blocks, context, |blocks| {
         Joiner::new(blocks.resolved, blocks, writer, rows_bytes, result_rows_max, is_reproducible)

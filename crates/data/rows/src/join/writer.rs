@@ -25,10 +25,15 @@ impl<'a> ResultWriter<'a> {
     pub fn rows_per_append(&self, outer_bytes: usize, inner_bytes: usize) -> usize {
         match self {
             _ if self.limits().overflows(outer_bytes.max(inner_bytes)) => 1,
-            ResultWriter::Layout(writer) if writer.copies_rows() => {
-                self.limits().rows_per_copy(outer_bytes + inner_bytes)
-            }
-            _ => self.limits().rows_per_append(outer_bytes + inner_bytes),
+            ResultWriter::Segment(writer) => writer.rows_per_append(outer_bytes + inner_bytes),
+            ResultWriter::Layout(writer) => writer.rows_per_append(outer_bytes + inner_bytes),
+        }
+    }
+
+    pub fn expect_fast_link(&mut self) {
+        match self {
+            ResultWriter::Segment(writer) => writer.expect_fast_link(),
+            ResultWriter::Layout(writer) => writer.expect_fast_link(),
         }
     }
 

@@ -5,11 +5,11 @@ use parquet::basic::Repetition;
 
 use crate::JoinError;
 use crate::bits::put_varint;
-use crate::column::{Column, Values, place};
+use crate::column::{Column, SLOT_BYTES, Values, place};
 use crate::input::Conversion;
 use crate::output::Selection;
 use crate::schema::{
-    Cast, EntryFormat, Field, LayoutError, Leaf, LeafMapping, ValueSource, map_result,
+    Cast, EntryFormat, Field, LayoutError, Leaf, LeafMapping, Physical, ValueSource, map_result,
 };
 
 /// Has a plan for each leaf of the table.
@@ -74,8 +74,17 @@ impl Conformer {
         self.0[leaf].source.as_ref().filter(|it| it.has_values).map(|it| it.index)
     }
 
-    pub fn converts(&self) -> bool {
-        self.0.iter().flat_map(|plan| &plan.source).any(|source| !source.is_unchanged)
+    /// What the converted values of one row take at most, or `None` if that depends on the row.
+    pub fn row_bytes(&self) -> Option<usize> {
+        let converted =
+            self.0.iter().filter(|it| it.source.as_ref().is_some_and(|it| !it.is_unchanged));
+        let bytes = |plan: &LeafPlan| match plan.target.physical {
+            _ if plan.target.is_nested() => None,
+            Physical::Bytes => None,
+            Physical::Fixed(bytes) => Some(SLOT_BYTES + bytes),
+            _ => Some(SLOT_BYTES),
+        };
+        converted.map(bytes).sum()
     }
 
     /// `selections` has `rows` rows of each leaf of the result, or `None` if all of them are null.

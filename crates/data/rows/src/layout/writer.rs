@@ -12,6 +12,7 @@
 //! spill   ( block   start and end of the previous record: 2 x 8 bytes )*
 //! ```
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 
@@ -24,7 +25,7 @@ use super::pieces::{
 };
 use super::{ResolvedLayout, long_rows};
 use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
-use crate::column::{Batch, Kind, reserve};
+use crate::column::{Batch, Kind, SLOT_BYTES, reserve};
 use crate::output::{SegmentWriter, Selection};
 use crate::{Checksummer, ExecContext, JoinError, NewScratch, ResolvedJoin};
 
@@ -115,9 +116,17 @@ impl<'a> LayoutWriter<'a> {
         &self.first
     }
 
-    /// Whether [`LayoutWriter::append`] may copy its rows, to convert them or to buffer them.
-    pub fn copies_rows(&self) -> bool {
-        self.conformer.converts() || !self.layout.0.partitions.is_empty()
+    /// How many rows of up to `row_bytes` each to append at once.
+    pub fn rows_per_append(&self, row_bytes: usize) -> usize {
+        match self.conformer.row_bytes() {
+            Some(bytes) => (self.first.copy_bytes_max() / bytes.max(1))
+                .clamp(1, self.first.rows_per_append(row_bytes)),
+            None => self.first.rows_per_copy(row_bytes),
+        }
+    }
+
+    pub fn expect_fast_link(&mut self) {
+        self.first.expect_fast_link();
     }
 
     pub fn append(
@@ -136,13 +145,25 @@ impl<'a> LayoutWriter<'a> {
                 false => self.first.append(leaves, rows),
             };
         }
-        let (firsts, others): (Vec<_>, Vec<_>) = (0..rows).partition(|&at| numbers[at] == 0);
-        let pick = |it: Selection| Vec::from_iter(firsts.iter().map(|&at| it.rows[at]));
-        let picked = Vec::from_iter(leaves.clone().map(|leaf| leaf.map(pick)));
-        let leaves = leaves.zip(&picked);
-        let leaves = leaves.map(|(leaf, rows)| Some(Selection { rows: rows.as_ref()?, ..leaf? }));
-        self.first.append(leaves, firsts.len())?;
-        self.others.push(&conformed, stored, &others, &numbers)
+        let string_bytes: usize = leaves.clone().flatten().map(Selection::longest).sum();
+        let step = self.first.rows_per_copy(string_bytes + SLOT_BYTES * stored.len());
+        for start in (0..rows).step_by(step) {
+            let (firsts, others): (Vec<_>, Vec<_>) =
+                (start..rows.min(start + step)).partition(|&at| numbers[at] == 0);
+            // The leaves of one side share their row numbers.
+            let mut picked = BTreeMap::new();
+            for Selection { rows, .. } in leaves.clone().flatten() {
+                picked
+                    .entry(rows.as_ptr())
+                    .or_insert_with(|| Vec::from_iter(firsts.iter().map(|&at| rows[at])));
+            }
+            let picked = leaves
+                .clone()
+                .map(|leaf| leaf.map(|it| Selection { rows: &picked[&it.rows.as_ptr()], ..it }));
+            self.first.append(picked, firsts.len())?;
+            self.others.push(&conformed, stored, &others, &numbers)?;
+        }
+        Ok(())
     }
 
     /// Returns the pieces in the order of their values, and totals in which each piece is one part.

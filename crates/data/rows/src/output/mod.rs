@@ -64,6 +64,7 @@ const APPEND_BYTES_MAX: usize = 128 << 20;
 const SHORT_VALUE_BYTES_MAX: usize = 256;
 /// See [`Compressor::growth_max`].
 const GROWTH_MAX: f64 = 1.02;
+const FAST_LINK_GROWTH_MAX: f64 = 1.07;
 const GROUP_ROWS_MAX: usize = 1 << 20;
 /// A row group's Bloom filters take at most its size over this, and so do its column indexes.
 const INDEX_BYTES_DIVISOR: usize = 32;
@@ -109,6 +110,15 @@ pub(crate) struct Selection<'a> {
     /// Whether any row of the column is null, selected or not.
     pub has_nulls: bool,
     pub rows: &'a [u32],
+}
+
+impl Selection<'_> {
+    /// The length of the longest selected string, or zero.
+    pub fn longest(self) -> usize {
+        let values = &self.column.values;
+        let rows = if values.kind == Kind::Bytes { self.rows } else { &[] };
+        rows.iter().map(|&row| length_of(values.words[row as usize])).max().unwrap_or(0)
+    }
 }
 
 /// The output, and the checksums of what has been written to it.
@@ -190,6 +200,11 @@ impl<'a> SegmentWriter<'a> {
         leaves.iter().for_each(|&leaf| self.leaves[leaf].chunk.set_key(bytes));
     }
 
+    /// Lets the file be a little larger, where that saves more time than sending it takes.
+    pub fn expect_fast_link(&mut self) {
+        self.compressor.growth_max = FAST_LINK_GROWTH_MAX;
+    }
+
     /// How many rows of up to `row_bytes` each are worth collecting for one [`SegmentWriter::append`].
     /// The budget has room for their row numbers.
     pub fn rows_per_append(&self, row_bytes: usize) -> usize {
@@ -203,8 +218,13 @@ impl<'a> SegmentWriter<'a> {
         // it is staged.
         let has_nested = self.leaves.iter().any(|it| it.staged.leaf.is_nested());
         let growth = if has_nested { SLOT_BYTES / 2 } else { 1 };
-        let rows = self.staged_bytes_max / 4 / (growth * row_bytes + self.leaves.len());
+        let rows = self.copy_bytes_max() / (growth * row_bytes + self.leaves.len());
         rows.clamp(1, PAGE_ROWS_MAX / 8)
+    }
+
+    /// The memory in which a caller may hold copies of the values that it appends.
+    pub fn copy_bytes_max(&self) -> usize {
+        self.staged_bytes_max / 4
     }
 
     /// Appends any number of `rows`. `selections` has an item for each leaf, which is `None` if the leaf
@@ -235,11 +255,9 @@ impl<'a> SegmentWriter<'a> {
                 self.write_columns(&sources, part)?;
                 continue;
             }
-            let longest = |&(Selection { column, rows, .. }, _): &Source| {
-                let rows = rows[part.clone()].iter().filter(|_| column.values.kind == Kind::Bytes);
-                rows.map(|&row| length_of(column.values.words[row as usize])).max()
-            };
-            let string_bytes: usize = sources.iter().flatten().filter_map(longest).sum();
+            let longest =
+                |&(it, _): &Source| Selection { rows: &it.rows[part.clone()], ..it }.longest();
+            let string_bytes: usize = sources.iter().flatten().map(longest).sum();
             let step = self.rows_per_copy(string_bytes + SLOT_BYTES * sources.len());
             for start in part.clone().step_by(step) {
                 self.stage(&sources, start..part.end.min(start + step))?;

@@ -219,7 +219,16 @@ impl Job {
                 dropped[side] += merge.take_dropped();
             }
         }
-        Ok((JoinInput { blocks, owns, result_rows_max: u64::MAX, is_reproducible: false }, dropped))
+        Ok((
+            JoinInput {
+                blocks,
+                owns,
+                result_rows_max: u64::MAX,
+                is_reproducible: false,
+                is_link_fast: false,
+            },
+            dropped,
+        ))
     }
 
     /// Joins the blocks, and returns the segment's description and its bytes.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow_array::{Float64Array, Int64Array, StringArray};
 use lazyjoin_model::JoinType;
 use lazyjoin_rows::JoinInput;
+use rand::prelude::*;
 
 use crate::pipeline::{Job, LIGHT, batch, lines, parquet, read};
 
@@ -49,11 +50,37 @@ fn two_joins_of_the_same_rows_write_the_same_bytes() {
 
         let join = |job: &Job, is_reproducible| {
             let input = job.input(job.extent().whole()).unwrap();
-            job.join(JoinInput { is_reproducible, ..input }).unwrap().1
+            job.join(JoinInput {
+                is_reproducible,
+                is_link_fast: std::ptr::eq(job, &other),
+                ..input
+            })
+            .unwrap()
+            .1
         };
         let (plain, reproducible) = (join(&other, false), join(&one, true));
         assert!(reproducible == join(&other, true), "a {how} join of {left_rows} rows differs");
         assert!(plain != join(&one, false), "the rows of a {how} join came in the same order");
         assert!(lines(&read(reproducible)) == lines(&read(plain)), "a {how} join has other rows");
     }
+}
+
+#[test]
+fn a_fast_link_gets_a_slightly_larger_file_unless_it_must_be_reproducible() {
+    // Huffman codes save about a twentieth of these.
+    let mut rng = StdRng::seed_from_u64(1);
+    let values = (0..200_000).map(|_| {
+        i64::from_le_bytes([(); 8].map(|()| rng.random::<u8>() * u8::from(rng.random_bool(0.89))))
+    });
+    let keys = || Arc::new(Int64Array::from_iter_values(0..200_000));
+    let left = batch([("key", keys()), ("value", Arc::new(Int64Array::from_iter_values(values)))]);
+    let right = parquet(&batch([("key", keys())]).slice(0, 1));
+    let job = Job::new(&[parquet(&left)], &[right], &["key"], JoinType::Left).unwrap();
+    let input = job.input(job.extent().whole()).unwrap();
+    let join = |is_reproducible, is_link_fast| {
+        job.join(JoinInput { is_reproducible, is_link_fast, ..input.clone() }).unwrap().1
+    };
+    let growth = join(false, true).len() as f64 / join(false, false).len() as f64;
+    assert!((1.02..1.07).contains(&growth), "{growth}");
+    assert!(join(true, true) == join(true, false));
 }

@@ -274,6 +274,7 @@ impl Tasks {
                 owns,
                 result_rows_max: task.result_rows_max,
                 is_reproducible: task.twin.is_some(),
+                is_link_fast: context.node.connections.is_link_fast(),
             },
             partitions: task.cover.partitions,
             slice,

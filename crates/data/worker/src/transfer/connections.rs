@@ -154,6 +154,11 @@ impl Connections {
         lock(&self.trains).is_fast_from(peer)
     }
 
+    /// The same for this worker's own link.
+    pub fn is_link_fast(&self) -> bool {
+        lock(&self.trains).is_link_fast()
+    }
+
     pub fn take_flows(&self, now: Instant) -> Vec<Flow> {
         lock(&self.stats).take_flows(now)
     }

@@ -3,12 +3,16 @@
 //! The low four or five bytes of a decimal fraction, such as a price or a coordinate, depend only on its
 //! last digits. So they recur, but far apart, and only at the start of a value.
 
+use std::hint::select_unpredictable;
+
 use super::sequences::{BLOCK_BYTES_MAX, MATCH_BYTES_MIN, PADDING_BYTES, Sequence, Sequences};
 use crate::simd::vectorized;
 
 /// Fractions of six decimal places have 15,625 different endings, which all differ in their last 16 bits.
 /// They are evenly spaced, so a hash that multiplies can make most of them collide.
 const SLOTS: usize = 1 << 16;
+/// So many words are looked up, then compared, and then written, so that their cache misses overlap.
+const TILE_WORDS: usize = 256;
 
 impl Sequences {
     pub fn push_doubles(&mut self, words: &[[u8; 8]]) {
@@ -40,28 +44,39 @@ impl Sequences {
         // A block's first word is literal, so that every other has one before it.
         literals[..8].copy_from_slice(&words[first]);
         let (mut count, mut end, mut unmatched) = (0, 8, 8u32);
-        let mut before = words[first][7];
-        for (at, word) in words.iter().enumerate().skip(first + 1) {
-            let word = u64::from_le_bytes(*word);
-            let earlier = std::mem::replace(&mut latest[word as usize % SLOTS], at as u32) as usize;
-            let alike = (word ^ u64::from_le_bytes(words[earlier])).trailing_zeros() / 8;
-            let is_match = alike >= MATCH_BYTES_MIN as u32;
-            let if_match = u32::from(is_match).wrapping_neg();
-            let reaches_back = words[earlier.saturating_sub(1)][7] == before;
-            let back = u32::from(is_match & reaches_back & (earlier > 0) & (unmatched > 0));
-            let matched = alike & if_match;
-            sequences[count] = Sequence {
-                offset: 8 * (at - earlier) as u32,
-                literal_bytes: unmatched - back,
-                match_bytes: matched + back,
-                unused: 0,
-            };
-            count += usize::from(is_match);
-            end -= back as usize;
-            literals[end..end + 8].copy_from_slice(&word.wrapping_shr(8 * matched).to_le_bytes());
-            end += 8 - matched as usize;
-            unmatched = (unmatched & !if_match) + 8 - matched;
-            before = (word >> 56) as u8;
+        for start in (first + 1..words.len()).step_by(TILE_WORDS) {
+            let tile = &words[start..words.len().min(start + TILE_WORDS)];
+            let (mut earlier, mut alike, mut reaches_back) =
+                ([0; TILE_WORDS], [0; TILE_WORDS], [false; TILE_WORDS]);
+            for ((at, word), earlier) in (start as u32..).zip(tile).zip(&mut earlier) {
+                *earlier =
+                    std::mem::replace(&mut latest[u64::from_le_bytes(*word) as usize % SLOTS], at);
+            }
+            for (at, word) in (0..TILE_WORDS).zip(tile) {
+                let earlier = earlier[at] as usize;
+                alike[at] = (u64::from_le_bytes(*word) ^ u64::from_le_bytes(words[earlier]))
+                    .trailing_zeros()
+                    / 8;
+                reaches_back[at] = (earlier > 0)
+                    & (words[earlier.saturating_sub(1)][7] == words[start + at - 1][7]);
+            }
+            for (at, word) in (0..TILE_WORDS).zip(tile) {
+                let is_match = alike[at] >= MATCH_BYTES_MIN as u32;
+                let back = u32::from(is_match & reaches_back[at] & (unmatched > 0));
+                let matched = select_unpredictable(is_match, alike[at], 0);
+                sequences[count] = Sequence {
+                    offset: 8 * ((start + at) as u32 - earlier[at]),
+                    literal_bytes: unmatched - back,
+                    match_bytes: matched + back,
+                    unused: 0,
+                };
+                count += usize::from(is_match);
+                end -= back as usize;
+                let rest = u64::from_le_bytes(*word).wrapping_shr(8 * matched);
+                literals[end..end + 8].copy_from_slice(&rest.to_le_bytes());
+                end += 8 - matched as usize;
+                unmatched = select_unpredictable(is_match, 0, unmatched) + 8 - matched;
+            }
         }
         self.sequences.truncate(sequence_start + count);
         self.literals.truncate(literal_start + end);
