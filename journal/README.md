@@ -13,6 +13,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)
 - [Our Parquet column writer against the library's](parquet-writer.md)
+- [Writing the result a column at a time](writing-by-columns.md)
 - [Finding one key in a result](result-indexes.md)
 - [A review of a result's indexes](result-indexes-review.md)
 - [Making a result read back as its input did](reading-back.md)

@@ -55,44 +55,7 @@ Reconciling needs no change, since it already adds up the small side for each po
 
 ## The writer's interface
 
-Today `append` takes 1,024 row numbers for every leaf, copies the values into `Staged`, hashes them to find a dictionary again, and holds all compressed pages of the row group.
-A producer that has a row group's row numbers can go a column at a time:
-
-```rust
-let mut group = file.begin_group(rows);      // The producer chooses where row groups end.
-for leaf in 0..leaves {
-    let mut chunk = group.next_chunk();
-    for vector in vectors(leaf) { chunk.append(vector)?; }
-    chunk.finish()?;                         // The chunk goes to the sink.
-}
-group.finish()?;                             // Filters, and the footer's record.
-
-struct Vector<'a> {
-    items: Items<'a>,
-    nulls: Option<&'a Bits>,
-    /// How many rows each item stands for. The key and the small side have runs.
-    runs: Option<&'a [u32]>,
-}
-enum Items<'a> {
-    Plain(&'a Values),
-    Coded { dictionary: &'a Dictionary, codes: &'a [u32] },
-    /// The packed entries of a nested leaf, one item for each row.
-    Nested(&'a Values),
-    Null { rows: usize },
-}
-```
-
-- **Codes.** The chunk keeps a table from each source dictionary's codes to its own, filled on first use. So a string is hashed once for each dictionary, and unused entries reach neither the file nor its bounds.
-  The chunk numbers its entries by first appearance, so that twins write the same bytes whatever dictionaries they were sent.
-  [The columnar path](columnar-path.md) keeps its codes inside `Values`, with literal strings among them, and codes no numbers. There `Coded` is just `Plain` with a dictionary, and a literal is hashed as today.
-- **Runs** become RLE runs of indexes. Only the direct encodings expand them.
-- **Statistics and filters** need each distinct value of a page once. `statistics::of_page` and `BloomFilter::insert` already take such a list, though floats must count NaNs by row.
-- **Pages** end at rows, and need not end together in different columns.
-- **Memory** is one chunk, where today it is a row group of all columns. That also gives wide tables long row groups, and choosing an encoding can look at the whole chunk.
-- **Effort** is a field of `FileFormat`: the zstd level, and whether to run trials. Twins must be told the same.
-
-`page_index`, `bloom`, `statistics`, `footer`, `spool`, `copy`, `pages` and `encode` stay. `Staged`, `Selection` and the logic that ends row groups in `output/mod.rs` go.
-Merges and `rewrite_file` have rows in batches, and need a small adapter that collects a row group.
+The writer needed no new interface: it finds runs and codes in what it is given. See [Writing the result a column at a time](writing-by-columns.md).
 
 ## The types that change
 
