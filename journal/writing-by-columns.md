@@ -57,7 +57,7 @@ The middle three give their matches to `ZSTD_compressSequencesAndLiterals`, so t
 | The same with 64 MiB | bytes a uniform row | 33.75 | 32.51 |
 
 I expected the matcher for doubles to cost 4% in size, and it saves that much. Probably zstd takes many short matches that cost more than their literals.
-The lookup by columns, bit packing with constant shifts and vectorized statistics were not timed apart. The fast link's 7% changes almost no page of these tables, since the quick methods already pass at 2%.
+The lookup by columns, bit packing with constant shifts and vectorized statistics were not timed apart. Nor was the fast link's 7%, which probably changes few pages of these tables.
 
 ## What failed
 
@@ -70,6 +70,13 @@ The lookup by columns, bit packing with constant shifts and vectorized statistic
 - **A dictionary for every column that has runs.** It made Zipf 1.6% larger and TPC-H 4.7%, since an index costs more than a number does.
 - **Huge pages** for large buffers. In three alternating pairs, CPU time went from 29.7, 28.1 and 29.0 s to 29.6, 24.0 and 30.9. In the last, zeroing the pages took 97 ns a row, probably because the virtual machine's host had to supply them.
   It may pay on bare metal or in long joins.
+
+## Where the result grew
+
+With `--keys hot-both` on 20 MB, a row takes 7.2 to 7.8 bytes where it took 6.7 to 7.0. `many-to-many` grew by 1%. In one such file, a row group of 222,000 rows had no dictionary for `scan_id`.
+Probably the ordinary keys before the hot one make the chunk give it up, and one call now carries so much of the product into that row group.
+Tiles whose length is a power of two repeat as bytes when they are bit-packed, and before that change the range was 7.5 to 8.0.
+Beginning a row group at the first call whose rows recur changed nothing measurable, and nor did separate entries in the cache of encodings. Ending a call just before a large product has not been tried.
 
 ## Threads, faults and copies
 

@@ -49,7 +49,8 @@ impl<'a, 'w> Emitter<'a, 'w> {
             Sides::from_fn(|side| if side == outer { Some(outer_batch) } else { inner_batch });
         let inner_bytes = inner_batch.map_or(0, Batch::row_bytes_max);
         let step_rows = writer.rows_per_append(outer_batch.row_bytes_max(), inner_bytes);
-        let tile_rows = (TILE_BYTES / inner_bytes.max(1)).max(1);
+        // Bit-packed values repeat as bytes only if a tile is a whole number of Parquet's groups or blocks.
+        let tile_rows = 1 << (TILE_BYTES / inner_bytes.max(1)).max(1).ilog2();
         let has_nulls =
             batches.map(|it| it.iter().flat_map(|it| &it.columns).map(Column::has_nulls).collect());
         let rows = Sides::default();
