@@ -6,7 +6,7 @@
 //! of each partition value, and cuts each batch into *slices*. A worker that is given a slice reads
 //! the batch's indexes, and finds from those which files are its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -179,6 +179,22 @@ fn slices_of(group: Option<u32>, segments: Vec<&Segment>, compaction: &Compactio
 
 fn piece_bytes(segment: &Segment) -> u64 {
     segment.stats.bytes / u64::from(segment.stats.parts_max.max(1))
+}
+
+/// Whether a result of so many `files` shows that nothing was merged, although something was to be.
+pub fn was_left_unmerged(
+    segments: &[Segment],
+    slices: &[Slice],
+    compaction: &Compaction,
+    files: u64,
+) -> bool {
+    let written = || segments.iter().filter(|it| it.stats.rows > 0);
+    let small = written().filter(|it| is_rewritten(it, compaction));
+    let small = BTreeSet::from_iter(small.map(|it| it.id.serial));
+    let merges = |it: &Slice| it.segments.iter().filter(|it| small.contains(it)).count() > 1;
+    written().all(|it| it.stats.parts_max == 1)
+        && files == written().count() as u64
+        && slices.iter().any(merges)
 }
 
 fn is_rewritten(segment: &Segment, compaction: &Compaction) -> bool {

@@ -309,7 +309,11 @@ impl Finishing {
                 let millis = catalog.history_store().get(job).map_or(0, |it| it.millis_at(now));
                 let deadline = catalog.jobs().running(job).and_then(|it| it.request.deadline);
                 summary.note_time(millis, now, deadline);
-                summary.warnings.extend(self.compacting.warning());
+                summary.warnings.extend(
+                    self.compacting
+                        .warning()
+                        .or_else(|| earlier_warning(job, totals.files, catalog)),
+                );
                 summary.warnings.extend(warnings.into_iter().filter(|_| self.lost_races == 0));
                 tracing::info!(%job, %table, intent.version, "a job is bound to publish");
                 cluster.log.conclude(job, ObjectCommand::Intend { job, intent, summary });
@@ -341,6 +345,14 @@ fn check_rows(job: JobId, found: u64, catalog: &Catalog) -> Result<(), Failure> 
         true => Ok(()),
         false => Err(Failure::Mismatch(format!("the files have {found} rows, and not {rows}"))),
     }
+}
+
+/// A leader that gives up merging does not log that, so the next one can tell only from the files.
+fn earlier_warning(job: JobId, files: u64, catalog: &Catalog) -> Option<String> {
+    let compaction = &sealed(job, catalog).compaction;
+    let (segments, slices) = (segments(job, catalog), slices(job, compaction, catalog));
+    file_sizes::was_left_unmerged(&segments, &slices, compaction, files)
+        .then(|| "the small files were not merged: that failed, or took too long".into())
 }
 
 fn writing(job: JobId, catalog: &Catalog) -> &Writing {

@@ -1,11 +1,12 @@
 //! The merging of a result's small files is optional, so the job commits whatever becomes of it.
 
 use lazyjoin_catalog::{Command, JobCommand};
+use lazyjoin_model::{FileStats, MIB};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::{Answer, Question, RetainedWork};
 
-use crate::objects::{compacts, inspects};
+use crate::objects::{STATS, compacts, inspects};
 use crate::script::Script;
 
 fn merges(question: &Question) -> bool {
@@ -85,6 +86,27 @@ fn a_merge_that_hangs_is_given_up_before_the_stall_timeout() {
     let mut script = Script::merging();
     script.spoil_merges(|_, _| {});
     assert!(script.warnings_once_listed().contains("not merged"));
+}
+
+#[test]
+fn the_next_leader_still_warns_that_merging_was_given_up() {
+    let mut script = Script::with_two_workers();
+    script.attach_table(FileStats { bytes: MIB, ..STATS });
+    script.submit_join("join", "s3://bucket/out", None);
+    script.work_up_to_merge();
+    script.spoil_merges(|it, worker| it.answer(worker, merges, failed(&Fault::DiskFull)));
+    let mut answer = script.inspected(0);
+    let Answer::Storage(StorageResponse::Inspected { totals, .. }) = &mut answer else {
+        unreachable!()
+    };
+    totals.files = totals.rows / STATS.rows;
+
+    let mut script = script.with_next_leader();
+    script.work_until(compacts);
+    script.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
+    let inspector = script.work_until(inspects);
+    script.answer(inspector, inspects, answer);
+    assert!(script.intended().unwrap().warnings.concat().contains("not merged"));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use lazyjoin_protocol::session::*;
 
 use crate::script::{Script, ask, request, schema, submit};
 
-const STATS: FileStats =
+pub const STATS: FileStats =
     FileStats { bytes: 100, rows: 1, decoded_bytes: 100, parts_max: 1, checksum: Checksum(0) };
 
 pub fn inspects(question: &Question) -> bool {
@@ -41,7 +41,7 @@ fn scanned(split: SplitId, pass: Span, totals: SplitTotals) -> Scanned {
 impl Script {
     pub fn joining(into: &str, deadline: Option<Timestamp>) -> Script {
         let mut script = Script::with_two_workers();
-        script.attach_table();
+        script.attach_table(STATS);
         script.submit_join("join", into, deadline);
         script
     }
@@ -85,8 +85,8 @@ impl Script {
         self.work_until(compacts);
     }
 
-    fn attach_table(&mut self) {
-        let file = DescribedFile { path: "t/0.parquet".into(), stats: STATS, schema_index: 0 };
+    pub fn attach_table(&mut self, stats: FileStats) {
+        let file = DescribedFile { path: "t/0.parquet".into(), stats, schema_index: 0 };
         let (schemas, files) = (vec![schema()], vec![file]);
         let described = Described { schemas, files, ..Default::default() };
         self.feed([submit("t", Work::attach("t"))]);
