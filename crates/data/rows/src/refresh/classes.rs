@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::SieveKeys;
 use crate::column::hash::{mix, reduce};
 use crate::column::{Column, Kind, map_places, short};
+use crate::simd::vectorized;
 
 const NULL: u64 = 0x1319_8a2e_0370_7344;
 
@@ -71,16 +72,22 @@ impl ClassSet {
 
     /// The positions of those of `classes` that it has.
     fn find(&self, classes: &[u64]) -> Vec<usize> {
-        // A loop that only loads has many cache misses under way at once.
-        let blocks = Vec::from_iter(classes.iter().map(|&it| self.blocks[self.block_of(it)]));
-        let mut found = Vec::new();
-        for (at, (&class, [first, second])) in classes.iter().zip(blocks).enumerate() {
-            let picks = mix(class);
-            if four_bits(picks >> 40) & !first == 0 && four_bits(picks >> 16) & !second == 0 {
-                found.push(at);
-            }
-        }
-        found
+        let (mut firsts, mut lacking) = (vec![0; classes.len()], vec![0; classes.len()]);
+        vectorized(
+            #[inline(always)]
+            || {
+                // A loop that only loads has many cache misses under way at once.
+                for (first, &class) in firsts.iter_mut().zip(classes) {
+                    *first = self.blocks[self.block_of(class)][0];
+                }
+                for ((lacking, first), &class) in lacking.iter_mut().zip(&firsts).zip(classes) {
+                    *lacking = four_bits(mix(class) >> 40) & !first;
+                }
+            },
+        );
+        let has_rest =
+            |class| four_bits(mix(class) >> 16) & !self.blocks[self.block_of(class)][1] == 0;
+        (0..classes.len()).filter(|&at| lacking[at] == 0 && has_rest(classes[at])).collect()
     }
 
     /// Nothing may be added afterwards.
@@ -96,7 +103,7 @@ impl ClassSet {
 }
 
 /// The bits that the lowest 24 bits of `picks` name.
-#[inline]
+#[inline(always)]
 fn four_bits(picks: u64) -> u64 {
     (0..4).fold(0, |bits, at| bits | 1 << (picks >> (6 * at) & 63))
 }
