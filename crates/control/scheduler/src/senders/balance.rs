@@ -21,6 +21,7 @@ const OVERDUE_FACTOR: u32 = 5;
 impl Senders {
     pub(super) fn balance(&mut self, view: View, shares: &Shares) {
         self.weigh(view, shares);
+        self.find_spared(view, shares);
         let floor = if shares.are_fixed() { STUCK_AFTER } else { 2 * OVERDUE_MIN };
         let usual = self.scan_time.unwrap_or(floor);
         let allowed = (usual * OVERDUE_FACTOR).max(floor).min(view.wait_max);
@@ -37,7 +38,7 @@ impl Senders {
         };
         let jammed = view.fleet.live().filter(|&it| self.is_jammed(it, view) || is_full(it));
         let jammed = Vec::from_iter(jammed);
-        let is_able = |state: &SplitState, worker| {
+        let is_able = |senders: &Senders, state: &SplitState, worker| {
             let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
             // Nothing is scanned again for a worker that leaves only after the join has ended.
             let can_serve = (view.fleet.state(worker) == WorkerState::Up
@@ -46,6 +47,7 @@ impl Senders {
             let is_hung = |work| work == Computation::Scan(job, state.id);
             let can_scan = view.fleet.takes_work(worker)
                 && !jammed.contains(&worker)
+                && !senders.is_spared(worker, state)
                 && !view.fleet.hung_work(worker).any(is_hung)
                 && !state.scans.iter().any(is_overdue);
             if state.scanned_by.contains(&worker) { can_serve } else { can_scan }
@@ -53,9 +55,10 @@ impl Senders {
 
         for at in 0..self.splits.len() {
             let state = &self.splits[at];
-            let is_sound = |w| is_able(state, w) && state.holders(view).any(|holder| holder == w);
+            let is_sound =
+                |w| is_able(self, state, w) && state.holders(view).any(|holder| holder == w);
             if !state.assignee.is_some_and(is_sound) {
-                let able = state.holders(view).filter(|&holder| is_able(state, holder));
+                let able = state.holders(view).filter(|&holder| is_able(self, state, holder));
                 let fresh = |&w: &WorkerId| if state.is_begun_by(w) { SLOW } else { 1.0 };
                 let away = |&w: &WorkerId| f64::from(state.owner != Some(w));
                 let best =
@@ -74,7 +77,7 @@ impl Senders {
             let mut moved = false;
             for at in 0..self.splits.len() {
                 let state = &self.splits[at];
-                let able = state.holders(view).filter(|&holder| is_able(state, holder));
+                let able = state.holders(view).filter(|&holder| is_able(self, state, holder));
                 if let Some(better) = self.better_holder(state, able, view, shares) {
                     self.assign(at, Some(better));
                     moved = true;
@@ -164,6 +167,7 @@ impl Senders {
                 sender.queue.len() as f64 * state.bytes > sender.load * STEAL_FROM_LOCAL_HOT_ABOVE
             };
             if !state.is_begun()
+                && !self.is_spared(worker, state)
                 && state.owner.is_none_or(is_far_behind)
                 && self.relative_load(worker, state.bytes) * MARGIN < 1.0
             {

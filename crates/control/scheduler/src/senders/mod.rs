@@ -9,6 +9,7 @@ mod crawling_holders;
 mod everywhere;
 mod full_disks;
 mod jams;
+mod key_tests;
 mod readers;
 mod scope;
 mod sources;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lazyjoin_model::{
-    JobId, Location, Plan, Side, Sides, Span, Split, SplitId, Table, TableFile, WorkerId,
+    JobId, Location, Plan, Side, Sides, Span, Split, SplitId, StageKind, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned};
 use smallvec::SmallVec;
@@ -74,6 +75,8 @@ struct SplitState {
     id: SplitId,
     split: Split,
     bytes: f64,
+    /// Whether its scan needs a sieve or a dirty set.
+    tests_keys: bool,
     /// The worker whose local hot set it is in. Moving it makes that worker pull it back.
     owner: Option<WorkerId>,
     assignee: Option<WorkerId>,
@@ -100,6 +103,9 @@ struct Sender {
     is_unreachable_for_some: bool,
     /// Whether a scan has failed for that reason, and none has succeeded since.
     is_disk_full: bool,
+    /// Whether it has ended a scan that tests keys, and whether it should begin none.
+    has_key_test: bool,
+    is_spared_key_test: bool,
     /// What it should scan, and then what it could scan for a holder that is behind.
     queue: VecDeque<usize>,
     stealable: Vec<usize>,
@@ -114,6 +120,7 @@ struct Sender {
 impl Senders {
     pub fn new(job: JobId, plan: &Plan, tables: Sides<&Table>) -> Senders {
         let small = plan.estimates.big_side().other();
+        let is_strike = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Strike);
         let (mut splits, mut first) = (Vec::new(), Sides::default());
         for side in [small, small.other()] {
             first[side] = splits.len();
@@ -121,6 +128,9 @@ impl Senders {
                 id: SplitId { side, index },
                 split,
                 bytes: split_bytes(tables[side], split) as f64,
+                tests_keys: split.only_dirty
+                    || is_strike
+                    || plan.sieve.is_some_and(|it| it.side == side),
                 owner: None,
                 assignee: None,
                 scans: Vec::new(),
@@ -150,6 +160,7 @@ impl Senders {
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
             scope: Scope::all(plan.extent()),
             waiting: plan.sieve.map(|it| it.side).filter(|it| !plan.splits[it.other()].is_empty()),
+
             scanners: Scanners::Assignees,
             splits,
             first,
@@ -181,6 +192,7 @@ impl Senders {
             self.queue_extra_scans(view);
         }
         for at in 0..self.splits.len() {
+            self.stop_spared(at, out);
             self.list_sources(at, view, shares);
         }
         for worker in view.fleet.live() {
@@ -289,6 +301,7 @@ impl Senders {
             self.scan_time = Some(self.scan_time.map_or(took, |mean| (mean * 7 + took) / 8));
         }
         let state = &mut self.splits[at];
+        self.workers[worker].has_key_test |= state.tests_keys;
         if !state.scanned_by.contains(&worker) {
             if state.scanned_by.is_empty() {
                 self.scanned_splits += 1;
@@ -333,6 +346,7 @@ impl Senders {
         if !self.workers[worker].has_begun {
             return;
         }
+        self.workers[worker].has_key_test = false;
         (self.workers[worker].scanned_bytes, self.workers[worker].is_disk_full) = (0.0, false);
         for at in 0..self.splits.len() {
             self.unscan(worker, at);

@@ -1,6 +1,7 @@
 //! A schedule against two workers that are played by hand.
 
 mod script;
+mod sieve;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;

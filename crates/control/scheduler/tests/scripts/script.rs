@@ -18,7 +18,7 @@ const TICKS_MAX: u32 = 100_000;
 /// One inner join whose segments are accepted as soon as they are written.
 pub struct Script {
     schedule: Schedule,
-    fleet: Fleet,
+    pub fleet: Fleet,
     roster: Roster,
     tables: Sides<Table>,
     pub ledger: Ledger,
@@ -40,6 +40,10 @@ pub struct Script {
 impl Script {
     /// Both workers hold all 21 files, of 1 MiB each. If there are local hot partitions, each owns ten.
     pub fn new(partitioning: Partitioning) -> Script {
+        Script::with_sieve(partitioning, None)
+    }
+
+    pub fn with_sieve(partitioning: Partitioning, sieve: Option<Sieve>) -> Script {
         let tables = Sides { left: table(20), right: table(1) };
         let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
         let owners = vec![(WORKERS[0], Span::new(0, 10)), (WORKERS[1], Span::new(10, 20))];
@@ -54,7 +58,7 @@ impl Script {
             splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
             estimates: tables.map(|table| Estimate::whole(&table.files)),
             stage: None,
-            sieve: None,
+            sieve,
         };
         let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
         let capacity = Capacity {
@@ -241,7 +245,7 @@ pub fn written() -> Written {
     }
 }
 
-fn table(files: u32) -> Table {
+pub fn table(files: u32) -> Table {
     let file = |number| TableFile {
         location: Location::Input(format!("{number}")),
         stats: FileStats { bytes: MIB, rows: 1000, ..FileStats::default() },

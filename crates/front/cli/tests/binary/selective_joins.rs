@@ -1,8 +1,9 @@
 //! Joins in which few rows of a big table match. They get a sieve unless the planner's survey is late,
 //! and must be right either way.
 
-use crate::harness::{Shell, assert_within_memory, cluster};
+use crate::harness::{Shell, assert_within_memory};
 use crate::match_counts::expected;
+use crate::s3::Lake;
 
 const TABLES: &str = "
     COPY (SELECT nullif(i // 2, 7) AS key, i % 1000 AS n FROM range(1200000) t(i)) TO 'big.parquet';
@@ -30,13 +31,19 @@ fn skipped_rows_are_counted_as_unmatched() {
 
 #[test]
 fn a_cluster_finds_the_few_rows_that_match_and_pass_a_predicate() {
-    let (cluster, shell) = cluster(3);
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
     shell.sql(TABLES);
+    shell.sql("COPY (FROM 'small.parquet') TO 'small' (FORMAT parquet, PER_THREAD_OUTPUT)");
+    s3.put(&shell.path("small"), "small").unwrap();
     shell.ok("load big big.parquet");
-    shell.ok("load small small.parquet");
-    shell.ok("join small big --on key --how left --right-where `n < 990` --into out");
-    shell.ok("export out out");
-    let big = "(FROM 'big.parquet' WHERE n < 990)";
-    shell.check_sql("out", &format!("FROM 'small.parquet' LEFT JOIN {big} USING (key)"));
+    shell.ok("load small small");
+    for (small, out) in [("small", "first"), ("s3://lake/small/", "second")] {
+        shell.ok(&format!(
+            "join {small} big --on key --how left --right-where `n < 990` --into {out}"
+        ));
+        shell.ok(&format!("export {out} {out}"));
+        let big = "(FROM 'big.parquet' WHERE n < 990)";
+        shell.check_sql(out, &format!("FROM 'small.parquet' LEFT JOIN {big} USING (key)"));
+    }
     assert_within_memory(&cluster);
 }
