@@ -19,6 +19,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Making a result read back as its input did](reading-back.md)
 - [CPU for each row](cpu.md)
 - [The columnar data path, a design](columnar-path.md)
+- [The sieve: skipping rows that cannot match](sieve.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)
 - [Whole partitions, or a streamed big side](streaming-the-big-side.md)
@@ -105,6 +106,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Refresh, a design: state, safety and the order of work](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
+- [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [The layout of a result, a design](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)

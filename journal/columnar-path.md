@@ -143,17 +143,7 @@ So the format alone just misses 6.5. A segment should take over its task's memor
 
 ## Selective scans
 
-A filter at the sender comes too late, since reading, sealing and spilling a row already cost more than the bar of 220 ns. So a plan may name a *sieve*: a blocked Bloom filter of all the small side's keys, at 12 bits each,
-and up to 1,024 ranges of the first key column. It applies only to a side whose unmatched rows are dropped.
-
-1. **Plan.** A small side of up to 65,536 rows, against at least 16 times as many, always gets one. A larger one must have hashes, at five bytes, within a tenth of a worker's share, and a filter within a quarter of the runs' memory.
-   `fast` passes and `standard` does not. The sampling round then also returns both sides' keys in one narrow range of the hash, and under 30% of big rows must match. Without that test, every join would wait for its small side.
-2. **Build.** A scan of the small side also keeps its keys' hashes and ranges, for all partitions whatever the pass. Each worker fetches them all, and builds the same bytes. The big side's scans are ordered once every small split has a source.
-3. **Scan.** Skip row groups, and pages that have an index, by the ranges, unless the key is computed or converted. Decode the key, probe, and decode only the hits of other columns. A page with no hit is not decompressed.
-4. **Check.** Sieved rows are in no checksum. So the ledger requires one digest of the sieve in all scans and segments, and each task checks that the sieve admits every key of its small side.
-   The plan fixes the sieve, so a second scan finds the same totals. Sieved rows count as unmatched. If their side has a predicate, that count is unknown.
-
-[Refresh](refresh-plan.md) needs step 3 for its dirty keys. It is built once, here, as `KeyTest`.
+[The sieve](sieve.md) says what was built, and how that differs from this design.
 
 ## The CPU budget
 

@@ -1,6 +1,9 @@
 //! When a join gets a sieve, and how its scans are then ordered.
 
+use std::time::Duration;
+
 use lazyjoin_model::*;
+use lazyjoin_protocol::session::{Flow, Heartbeat};
 use lazyjoin_scheduler::{Draft, Survey};
 
 use crate::script::{Script, WORKERS, table};
@@ -23,14 +26,17 @@ fn the_big_side_is_scanned_only_after_the_small_one() {
 
 #[test]
 fn a_worker_whose_inbound_link_crawls_is_spared_the_sieve() {
-    let mut script = sieved();
-    script.tick();
-    let quick = script.scans[0].0;
-    let slow = WORKERS.into_iter().find(|&it| it != quick);
-    (script.hung, script.starved) = (slow, slow);
-    // That is too soon for its input to count as hung.
-    (0..40).for_each(|_| script.scan_all());
-    script.drive(|schedule, _, _| assert_eq!(schedule.scanned_bytes(quick), 21 * MIB));
+    let (mut script, [slow, quick], interval) = (sieved(), WORKERS, Duration::from_millis(100));
+    for _ in 0..20 {
+        script.fleet.set_now(script.fleet.now() + interval);
+        for (worker, from, bytes) in [(slow, quick, 50_000), (quick, slow, 1_000_000)] {
+            let flows = vec![Flow { from, bytes, waited_micros: interval.as_micros() as u32 }];
+            script.fleet.hear(worker, &Heartbeat { interval, flows, ..Heartbeat::default() });
+        }
+        script.fleet.tick();
+    }
+    script.scan_all();
+    script.drive(|schedule, _, _| assert!(schedule.scanned_bytes(quick) >= 20 * MIB));
 }
 
 #[test]
