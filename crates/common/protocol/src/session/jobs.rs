@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Extent, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides, Sieve,
-    Span, SplitId, StagePlan, TableFile, WorkerId,
+    Extent, Groups, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides,
+    Sieve, Span, SplitId, StagePlan, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,7 @@ pub struct JobDescriptor {
     pub overtakes: bool,
     /// The columns that the result will be published with, if another release may have planned them.
     pub planned_result: Option<Schema>,
+    pub groups: Option<Groups>,
     /// Present for a stage of a refresh. `spec.how` is then [`StagePlan::scheduled_as`].
     pub stage: Option<StageDescriptor>,
     pub sieve: Option<SieveDescriptor>,

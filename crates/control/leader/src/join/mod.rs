@@ -101,6 +101,7 @@ impl Join {
             big_side: join.plan.estimates.big_side(),
             racks: view.roster.racks(),
             overtakes,
+            groups: join.plan.groups.clone(),
             planned_result: (running.past != Past::Known).then(|| join.plan.result.clone()),
         });
         let segments = view.ledger.segments().len();

@@ -86,10 +86,12 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Decider) {
 fn conditions(job: JobId, summary: &Summary, cluster: Observer) -> Conditions {
     let waited_for_links =
         matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
+    // A result is cut so as to be written once. So whatever set the join's pace is taken to set the merge's.
+    let is_cut = cluster.catalog().jobs().join(job).is_some_and(|it| it.plan.groups.is_some());
     Conditions {
         workers: cluster.fleet.live().count() as u64,
         store: writing(job, cluster.catalog()).output.folder.store(),
-        link_bytes_per_second: cluster.fleet.typical_rate().filter(|_| waited_for_links),
+        link_bytes_per_second: cluster.fleet.typical_rate().filter(|_| waited_for_links || is_cut),
         join_time: Duration::from_millis(summary.phases.commit_millis),
     }
 }

@@ -112,7 +112,7 @@ impl Run {
     }
 
     /// Estimates the bytes of all earlier partitions, by spreading each granule evenly over its own.
-    pub(crate) fn bytes_before(&self, partition: u32) -> u64 {
+    pub fn bytes_before(&self, partition: u32) -> u64 {
         let next = self.granules_before(partition);
         let Some(granule) = next.checked_sub(1) else { return 0 };
         let Span { start: first, end } = self.partitions_of(granule);

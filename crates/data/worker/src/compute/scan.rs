@@ -106,7 +106,9 @@ impl ScanWork {
 
     fn sink(&self, node: &Node) -> RunSink {
         let (job, side) = (self.descriptor.job, self.scan.split.side);
-        node.runs.begin_scan(RunGroup { job, side, counters: self.counters.clone() })
+        let groups = self.descriptor.groups.as_ref().filter(|groups| groups.side == side);
+        let of_files = groups.and_then(|groups| groups.at(self.scan.split.index));
+        node.runs.begin_scan(RunGroup { job, side, of_files, counters: self.counters.clone() })
     }
 
     fn yielding(&self, pool: &Pool) -> Yielding {

@@ -87,6 +87,8 @@ pub struct RunSink {
 /// Runs are spilled together only with others of their group, since a merge reads only one group.
 #[derive(Clone)]
 pub struct RunGroup {
+    /// Its split's group, if the join is cut. No pull wants rows of two.
+    pub of_files: Option<u32>,
     pub job: JobId,
     pub side: Side,
     pub counters: Counters,

@@ -16,10 +16,10 @@ use std::sync::{Arc, Mutex};
 use lazyjoin_model::{KIB, MIB, Span};
 use lazyjoin_rows::{CombinedRun, MergedCells, ReadAt, Run};
 
-use super::Runs;
 use super::cache::{
     Cache, GranuleId, Miss, Overflow, OverflowGranule, OverflowPosition, Victim, choose_victims,
 };
+use super::{RunGroup, Runs};
 use crate::pool::lock;
 use crate::quota::{Quota, Reservation};
 use crate::scratch::{Extent, Scratch};
@@ -29,6 +29,9 @@ use crate::traffic::Counters;
 const READ_BYTES_MAX: u64 = MIB;
 /// Below this, reading ahead would save nothing, and the cache is not used.
 const READ_AHEAD_BYTES_MIN: u64 = 12 * KIB;
+/// In a join that is cut by groups, a pull that wants this much of a run is for one worker's whole range.
+/// The next range is another worker's, which comes to that group at another time.
+const RANGE_BYTES_MIN: u64 = 32 * KIB;
 /// Merges wait while overflow is written, so one eviction must not take long.
 const EVICTION_BYTES_MAX: u64 = 64 * MIB;
 
@@ -46,6 +49,7 @@ pub struct SpilledRun {
     pub run: Arc<Run>,
     extent: Arc<Extent>,
     counters: Counters,
+    is_of_group: bool,
     cache: Arc<Mutex<Cache>>,
     /// Held during a read, so that two pulls do not read the same granules ahead.
     reading: Mutex<()>,
@@ -67,13 +71,23 @@ impl ReadAhead {
         &self,
         CombinedRun { run, cell_counts }: CombinedRun,
         extent: Arc<Extent>,
-        counters: Counters,
+        group: &RunGroup,
         indexes: &Quota,
     ) -> Arc<SpilledRun> {
         let _index = indexes.charge((run.memory_bytes() + size_of_val(&*cell_counts)) as u64);
         let (run, cache) = (Arc::new(run), self.cache.clone());
         let id = lock(&cache).add_run(run.clone(), cell_counts);
-        Arc::new(SpilledRun { id, run, extent, counters, cache, reading: Mutex::default(), _index })
+        let (counters, is_of_group) = (group.counters.clone(), group.of_files.is_some());
+        Arc::new(SpilledRun {
+            id,
+            run,
+            extent,
+            counters,
+            is_of_group,
+            cache,
+            reading: Mutex::default(),
+            _index,
+        })
     }
 
     pub fn has_spilled_runs(&self) -> bool {
@@ -203,6 +217,12 @@ impl CachedReader {
     /// The rest is for granules that wait for lagging receivers, and for pulls of other partitions.
     /// Lengths vary at random, or all runs would need their next read at the same moment.
     fn read_ahead_bytes(&self) -> u64 {
+        let (SpilledRun { run, is_of_group, .. }, wanted) = (&*self.spilled, self.partitions);
+        if *is_of_group
+            && run.bytes_before(wanted.end) >= run.bytes_before(wanted.start) + RANGE_BYTES_MIN
+        {
+            return 0;
+        }
         match (self.runs.cache_bytes_max() / 4 * 3 / self.run_count.max(4)).min(READ_BYTES_MAX) {
             ..READ_AHEAD_BYTES_MIN => 0,
             bytes => rand::random_range(bytes / 4 * 3..bytes / 4 * 5),

@@ -87,7 +87,12 @@ impl Sender {
         let (path, Description { schema, sums, .. }) = &self.file;
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| "k".to_owned())], JoinType::Semi);
         let resolved = ResolvedJoin::new(&Sides::from_fn(|_| schema.clone()), &spec).unwrap();
-        let group = RunGroup { job: JobId(1), side: Side::Left, counters: self.counters.clone() };
+        let group = RunGroup {
+            of_files: None,
+            job: JobId(1),
+            side: Side::Left,
+            counters: self.counters.clone(),
+        };
         for mut sink in Vec::from_iter((0..splits).map(|_| self.runs.begin_scan(group.clone()))) {
             let (index, pass) = (self.splits.len() as u32, Span::new(0, self.partitions));
             let split = Split {
@@ -137,8 +142,12 @@ impl Sender {
         let extent = Arc::new(extent);
         for index in 0..count as u32 {
             let (combined, counters) = (combined.clone(), self.counters.clone());
-            let spilled =
-                runs.read_ahead.register(combined, extent.clone(), counters, &runs.indexes);
+            let spilled = runs.read_ahead.register(
+                combined,
+                extent.clone(),
+                &RunGroup { of_files: None, job: JobId(1), side: Side::Left, counters },
+                &runs.indexes,
+            );
             let place = |source| RunPlace::Scratch { spilled: spilled.clone(), source };
             let slots = (0..parts.len()).map(place).map(RunSlot::new).collect();
             let (scan, resolved) = (index.into(), resolved.clone());

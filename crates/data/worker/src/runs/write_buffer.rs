@@ -143,7 +143,8 @@ impl WriteBuffer {
         lock(&self.slots).retain(|slot| {
             let Some(slot) = slot.upgrade() else { return false };
             let RunPlace::Memory(held) = slot.place() else { return false };
-            let group = groups.entry((held.group.job, held.group.side)).or_default();
+            let group =
+                groups.entry((held.group.job, held.group.side, held.group.of_files)).or_default();
             group.push(Candidate { slot, held });
             true
         });
@@ -152,12 +153,11 @@ impl WriteBuffer {
 }
 
 fn spill_as_one_run(candidates: Vec<Candidate>, runs: &Runs) -> Result<(), Fault> {
-    let counters = &candidates[0].held.group.counters;
+    let group @ RunGroup { counters, .. } = &candidates[0].held.group;
     let parts = Vec::from_iter(candidates.iter().map(|it| (&*it.held.run, &it.held.bytes[..])));
     let combine = |out: &mut dyn io::Write| combine_runs(&parts, rand::random(), out);
     let (extent, combined) = runs.scratch.write_with(bytes_of(&candidates), counters, combine)?;
-    let spilled =
-        runs.read_ahead.register(combined, extent.into(), counters.clone(), &runs.indexes);
+    let spilled = runs.read_ahead.register(combined, extent.into(), group, &runs.indexes);
     for (source, candidate) in candidates.iter().enumerate() {
         *lock(&candidate.slot.0) = RunPlace::Scratch { spilled: spilled.clone(), source };
     }

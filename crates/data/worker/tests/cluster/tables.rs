@@ -68,6 +68,7 @@ impl Job {
                 output: None,
                 overtakes: false,
                 planned_result: None,
+                groups: None,
                 racks: Default::default(),
                 job: JOB,
                 spec,
