@@ -108,6 +108,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [The layout of a result, a design](result-layout.md)
+- [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
 - [The audits up to commit d6c88c6](audits.md)
 - [An audit of the new commit rules, full disks and heavy joins](audit-of-the-commit-rules.md)

@@ -126,7 +126,7 @@ Throughput cannot decide this: dense pulls that are bound by processors show a l
 4. The sender may still answer densely, and does below 2 Gbit/s a core if its runs are over 2.5 times their Parquet, as nested or repetitive text can be.
 
 A slow sender, receiver or uplink all show in the train, so the leader takes no part. Socket buffers and token buckets can make a short train look fast, so check the 256 KiB against the kernel's counters at `standard`.
-A task's result is light if most of its remote bytes were. What that means is up to [the writer](result-layout.md#the-writers-interface), within 1.08 times today's size.
+A task's result is light if most of its remote bytes were. What that means is up to [the writer](parquet-writer.md), within 1.08 times today's size.
 
 ## The disk
 

@@ -1,7 +1,7 @@
-# The layout of a result, a design
+# Cutting a result by groups
 
-**None of this is built.** Three changes meet in the result's writer: [refresh](refresh.md) needs expiry to drop whole files, object storage needs a result partitioned by day to be written once,
-and a columnar data path needs to hand over codes and runs. Today a task spans all splits, so each day is in every file, and `--partition-by day` cuts a task of 4 MB into 60 pieces that must be merged.
+A task used to span all splits, so each day was in every file. [Refresh](refresh.md) needs expiry to drop whole files, and `--partition-by day` cut a task of 4 MB into 60 pieces
+that had to be downloaded, merged and uploaded again. Both now use one mechanism: the plan sorts the big table's splits into groups, and the ledger refuses a cover that crosses the edge of one.
 
 ## What a cut costs
 
@@ -32,46 +32,57 @@ The hard part is the small table, which every group needs. These figures are ari
 | A task spans all groups, as today | a 60th of a task: 70 kB, or 40 MB if tasks are 2.5 GB | sent once | right only for very large tasks |
 | A task is one group, and pulls its partitions of the small table | a task | sent 60 times, which is 3.75 times the input | no |
 | The same, through a Bloom filter of the task's keys | a task | sent 3.3 times. Each filter goes to every sender: 0.7 GB with 20 workers, and 20 times as much for each key with 400. | right only for few keys |
-| **A worker keeps a slice of the small table, and joins group after group with it** | a task | sent once, and again when work moves | **chosen** |
+| A worker keeps a slice of the small table, and joins group after group with it | a task | sent once, and again when work moves | right while work stays |
+| **Both of the last two, chosen for each task by its cost** | a task | sent about once | **built** |
 
-So a task's cover is a range of partitions, times a *band* of consecutive groups, times all small splits. It writes one file for each group, one after another. The first option is the case of a single band.
+## What was built
 
-1. **Plan.** Sort the big table's splits by group, and log the groups' spans. A group is a file's partition value, or its value of the layout's partitioning if statistics prove that it has only one.
-   If some file has several, the result is not cut, and `LayoutWriter` divides it as today.
-2. **Bands.** A band has as many groups as leave each file at `SMALL_FILE_BYTES`, and at least one. Ranges are as wide as makes a task its usual size. At the standard size that is 20 ranges and 60 bands.
-   A file is then as large as an unpartitioned result's, and is merged by the same rule.
-3. **Tiny groups.** Groups far smaller than a task share a band whose range is all partitions, so each gives one file. A night of refresh is mostly this case.
-4. **Assign.** A worker that has a range's *slice* of the small table is offered that range's next band. This is only a preference, like a local hot set. Any other worker pulls the slice, through a filter
-   if the filters for all senders are smaller than the slice. Whatever is left of a slow worker's range moves in large steps, since each taker pays for the slice: 16 MB, or four tasks.
-5. **Join.** Build on the group's rows, and probe with the slice's column of key hashes, decoding only the hits. Decoding the slice 60 times would cost 3.75 times the input. **So the columnar format must allow gathering single rows.**
-6. **Local hot sets** become one span for each group and owner, and give one file each. Rack groups and the order of objects by size apply inside a group.
-7. **Lone rows** of the small side belong to the cover that has only the big side's unmatched slot. It pulls the big table's keys, as `Extent::splits_keyed` says, and its files are in no group.
-   A join with no lone rows gives the slot to the last band.
+1. **One segment, one group.** A segment is still one file, so copies, repairs and manifests did not change, and its group follows from its cover. Merges in a store stay inside a group.
+2. **Ranges.** The partitions are divided into as many ranges as workers, or a multiple if tasks or slices would be too large. There are fewer if the small table is cheap to repeat.
+   A worker keeps one range's *slice*. Workers begin at different groups, since a group lies on few senders.
+3. **Sifted slices.** A worker with too little to do in a range pulls its big rows first, and the small table through a filter of their distinct keys. A night of refresh needs no mode of its own: it is the case in which this is cheaper everywhere.
+4. **Tiny groups** are one task each. A batch of them goes to one worker and shares one filter, so senders pass over the small table once for each batch and not for each group.
+   A filter of up to 32 KiB gets up to 20 bits a key: at 10, each pass would bring a hundredth of the table by mistake.
+5. **Indexed blocks.** A kept slice is rewritten once, with a column of key hashes and fixed-width columns, so a join reads only its hits. Each block stores its rows' checksum, so reconciling did not change.
+   The price is that the ledger's sums do not cover the gathering itself. A checksum of the block's bytes does cover the disk.
+6. **Local hot sets** are one for each group and owner. One below an eighth of a task joins its neighbour, and a group with only such sets has none.
+7. **Lone rows** are the cover that has only the unmatched slot. It pulls the small table again, and the big table's keys.
+8. **Runs** of different groups are spilled apart, and a pull of a whole range does not read ahead.
 
-The ledger already takes any box, so tiling and recovery do not change. It gains one rule: a cover begins and ends at the edges of groups, or lies inside one, and a segment's files name exactly the groups in it that have rows.
-Reconciling needs no change, since it already adds up the small side for each position on the big side's axis. A task must report the checksum of the whole slice, kept or pulled, without decoding it again.
+## Measured
 
-**The risk is late binding.** With one range for each worker, a slow link's work can move only with its slice. Try `slow-both` and `late` in the simulator first. If they miss, use more ranges, at the price of smaller files.
+`testbed scenario days-partitioned` ran at a quarter of the standard size: 1.27 GB on 20 workers with 25 Mbit/s and 32 MiB each, through the realistic store. DuckDB checked both results.
+Each is one run, with a load of over 100 on 32 cores, so trust the bytes more than the times. Item 8 above was not yet built.
 
-## The writer's interface
+| | Unpartitioned | By day | Ratio |
+|---|--:|--:|--:|
+| Until the last segment was uploaded, s | 49.2 | 58.9 | 1.20 |
+| Shuffled, MiB | 565 | 699 | 1.24 |
+| Uploaded by the join, MB | 1,100 | 1,379 | 1.25 |
+| Files that the join wrote | 1,469 | about 1,830 | 1.25 |
+| Until the commit, s | 60.2 | 121.0 | 2.01 |
+| Disk reads over the input | 3.7 | 18.5 | 5.0 |
 
-The writer needed no new interface: it finds runs and codes in what it is given. See [Writing the result a column at a time](writing-by-columns.md).
+The run showed two faults, whose fixes have not been timed.
 
-## The types that change
+- **The files were merged anyway.** The busy processors counted as the bottleneck, so merging was assumed to be free, and took 62 s. A cut result now takes the join's pace for the merge's, whatever set it.
+- **Reads.** By arithmetic about 6 of the 18.5 are slices that did not fit in memory. I put most of the rest down to runs that mixed groups, and added item 8.
 
-| Type | Change | Stored |
-|---|---|---|
-| `Plan` | `groups`: the big side, and a span of splits and a partition value for each. Empty means uncut. | yes, with a default |
-| `LocalHotPartitions::owners` | several spans for one worker, which its shape already allows | yes |
-| `Segment` | for a band, each file's group, range of bytes and `FileStats` | yes, with a default |
-| `TableFile`, `DataFile` | the group. `DataFile` has no named fields on disk, so it must follow the list. | yes |
-| `Unassigned` | an area for each band, as for each local hot set | no |
-| `Task`, the pull, `block::Subject` | a block has one group. Runs already name each cell's split. | no |
-| `worker/spool.rs` | a slice outlives its task, as a cache that counts against scratch | no |
-| `ResultWriter` | `begin_file(group)`. `LayoutWriter`'s buffer remains only for uncut partitioned results. | no |
+Slow links have not been measured. A try at a load of 400 took most links for slow, moved 9,841 pieces of work, shuffled 1,305 MiB and read 21 times the input. It did leave its files unmerged.
+Another run at that load failed before its commit, because one uploaded object did not have the bytes that its task had written. The cause is not known.
 
-## The order of work
+## What the design had wrong
 
-1. The data path builds `Vector` behind today's `append`, so that the others can start from either.
-2. Object storage builds `Plan::groups`, bands and the ledger's rule, with one group in a band and filters. That is right, and enough for refresh to be tested.
-3. Kept slices and gathering come last, once the columnar format exists. Only they meet the bars on the first night's traffic and CPU.
+- **Bands.** It let a task span several groups and write a file for each. That would have changed every part that knows a segment as one file, to gain only what a shared filter gains. They were not built.
+  They would still help at full size, where a slice of 10 GB does not fit in memory, and is read from scratch once for each group.
+- **Moving work with its slice.** It had a slow worker's range move in large steps, each paying for the slice. Sifting lets it move task by task.
+- **Too many rows.** A task that would yield too many rows had each of its partitions tried alone. That would repeat in every group, so in a group the task is quartered instead.
+- **Sizes.** The scheduler assumed that every split ships the same share of its rows. On a night that is all of one group and a 250th of the others, so sizes are kept for each group.
+- My first version never assigned the hot partitions of a group without local hot sets, and stood at 99%. 600 simulated seeds passed, and the first test with real rows found it.
+
+## Not done
+
+- An input whose files do not follow the result's partitioning is still written twice. At the standard size, writing its pieces as files would give 77,000 of 70 kB, so one of the two costs must be paid.
+  Pieces of 2 to 32 MiB could be published as they are. That changes the tasks of a merge that is already logged, so the threshold would have to be stored.
+- Groups come from partition values that have the column's name. So `day(scanned_at)`, Iceberg's partitions and a table's own partitioning without the flag are not followed. Files' statistics could prove all three.
+- A slice is indexed on one thread. The projection to full size does not model slices.

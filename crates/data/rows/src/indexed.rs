@@ -189,3 +189,50 @@ impl<'a> Lane<'a> {
         (load(self.bytes, row as usize * self.width) & self.mask).wrapping_add(self.base)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const KINDS: [Kind; 3] = [Kind::Integer, Kind::Double, Kind::Bytes];
+    type Row = (u8, Option<u64>, Option<Vec<u8>>);
+
+    fn batch<'a>(rows: impl Iterator<Item = &'a Row>) -> Batch {
+        let mut batch = Batch::new(&KINDS);
+        for (key, number, text) in rows {
+            let [keys, numbers, texts] = &mut batch.columns[..] else { unreachable!() };
+            keys.values.words.push(*key as i8 as u64);
+            keys.nulls.push(false);
+            numbers.values.words.push(number.unwrap_or(0));
+            numbers.nulls.push(number.is_none());
+            match text {
+                Some(text) => {
+                    texts.values.push_bytes(text);
+                    texts.nulls.push(false);
+                }
+                None => texts.push_null(),
+            }
+        }
+        batch
+    }
+
+    proptest! {
+        #[test]
+        fn wanted_rows_come_back_and_a_flipped_bit_is_noticed(rows in vec(any::<Row>(), 1..300), flipped: usize) {
+            let (all, some) = (batch(rows.iter()), batch(rows.iter().filter(|row| row.0 % 3 == 0)));
+            let hashes = |batch: &Batch| row_hashes(&batch.columns, 0..batch.rows());
+            let mut wanted = WantedKeys::for_rows(WANTED_BITS_MAX);
+            wanted.insert(&some, 1, 0..some.rows());
+            let (mut bytes, mut out) = (encode(&all, 1), Batch::new(&KINDS));
+            let checksum = hashes(&all).into_iter().map(|hash_sum| RowChecksum { rows: 1, hash_sum });
+            prop_assert_eq!(gather(&bytes, rows.len(), &wanted, &mut out), Some(checksum.sum()));
+            prop_assert_eq!(hashes(&out), hashes(&some));
+            let at = flipped % bytes.len();
+            bytes[at] ^= 1;
+            prop_assert_eq!(gather(&bytes, rows.len(), &wanted, &mut out), None);
+        }
+    }
+}
