@@ -108,7 +108,7 @@ impl Job {
     }
 
     /// The versions and views that must stay for as long as it runs.
-    fn pins(&self) -> impl Iterator<Item = JobId> {
+    pub fn pins(&self) -> impl Iterator<Item = JobId> {
         let plans = self.join.iter().map(|join| &join.plan);
         let inputs = plans.clone().flat_map(|plan| [plan.inputs.left, plan.inputs.right]);
         let sets = plans.flat_map(|plan| &plan.stage).flat_map(|it| [it.dirty, it.wanted]);

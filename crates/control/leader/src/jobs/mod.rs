@@ -73,7 +73,7 @@ pub(crate) enum Runner {
     Join(Box<Join>),
     Attach(Attach),
     Load(Load),
-    /// A parent that waits for one of its stages to end, and is then `Queued` again.
+    /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
     Staging,
     /// A refresh on the cluster whose stages have ended.
     Adoption(Box<Adoption>),
@@ -468,7 +468,12 @@ impl Jobs {
     pub fn review(&mut self, cluster: &mut Director) {
         if !cluster.is_awaiting_workers() || cluster.arrivals.has_ended() {
             self.share(cluster.observer());
-            for runner in self.runners.values_mut() {
+            for (&job, runner) in &mut self.runners {
+                let parent = cluster.catalog().jobs().running(job);
+                let parent = parent.filter(|_| matches!(runner, Runner::Staging));
+                if parent.is_some_and(|it| refresh::waits_in_vain(it, cluster.observer())) {
+                    *runner = Runner::Queued;
+                }
                 runner.review(&mut self.contention, cluster);
             }
         }

@@ -3,8 +3,8 @@
 
 use lazyjoin_catalog::{Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
-    Change, Failure, JobId, JobRequest, Location, Plan, Reason, Record, Refreshed, StagePlan,
-    Summary, Table, TableFile, Work, WorkerId, WorkerState,
+    Change, Failure, JobId, JobRequest, Location, Plan, Reason, Record, Redundancy, Refreshed,
+    StagePlan, Summary, Table, TableFile, Work, WorkerId, WorkerState,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
@@ -71,23 +71,29 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
 pub(crate) fn forecast(
     request: &JobRequest,
     plan: &Plan,
-    base: Result<(&Record, &Table), Reason>,
+    base: Result<BaseParts, Reason>,
     cluster: Observer,
 ) -> Refreshed {
-    with_base(base.map(|parts| (parts, true)), cluster, |base| {
+    with_base(base, cluster, |base| {
         Course::new(base, &inputs(request, plan, cluster)).describe(base)
     })
 }
 
-pub(crate) fn parts_of(base: &Version) -> (&Record, &Table) {
-    (base.record.as_deref().expect("a base has a record"), &base.table)
+/// A base's record and table, and whether it [is current](Base::is_current).
+pub(crate) type BaseParts<'a> = (&'a Record, &'a Table, bool);
+
+/// `rule` is the one by which the refresh must place its copies.
+pub(crate) fn parts_of(base: &Version, is_named: bool, rule: Redundancy) -> BaseParts<'_> {
+    let is_current = is_named && base.redundancy.is_none_or(|it| it == rule);
+    (base.record.as_deref().expect("a base has a record"), &base.table, is_current)
 }
 
 fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Failure> {
     let course = job.refresh.as_ref().and_then(|it| it.course.as_deref());
     let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
-    with_base(base.map(|(version, is_current)| (parts_of(version), is_current)), cluster, |base| {
+    let base = base.map(|(version, is_named)| parts_of(version, is_named, job.redundancy));
+    with_base(base, cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
@@ -95,30 +101,57 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
                 course,
                 &cluster.catalog().finished_stages(job),
             ),
-            Some((purpose, failure)) if may_be_due_to(base, *purpose, failure) => {
+            Some((purpose, failure)) if may_get_further(job, base, *purpose, failure, cluster) => {
                 Next::Follow(Course::in_full(Reason::Damaged, &inputs).into())
             }
             Some((_, failure)) => return Err(Failure::clone(failure)),
         };
-        let next = match next {
-            Next::Commit(it)
-                if may_start_over(job) && has_lost_file(it.record.clone(), cluster) =>
-            {
-                Next::Follow(Course::in_full(Reason::Damaged, &inputs).into())
-            }
-            next => next,
+        let starts_over = match &next {
+            Next::Run(_) => waits_in_vain(job, cluster),
+            Next::Commit(it) => may_start_over(job) && has_lost_file(it.record.clone(), cluster),
+            _ => false,
+        };
+        let next = match starts_over {
+            true => Next::Follow(Course::in_full(Reason::Damaged, &inputs).into()),
+            false => next,
         };
         Ok((next, course.map(|course| course.describe(base))))
     })
 }
 
-/// Whether a join that does not read the base might get further than this stage did. If an input is at
-/// fault instead, that join fails in the same way.
-fn may_be_due_to(base: &Result<Base, Reason>, purpose: Purpose, failure: &Failure) -> bool {
-    let Ok(base) = base else { return false };
-    !matches!(purpose, Purpose::Index | Purpose::Join | Purpose::LoneJoin)
-        && (!matches!(failure, Failure::Stuck { .. })
-            || !base.table.all_files().all(base.is_reachable))
+/// Whether a join that reads neither the base nor any stage's result might get further than this stage
+/// did. If an input is at fault instead, that join fails in the same way.
+fn may_get_further(
+    job: &Job,
+    base: &Result<Base, Reason>,
+    purpose: Purpose,
+    failure: &Failure,
+    cluster: Observer,
+) -> bool {
+    let Some(base) = base.as_ref().ok().filter(|_| !is_full(job)) else { return false };
+    let reads_base = !matches!(purpose, Purpose::Index | Purpose::Join | Purpose::LoneJoin);
+    if !matches!(failure, Failure::Stuck { .. }) {
+        return reads_base;
+    }
+    let results = cluster.catalog().finished_stages(job).0.into_iter().map(|it| it.table);
+    !results
+        .chain(reads_base.then_some(base.table))
+        .flat_map(Table::all_files)
+        .all(base.is_reachable)
+}
+
+/// Whether a running stage needs a file of the base, or of another stage, of which no copy is left. A
+/// holder that is only down is worth the stall timeout, since a full join takes much longer.
+pub(super) fn waits_in_vain(job: &Job, cluster: Observer) -> bool {
+    let (catalog, Some(own)) = (cluster.catalog(), &job.join) else { return false };
+    let read = catalog.jobs().stages_of(job.id).flat_map(Job::pins);
+    let views = read.filter(|&it| it != own.plan.inputs.left && it != own.plan.inputs.right);
+    let mut files = views.filter_map(|it| catalog.tables().table(it)).flat_map(Table::needed_files);
+    files.any(|file| file.holders.is_empty() && file.location.segment().is_some())
+}
+
+fn is_full(job: &Job) -> bool {
+    job.refresh.iter().flat_map(|it| &it.course).any(|it| it.full.is_some())
 }
 
 /// Tells whether a file can be read, or is worth waiting for.
@@ -144,7 +177,7 @@ fn has_lost_file(mut record: Record, cluster: Observer) -> bool {
 }
 
 fn with_base<T>(
-    base: Result<((&Record, &Table), bool), Reason>,
+    base: Result<BaseParts, Reason>,
     cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
 ) -> T {
@@ -152,7 +185,7 @@ fn with_base<T>(
     let is_reachable = reachability(cluster);
     let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
     let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
-    then(&base.map(|((record, table), is_current)| Base {
+    then(&base.map(|(record, table, is_current)| Base {
         record,
         table,
         is_current,
@@ -182,12 +215,11 @@ fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> In
 
 fn summary(job: &Job, refresh: Option<Refreshed>, cluster: Observer) -> Box<Summary> {
     let mut summary = Box::new(Summary { refresh, ..Summary::default() });
-    let is_full = job.refresh.iter().flat_map(|it| &it.course).any(|it| it.full.is_some());
     for stage in &job.stages.finished {
         summary.add_stage(&stage.summary);
         if stage.purpose == Purpose::Join {
             summary.resources = stage.summary.resources.clone();
-            summary.matches = stage.summary.matches.map(|counts| counts.filter(|_| is_full));
+            summary.matches = stage.summary.matches.map(|counts| counts.filter(|_| is_full(job)));
         }
     }
     let (history, now) = (cluster.catalog().history_store().get(job.id), cluster.timestamp());

@@ -259,16 +259,19 @@ impl Submission {
         }
         let in_store = self.preview.as_ref().map(Preview::verdict).transpose()?.flatten();
         self.planning.check_rows()?;
+        let redundancy = self.redundancy(cluster.observer())?;
         let base = match in_store {
-            Some(base) => base.as_ref().map(|(record, table)| (record, table)).map_err(|&it| it),
-            None => cluster.catalog().base_named(&request.into).map(refresh::parts_of),
+            Some(base) => {
+                base.as_ref().map(|(record, table)| (record, table, true)).map_err(|&it| it)
+            }
+            None => cluster
+                .catalog()
+                .base_named(&request.into)
+                .map(|it| refresh::parts_of(it, true, redundancy)),
         };
         let verdict = || refresh::forecast(request, &planned.plan, base, cluster.observer());
         let refresh = request.is_refresh().then(verdict);
-        Ok(Response::Forecast(
-            forecast(planned, refresh, self.redundancy(cluster.observer())?, cluster.observer())
-                .into(),
-        ))
+        Ok(Response::Forecast(forecast(planned, refresh, redundancy, cluster.observer()).into()))
     }
 
     /// Checks the request's names, and returns its plan if it is a join.

@@ -332,6 +332,34 @@ fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
 }
 
 #[test]
+fn a_refresh_that_finds_files_gone_does_not_wait_for_them() {
+    let mut nights = Nights::new(2);
+    nights.change();
+    nights.wait_until_tidy();
+    let version = nights.table("out").job;
+    let copies = nights.stored().into_iter().filter(|path| segment_at(path).job == version);
+    copies.for_each(|path| fs::remove_file(path).unwrap());
+    nights.spawn().exits(0);
+    nights.check("out", QUERY);
+}
+
+#[test]
+fn a_table_whose_rows_are_right_still_gets_its_copies_across_racks() {
+    let racks = ["a", "a", "a", "b"].map(String::from).into();
+    let mut nights = Nights::with(ClusterSpec { racks, ..spec(4) }, FAILING_LINKS);
+    nights.change();
+    let shell = &nights.shell;
+    let before = shell.json(&format!("{REFRESH} --copies-across machines"));
+    let command = format!("{REFRESH} --copies-across racks");
+    assert_eq!(shell.json(&format!("{command} --dry-run"))["refresh"], "incremental");
+    assert_ne!(shell.json(&command)["redundancy"], before["redundancy"]);
+    let in_b = parquet_files(&nights.cluster.data_dir(Node::Worker(3)).join("store"));
+    let in_b = BTreeSet::from_iter(in_b.iter().map(|path| Some(segment_at(path))));
+    assert!(nights.table("out").all_files().all(|it| in_b.contains(&it.location.segment())));
+    nights.check("out", QUERY);
+}
+
+#[test]
 fn nothing_hidden_depends_on_an_ephemeral_worker() {
     let mut nights = Nights::with(ClusterSpec { stable_workers: 2, ..spec(4) }, FAILING_LINKS);
     nights.pass_night();
