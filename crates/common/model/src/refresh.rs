@@ -77,7 +77,7 @@ pub enum Reason {
     NoTable,
     #[error("no refresh made the table")]
     NoRecord,
-    #[error("the table's record, or one of its hidden files, is missing or damaged")]
+    #[error("the table's record, or one of its files, is missing or damaged")]
     Damaged,
     #[error("another release of lazyjoin made the table")]
     OtherRelease,

@@ -81,13 +81,15 @@ impl Buckets {
             .and_then(|it| it.check(&write.result))
             .map_err(unfit)?;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
+        let response = if write.refreshes.is_some() {
+            let base = self.base(write, &output, standing).await?;
+            StorageResponse::PreparedRefresh(output.into(), base.into())
+        } else {
+            StorageResponse::Prepared(output.into())
+        };
         // This makes the folder of the flags, for which a file system that fills up might have no room later.
         folder.bucket.probe(&folder.flag_url("probe")).await?;
-        if write.refreshes.is_none() {
-            return Ok(StorageResponse::Prepared(output.into()));
-        }
-        let base = self.base(write, &output, standing).await?;
-        Ok(StorageResponse::PreparedRefresh(output.into(), base.into()))
+        Ok(response)
     }
 
     /// Checks that the job's files are all there and can be committed, and returns the next intent.

@@ -11,8 +11,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures::TryStreamExt;
+use chrono::TimeDelta;
 use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Deletes, FileStats, JobId, Layout, Location, Origin, Output, OutputFormat, Reason, Record,
     ResultFile, Table, TableFile, Url,
@@ -20,13 +21,17 @@ use lazyjoin_model::{
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Base, ListedObject, TableWrite};
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
+use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::job_folder::OBJECT_BYTES_MAX;
+use super::job_folder::{OBJECT_BYTES_MAX, READS_AT_ONCE};
 use crate::{Bucket, Buckets, Found, Result, blocking, list_delta, list_iceberg};
 
 pub(super) const RECORD_PREFIX: &str = "record-";
+/// A hidden file that is this much older than the newest is taken to be of no running job. A vacuum assumes
+/// the same of data files by default.
+const ABANDONED_AFTER: TimeDelta = TimeDelta::days(7);
 
 /// What an adapter has found of an existing table's fitness for a refresh.
 pub(crate) struct Standing {
@@ -49,7 +54,7 @@ pub(super) struct StoredRecord {
 pub(super) struct HiddenFiles<'a> {
     bucket: &'a Bucket,
     folder: Url,
-    sizes: HashMap<Url, u64>,
+    stored: HashMap<Url, ObjectMeta>,
 }
 
 impl StoredRecord {
@@ -61,15 +66,16 @@ impl StoredRecord {
     }
 
     /// `table` has the files that are live now.
-    fn check(self, output: &Output, table: &Table, hidden: &HiddenFiles) -> Base {
+    fn check(self, output: &Output, table: &Table, hidden: &HiddenFiles, is_whole: bool) -> Base {
         let Self { record, layout, index } = self;
         if layout != output.layout || !has_same_files(&record, table) {
             return Err(Reason::ResultChanged);
         }
         let is_there = |file: &TableFile| {
-            file.location.url().and_then(|it| hidden.sizes.get(it)) == Some(&file.stats.bytes)
+            let stored = file.location.url().and_then(|it| hidden.stored.get(it));
+            stored.is_some_and(|it| it.size == file.stats.bytes)
         };
-        if !index.iter().all(is_there) {
+        if !is_whole || !index.iter().all(is_there) {
             return Err(Reason::Damaged);
         }
         let vectors = record.result_files().filter_map(|it| it.vector.as_ref());
@@ -101,14 +107,25 @@ impl Buckets {
         let bucket = self.of(&output.folder)?;
         let reading = async {
             let hidden = HiddenFiles::list(&bucket, &output.folder).await?;
-            Ok((hidden.records_of(job).await?, hidden))
+            let mut records = Vec::new();
+            for stored in hidden.records(hidden.files_of(job)).await? {
+                let is_whole = match &stored {
+                    Ok(it) => has_all_files(&bucket, &output.folder, &it.record).await?,
+                    Err(_) => false,
+                };
+                records.push((stored, is_whole));
+            }
+            Ok((records, hidden))
         };
         let ((records, hidden), table) = try_join(reading, self.live_files(write, origin)).await?;
-        let checked = records.into_iter().map(|(_, it)| it?.check(output, &table, &hidden));
+        let Some(table) = table else { return Ok(Err(Reason::ResultChanged)) };
+        let checked =
+            records.into_iter().map(|(it, is_whole)| it?.check(output, &table, &hidden, is_whole));
         Ok(checked.min_by_key(Base::is_err).unwrap_or(Err(Reason::Damaged)))
     }
 
-    async fn live_files(&self, write: &TableWrite, origin: Origin) -> Result<Table> {
+    /// Returns `None` if a checkpoint has dropped some file's statistics, without which Delta allows it no vector.
+    async fn live_files(&self, write: &TableWrite, origin: Origin) -> Result<Option<Table>> {
         let ((mut found, mut listed), name) = (Found::channel(), &write.table);
         let listing = async move {
             match write.format {
@@ -132,16 +149,17 @@ impl Buckets {
         let estimate = lazyjoin_rows::stats_estimator(&schema);
         let file = |(ListedObject { object, bytes }, stated)| {
             let SnapshotFile { rows, partition_values, deletes, .. } = stated;
-            let stats = estimate(bytes, rows.unwrap_or(0));
+            let stats = estimate(bytes, rows?);
             let rows = stats.rows.saturating_sub(deletes.iter().map(Deletes::rows).sum());
-            // A file of no rows is never scanned, and a checkpoint may have dropped the count.
+            // A file of no rows is never scanned.
             let stats = FileStats { rows: rows.max(1), ..stats };
             let location = Location::Object(Box::new(object));
-            TableFile { location, stats, partition_values, deletes, holders: Vec::new() }
+            Some(TableFile { location, stats, partition_values, deletes, holders: Vec::new() })
         };
-        let mut table = Table::new(write.job, schema, files.into_iter().map(file).collect());
+        let Some(files) = files.into_iter().map(file).collect() else { return Ok(None) };
+        let mut table = Table::new(write.job, schema, files);
         table.files.sort_by(|a, b| a.location.cmp(&b.location));
-        Ok(Table { delete_files, origin: Some(origin), ..table })
+        Ok(Some(Table { delete_files, origin: Some(origin), ..table }))
     }
 }
 
@@ -149,18 +167,24 @@ impl<'a> HiddenFiles<'a> {
     pub async fn list(bucket: &'a Bucket, output_folder: &Url) -> Result<HiddenFiles<'a>> {
         let folder = output_folder.hidden_folder();
         let entries = bucket.entries(&folder)?;
-        let sizes = entries.map_ok(|it| (folder.join(&it.relative), it.meta.size));
-        Ok(HiddenFiles { bucket, sizes: sizes.try_collect().await?, folder })
+        let stored = entries.map_ok(|it| (folder.join(&it.relative), it.meta));
+        Ok(HiddenFiles { bucket, stored: stored.try_collect().await?, folder })
     }
 
-    /// A job has several only if a copy of its cluster, restored from a backup, has run it too.
-    async fn records_of(
+    /// A job has several records only if a copy of its cluster, restored from a backup, has run it too.
+    fn files_of(&self, job: JobId) -> Vec<&Url> {
+        let folder = self.folder.folder_of(job);
+        self.stored.keys().filter(|it| it.relative_to(&folder).is_some()).collect()
+    }
+
+    /// Reads those of these files that are records.
+    async fn records(
         &self,
-        job: JobId,
-    ) -> Result<Vec<(Url, std::result::Result<StoredRecord, Reason>)>> {
-        let (folder, mut records) = (self.folder.folder_of(job), Vec::new());
-        for url in self.sizes.keys() {
-            let name = url.relative_to(&folder).filter(|it| it.starts_with(RECORD_PREFIX));
+        files: Vec<&Url>,
+    ) -> Result<Vec<std::result::Result<StoredRecord, Reason>>> {
+        let mut records = Vec::new();
+        for url in files {
+            let name = url.as_str().rsplit('/').next().filter(|it| it.starts_with(RECORD_PREFIX));
             let Some(name) = name.map(str::to_owned) else { continue };
             let bytes = self.bucket.get(url, OBJECT_BYTES_MAX).await?.unwrap_or_default();
             let parse = move || {
@@ -169,27 +193,59 @@ impl<'a> HiddenFiles<'a> {
                     intact.and_then(|it| zstd::decode_all(it).ok()).ok_or(Reason::Damaged)?;
                 serde_json::from_slice(&json).map_err(|_| Reason::OtherRelease)
             };
-            records.push((url.clone(), blocking(move || Ok(parse())).await?));
+            records.push(blocking(move || Ok(parse())).await?);
         }
         Ok(records)
     }
 
     /// What the record of `job` needs, and `successor` does not. If it cannot be read, that may be any file. It
     /// may also have been copied from another table, so only files of this one's hidden folder count.
+    ///
+    /// No vacuum looks here, so it adds what was abandoned by jobs that were killed or could not clean up. Of
+    /// that it spares what a recent record needs, since Iceberg tables can share a folder.
     pub async fn obsolete(&self, job: JobId, successor: Option<&Record>) -> Result<Vec<Url>> {
-        let mut files = Vec::new();
-        for (url, stored) in self.records_of(job).await? {
-            let Ok(StoredRecord { record, .. }) = stored else { continue };
-            files.extend(record.index.iter().filter_map(Location::url).cloned().chain([url]));
+        let index = |record: &Record| {
+            Vec::from_iter(record.index.iter().filter_map(Location::url).cloned())
+        };
+        let replaced = self.records(self.files_of(job)).await?;
+        let mut files = HashSet::<_>::from_iter(self.stored.keys().cloned());
+        if replaced.iter().any(|it| it.is_ok()) {
+            let newest = self.stored.values().map(|it| it.last_modified).max().unwrap_or_default();
+            files.retain(|it| newest - self.stored[it].last_modified > ABANDONED_AFTER);
+            files.extend(self.files_of(job).into_iter().cloned());
+            let others = self.stored.keys().filter(|it| !files.contains(it)).collect();
+            for other in self.records(others).await?.iter().flatten() {
+                index(&other.record).iter().for_each(|it| _ = files.remove(it));
+            }
+            files.extend(replaced.iter().flatten().flat_map(|it| index(&it.record)));
         }
-        if files.is_empty() {
-            files.extend(self.sizes.keys().cloned());
-        }
-        let needed = successor.iter().flat_map(|it| &it.index).filter_map(Location::url);
-        let needed = HashSet::<_>::from_iter(needed);
-        files.retain(|it| self.sizes.contains_key(it) && !needed.contains(it));
-        Ok(files)
+        let needed = HashSet::<_>::from_iter(successor.into_iter().flat_map(index));
+        Ok(files
+            .into_iter()
+            .filter(|it| self.stored.contains_key(it) && !needed.contains(it))
+            .collect())
     }
+}
+
+/// Whether the store still has the record's data files and deletes. A rule that expires old objects may have
+/// taken some, and a refresh that strikes nothing would keep them unread.
+///
+/// Only their jobs' folders are listed, since the table's may hold any amount of history.
+async fn has_all_files(bucket: &Bucket, folder: &Url, record: &Record) -> Result<bool> {
+    let vectors = record.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
+    let files = record.result_files().map(|it| &it.file).chain(vectors);
+    let mut unseen = HashSet::<_>::from_iter(files.filter_map(Location::url));
+    let jobs = unseen
+        .iter()
+        .filter_map(|it| Some(folder.join(it.relative_to(folder)?.split_once('/')?.0)));
+    let list = |job: Url| async move {
+        bucket.entries(&job)?.map_ok(|it| job.join(&it.relative)).try_collect::<Vec<_>>().await
+    };
+    let jobs = HashSet::<_>::from_iter(jobs);
+    for url in stream::iter(jobs).map(list).buffer_unordered(READS_AT_ONCE).try_concat().await? {
+        unseen.remove(&url);
+    }
+    Ok(unseen.is_empty())
 }
 
 fn record_name(bytes: &[u8]) -> String {

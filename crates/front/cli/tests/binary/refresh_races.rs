@@ -1,8 +1,11 @@
-//! Refreshes of Delta and Iceberg tables whose commit meets another writer's, or loses its leader.
+//! Refreshes of Delta and Iceberg tables whose commit meets another writer's, or that lose their leader or files.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
 
-use crate::harness::{Running, wait_until};
+use crate::harness::{self, Running, Shell, parquet_files, wait_until};
 use crate::s3::{JOIN, Lake};
 use crate::samples::{self, numbers, texts};
 
@@ -103,4 +106,55 @@ fn a_new_leader_ends_a_refresh_at_any_step() {
         wait_until(|| ["/record-", "_staging"].map(|it| lake.count_keys(it)) == [1, 0]);
         lake.check_refreshed();
     }
+}
+
+/// A job that is killed, or that ends in another epoch than it began in, leaves such files.
+#[test]
+fn a_refresh_deletes_the_hidden_files_that_were_abandoned_a_week_ago() {
+    let (shell, refresh) = (Shell::new(), format!("{} --refresh --format delta", harness::JOIN));
+    shell.ok(&refresh);
+    let left = [6, 8].map(|days| {
+        let path = shell.path(&format!("out/_lazyjoin/lazyjoin-{days:016x}/record-0"));
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        let time = SystemTime::now() - Duration::from_secs(days * 86_400);
+        fs::write(&path, "left").unwrap();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+        path
+    });
+    shell.ok(&format!("{refresh} --how left"));
+    assert_eq!(left.map(|path| path.exists()), [true, false]);
+    assert_eq!(shell.json(&format!("{refresh} --how left"))["refresh"], "unchanged");
+}
+
+#[test]
+fn a_refresh_that_strikes_nothing_notices_that_a_data_file_is_gone() {
+    for format in ["delta", "iceberg --sole-writer"] {
+        let (shell, refresh) =
+            (Shell::new(), format!("{} --refresh --format {format}", harness::JOIN));
+        shell.ok(&refresh);
+        fs::remove_file(&parquet_files(&shell.path("out"))[0]).unwrap();
+        assert_eq!(shell.json(&refresh)["refresh"], "full");
+        assert_eq!(shell.json(&refresh)["refresh"], "unchanged");
+    }
+}
+
+/// Spark's checkpoints have the same effect, if the table has `delta.checkpoint.writeStatsAsJson` off.
+#[test]
+fn a_table_whose_log_has_lost_its_statistics_is_joined_in_full() {
+    let shell = Shell::empty();
+    let refresh = |moved: u32| {
+        shell.sql(&format!(
+            "COPY (SELECT id, id = {moved} AS moved FROM range(500) t(id)) TO 'small.parquet'"
+        ));
+        shell.json("join big.parquet small.parquet --on id --into out --format delta --refresh")
+    };
+    shell.sql(
+        "COPY (SELECT i % 500 AS id, md5(i::TEXT) AS scan FROM range(5000) t(i)) TO 'big.parquet'",
+    );
+    refresh(1);
+    let entry = shell.path(&format!("out/_delta_log/{:020}.json", 0));
+    let text = fs::read_to_string(&entry).unwrap();
+    fs::write(&entry, text.replace(r#""stats":"#, r#""other":"#)).unwrap();
+    assert_eq!(refresh(2)["refresh"], "full");
+    assert_eq!(refresh(3)["refresh"], "incremental");
 }
