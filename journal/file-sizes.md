@@ -52,3 +52,10 @@ Partitioning so costs about half as much CPU again. With 365 partitions and `--m
 The full size has only been planned, in the tests of `file_sizes.rs`. With 30,000 segments of 2 GB and up to 30 partitions, nothing is rewritten, and 469 tasks
 list the files. Thirty partitions then give 900,000 files of 67 MB, which is many for one commit, and has not been run. With 365 partitions all of the result is
 rewritten once, in 153 batches, into about 56,000 files of 1 GiB.
+
+## Two faults that a busy machine showed
+
+A test once found unmerged files and no warning, at a load of over 200. Its logs were not kept. By reading, only the leader that gave up merging knew of it, so a change of leader lost the warning.
+The next leader now sees it from the number of files. That covers a result of which nothing was merged, and not one that was merged in part.
+
+The time of a merge is estimated only where links were the join's bottleneck. With starved processors and slow links, a join of 28 s was therefore merged for 118 s on 3 of 20 workers. That is not fixed.

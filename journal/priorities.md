@@ -24,3 +24,16 @@ Only the last two were built. The others were reasoned from the code.
 - **Places.** Extra places for urgent joins alone could keep an old join from ever starting. So a join also starts once fewer than four *older* ones are open, which needs no memory of who passed whom.
 
 1,500 simulated runs with two to six joins, random priorities and deadlines, and the usual faults kept every promise. The oracle was not changed.
+
+## The first run, which the store's costs drowned
+
+One run of each, with a debug build on a busy machine: 10 workers at 40 Mbit/s with 50 MB each, through the realistic store.
+
+| Join | Alone | Beside the rivals |
+|---|--:|--:|
+| A quarter of the backfill | 26.9 s | 43.8 s |
+| Four small files, behind four joins of 91 s | 2.6 s | 4.0 s |
+
+The urgent join's scan was hardly slower: 5.5 s against 4.8. Its links then stood nearly idle, alone as well, since its 465 tasks of 250 kB made two uploads each at a limit of 8.75 a second for each worker,
+and were then merged. Holding work cannot mend that. Tasks that write to a store need to be larger, and merging needs to take part in holding. Neither is built.
+The tiny join spent 1.4 s of its 2.6 after its last task, in requests to the store that follow one another.
