@@ -1,5 +1,6 @@
 //! Reads a small stored file that a scan needs besides its own, such as a deletion vector. It comes from
-//! this worker's store if it is there, and otherwise from its holders. Calls block.
+//! this worker's store if it is there, and otherwise from its holders. A call blocks only for this
+//! worker's own disk.
 //!
 //! Every failure is a [`Fault::Transfer`], since the leader would take any other to be about the file
 //! that is scanned.
@@ -8,8 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use lazyjoin_model::{TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX};
@@ -20,12 +22,22 @@ use crate::node::Node;
 use crate::reader::{CheckedReader, cancellation};
 use crate::store::StoredCopy;
 use crate::transfer::{TransferError, read_range};
-use crate::waits::wait;
 
 /// Each further holder is asked this much later, so that a paused or slow one costs little.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 
-pub fn read_whole(node: &Arc<Node>, file: &TableFile) -> Result<Vec<u8>, Fault> {
+/// A read that is under way until it is dropped.
+pub type Reading<T> = BoxFuture<'static, Result<T, Fault>>;
+
+pub fn begin<T: Send + 'static>(
+    node: &Node,
+    read: impl Future<Output = Result<T, Fault>> + Send + 'static,
+) -> Reading<T> {
+    let reading = AbortOnDropHandle::new(node.objects.runtime.spawn(read));
+    reading.map(|ended| ended.unwrap_or_else(|_| Err(cancellation()))).boxed()
+}
+
+pub fn read_whole(node: &Arc<Node>, file: &TableFile) -> Reading<Vec<u8>> {
     let checksum = file.stats.checksum;
     read(node, file, 0..file.stats.bytes, move |bytes| {
         let mut checksummer = Checksummer::new();
@@ -40,20 +52,17 @@ pub fn read<T: Send + 'static>(
     file: &TableFile,
     range: Range<u64>,
     check: impl Fn(Vec<u8>) -> Option<T> + Send + Sync + 'static,
-) -> Result<T, Fault> {
+) -> Reading<T> {
     let local = CheckedReader::open(node.clone(), file.location.clone(), file.stats);
     if let Ok(bytes) = local.and_then(|reader| reader.read_at(range.clone())) {
         match (check(bytes), file.location.segment()) {
-            (Some(checked), _) => return Ok(checked),
+            (Some(checked), _) => return ready(Ok(checked)).boxed(),
             (None, Some(id)) => node.store.inventory.mark_suspect(StoredCopy::new(id, &file.stats)),
             (None, None) => {}
         }
     }
     let (shared, file) = (node.clone(), file.clone());
-    let fetching = AbortOnDropHandle::new(
-        node.objects.runtime.spawn(async move { fetch(&shared, &file, range, check).await }),
-    );
-    wait(async { fetching.await.unwrap_or_else(|_| Err(cancellation())) })
+    begin(node, async move { fetch(&shared, &file, range, check).await })
 }
 
 async fn fetch<T>(

@@ -1,6 +1,7 @@
 //! The sets of classes by which a refresh's scans choose rows. A worker loads a set when a scan first
 //! needs it, and keeps one copy for as long as any open stage names it.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -15,10 +16,14 @@ use tokio::sync::OnceCell;
 use super::{Steps, file_fault, page_spiller};
 use crate::held;
 use crate::node::Node;
-use crate::objects::Download;
+use crate::objects::{Download, read_object};
 use crate::pool::lock;
 use crate::quota::Reservation;
-use crate::waits::Yielding;
+use crate::waits::{Yielding, wait};
+
+/// A set has some small files from each worker. One at a time, their round trips would take far longer
+/// than their bytes.
+const FILES_AT_ONCE: u64 = 8;
 
 #[derive(Default)]
 pub struct ClassSets(Mutex<Vec<Weak<SharedSet>>>);
@@ -110,12 +115,21 @@ fn load(
     let (mut set, page_spiller) =
         (ClassSet::with_room(rows, classes), page_spiller(node, Default::default()));
     let context = ExecContext { memory_bytes: node.budget.scan_bytes() as usize, cancelled, steps };
-    for file in files.iter().filter(|file| file.stats.rows > 0) {
-        let remote: Rc<dyn Remote> = match &file.location {
-            Location::Object(object) => {
-                Download::of(node, object, file.stats.bytes, cancelled, steps)
-            }
-            _ => Rc::new(held::read_whole(node, file)?),
+    let files = files.iter().filter(|file| file.stats.rows > 0);
+    let largest = files.clone().map(|file| file.stats.bytes).max().unwrap_or(0).max(1);
+    let ahead = (node.budget.scan_bytes() / 2 / largest).min(FILES_AT_ONCE).saturating_sub(1);
+    let mut readings = files.map(|file| match (&file.location, file.stats.bytes) {
+        (Location::Object(object), _) if ahead == 0 => (file, Err(object)),
+        (Location::Object(object), bytes) => (file, Ok(read_object(node, object, bytes, 0..bytes))),
+        _ => (file, Ok(held::read_whole(node, file))),
+    });
+    let mut under_way = VecDeque::from_iter(readings.by_ref().take(ahead as usize));
+    loop {
+        under_way.extend(readings.next());
+        let Some((file, reading)) = under_way.pop_front() else { break };
+        let remote: Rc<dyn Remote> = match reading {
+            Ok(reading) => Rc::new(wait(reading)?),
+            Err(large) => Download::of(node, large, file.stats.bytes, cancelled, steps),
         };
         let added =
             set.add_file((Origin::Remote(&remote), file.stats.rows), &page_spiller, context);

@@ -4,16 +4,18 @@
 //! is pinned like any input. Delete files are never rewritten. So every scan of a split drops the
 //! same rows, or fails.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, TableFile, Url};
+use lazyjoin_model::{
+    DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, Object, TableFile, Url,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Scan;
 use lazyjoin_rows::{DeleteError, DeleteSearch, DiskFile, ExecContext, Split};
 use lazyjoin_storage::decode_deletion_vector;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{DeleteCache, Download, bucket};
 use crate::compute::{Steps, file_fault};
@@ -21,7 +23,6 @@ use crate::disk::read_fault;
 use crate::held;
 use crate::input::OpenFile;
 use crate::node::Node;
-use crate::reader::cancellation;
 use crate::waits::wait;
 
 /// Returns the bitmaps for the split of a scan. It blocks, and uses the memory of the
@@ -58,7 +59,9 @@ fn resolve_vector(
     }
     if let Some(file) = stored_in {
         let (range, vector) = (vector.offset..vector.offset + vector.bytes, vector.clone());
-        return held::read(node, file, range, move |it| decode_deletion_vector(&vector, &it).ok());
+        return wait(held::read(node, file, range, move |it| {
+            decode_deletion_vector(&vector, &it).ok()
+        }));
     }
     let bytes = read(node, vector).map_err(|fault| match fault {
         Fault::Changed | Fault::Missing => unusable("has changed or is gone"),
@@ -110,17 +113,26 @@ fn delete_fault(error: DeleteError, file: &DeleteFile) -> Fault {
     }
 }
 
+pub fn read_object(
+    node: &Arc<Node>,
+    object: &Object,
+    bytes: u64,
+    range: Range<u64>,
+) -> held::Reading<Vec<u8>> {
+    let (shared, object) = (node.clone(), object.clone());
+    held::begin(node, async move {
+        let pieces = bucket(&shared, &object.url).await?.read(&object, bytes, range).await?;
+        let read: Vec<u8> = pieces.map_ok(Vec::from).try_concat().await?;
+        shared.connections.pay(read.len(), 0).await;
+        Ok(read)
+    })
+}
+
 fn read(node: &Arc<Node>, vector: &DeletionVector) -> Result<Vec<u8>, Fault> {
     let &DeletionVector { file_bytes, offset, bytes, .. } = vector;
     match &vector.file {
         Location::Object(object) => {
-            let (shared, object) = (node.clone(), object.clone());
-            let download = AbortOnDropHandle::new(node.objects.runtime.spawn(async move {
-                let bucket = bucket(&shared, &object.url).await?;
-                let pieces = bucket.read(&object, file_bytes, offset..offset + bytes).await?;
-                pieces.map_ok(Vec::from).try_concat().await
-            }));
-            wait(async { download.await.unwrap_or_else(|_| Err(cancellation())) })
+            wait(read_object(node, object, file_bytes, offset..offset + bytes))
         }
         Location::Input(path) => {
             let ((file, _), mut buffer) =

@@ -17,7 +17,7 @@ use lazyjoin_storage::{Bucket, Buckets, UploadMemory};
 use tokio::runtime::Handle;
 
 pub use self::delete_cache::DeleteCache;
-pub use self::deletes::resolve_deletes;
+pub use self::deletes::{read_object, resolve_deletes};
 pub use self::download::Download;
 pub use self::pieces::{Destination, upload_pieces};
 pub use self::storage_requests::{discard_listing, run_storage_request};
