@@ -208,7 +208,10 @@ impl<'a> Draft<'a> {
         }
         // A column that is small on disk may be large when decoded, so a selection is not counted.
         let decoded_bytes = |side: Side| {
-            let bytes: u64 = self.files_read(side).map(|(file, _)| file.stats.decoded_bytes).sum();
+            let bytes: u64 = self
+                .files_read(side)
+                .map(|(it, at)| self.taken(side, at, it.stats.decoded_bytes))
+                .sum();
             (bytes as f64 * self.estimates[side].row_part() * self.sieved_part(side)) as u64
         };
         let decoded_bytes = decoded_bytes(Side::Left) + decoded_bytes(Side::Right);

@@ -11,6 +11,8 @@ const SORTED_ROW_BYTES: u64 = 20;
 const ROWS_PER_VECTOR_BYTE: u64 = 8;
 /// Every worker reads every file of a set, and the index keeps them, so they should be few.
 const FILES_PER_WORKER: u64 = 2;
+/// A generous guess. If more rows are dirty, some partitions are joined in several rounds.
+const ROWS_PER_DIRTY_ROW: u64 = 16;
 
 impl Draft<'_> {
     /// Call it once the files have been chosen.
@@ -31,6 +33,14 @@ impl Draft<'_> {
     pub fn only_dirty(&mut self, side: Side, files: Vec<bool>) {
         assert_eq!(files.len(), self.tables[side].files.len());
         self.only_dirty[side] = files;
+    }
+
+    /// How many of a file's `bytes` its scans are expected to take.
+    pub(super) fn taken(&self, side: Side, file: u32, bytes: u64) -> u64 {
+        match self.only_dirty[side].get(file as usize) {
+            Some(true) => bytes / ROWS_PER_DIRTY_ROW,
+            _ => bytes,
+        }
     }
 
     /// A strike makes a file's vector in one scan.
