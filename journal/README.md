@@ -102,8 +102,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 ## Evidence
 
 - [A month of changing tables](the-month.md)
-- [Refresh, a design: the algebra, and what a night costs](refresh.md)
-- [Refresh, a design: state, safety and the order of work](refresh-plan.md)
+- [Refresh: the algebra, and what a night costs](refresh.md)
+- [Refresh: stages, the record, and the checks](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)

@@ -1,6 +1,7 @@
 # Refresh: the algebra, and what a night costs
 
-**This is a design. None of it is built, and no refresh has been timed.** [The second part](refresh-plan.md) has the stored state, the safety argument and the order of work.
+This is the algebra, and the estimates that were made before anything was built. [The second part](refresh-plan.md) says what was built and measured.
+Three things differ from what follows: null keys have a class on both sides, lone rows are found from the input and not from the result, and the small table is sieved by the classes of the new files and not by Bloom filters.
 
 `join --refresh` must leave exactly the rows of a full join, for a cost that follows what changed. On [the month](the-month.md) the bars are 0.10 of the time of d6c88c6's full join,
 0.08 of its link bytes and 0.10 of its CPU, with a result within 1.25 times a fresh one.
