@@ -20,6 +20,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [CPU for each row](cpu.md)
 - [The columnar data path, a design](columnar-path.md)
 - [The sieve: skipping rows that cannot match](sieve.md)
+- [The columnar data path](columnar-path.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)
 - [Whole partitions, or a streamed big side](streaming-the-big-side.md)
