@@ -152,7 +152,8 @@ def test_a_refresh_says_what_it_did(client: Client) -> None:
     def refresh(where: str) -> str | None:
         options = JoinOptions(how="left", right_where=where, refresh=True)
         summary = client.join("scans", "parcels", on="id", into="out", **options)
-        assert summary.rows == SCANS and summary.refresh_reason
+        assert summary.rows == SCANS
+        assert summary.refresh_reason
         return summary.refresh
 
     kinds = [refresh(where) for where in ("id >= 0", "id >= 0", "id > 5")]
