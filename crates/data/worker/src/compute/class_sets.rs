@@ -127,19 +127,20 @@ fn load(
     loop {
         under_way.extend(readings.next());
         let Some((file, reading)) = under_way.pop_front() else { break };
+        let of_the_set = |fault| match fault {
+            // The leader would take these to be about the file that is scanned.
+            Fault::Changed | Fault::Missing | Fault::Unreadable(_) => {
+                Fault::Unreadable(format!("the changed keys in `{}`: {fault}", file.location))
+            }
+            fault => fault,
+        };
         let remote: Rc<dyn Remote> = match reading {
-            Ok(reading) => Rc::new(wait(reading)?),
+            Ok(reading) => Rc::new(wait(reading).map_err(of_the_set)?),
             Err(large) => Download::of(node, large, file.stats.bytes, cancelled, steps),
         };
         let added =
             set.add_file((Origin::Remote(&remote), file.stats.rows), &page_spiller, context);
-        added.map_err(|error| match file_fault(error) {
-            // The leader would take these to be about the file that is scanned.
-            fault @ (Fault::Changed | Fault::Missing | Fault::Unreadable(_)) => {
-                Fault::Unreadable(format!("the changed keys in `{}`: {fault}", file.location))
-            }
-            fault => fault,
-        })?;
+        added.map_err(|error| of_the_set(file_fault(error)))?;
     }
     Ok((Arc::new(set), memory))
 }
