@@ -60,7 +60,8 @@ fn link_all(
             }
             match store.disk.watch(|| store.inventory.link(from, to)) {
                 Ok(is_verified) => verified.extend(is_verified.then_some(link.to.serial)),
-                Err(error) if matches!(error.kind(), NotFound | AlreadyExists) => {}
+                Err(error) if error.kind() == NotFound => store.inventory.check(from),
+                Err(error) if error.kind() == AlreadyExists => {}
                 Err(_) => refused.push(link),
             }
             watch.note_step();

@@ -333,14 +333,23 @@ fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
 
 #[test]
 fn a_refresh_that_finds_files_gone_does_not_wait_for_them() {
-    let mut nights = Nights::new(2);
-    nights.change();
-    nights.wait_until_tidy();
-    let version = nights.table("out").job;
-    let copies = nights.stored().into_iter().filter(|path| segment_at(path).job == version);
-    copies.for_each(|path| fs::remove_file(path).unwrap());
-    nights.spawn().exits(0);
-    nights.check("out", QUERY);
+    // If no parcel changes, no stage reads the files, so only their links fail.
+    for changes_parcels in [true, false] {
+        let unscrubbed = spec(2).with_env("LAZYJOIN_SCRUB_INTERVAL", "1000h");
+        let mut nights = Nights::with(unscrubbed, FAILING_LINKS);
+        if changes_parcels {
+            nights.change();
+        } else {
+            nights.write_day(9);
+            nights.shell.ok("load scans scans --replace");
+        }
+        nights.wait_until_tidy();
+        let version = nights.table("out").job;
+        let copies = nights.stored().into_iter().filter(|path| segment_at(path).job == version);
+        copies.for_each(|path| fs::remove_file(path).unwrap());
+        nights.spawn().exits(0);
+        nights.check("out", QUERY);
+    }
 }
 
 #[test]
