@@ -107,6 +107,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Refresh: stages, the record, and the checks](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
+- [A review of refresh: faults, odd tables and lost files](refresh-review.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
