@@ -119,7 +119,8 @@ def test_a_killed_or_decommissioned_executor_costs_no_row_and_leaves_nothing_beh
 def test_a_result_that_is_lost_while_it_is_read_is_made_again_and_no_row_comes_twice(
     folder, tmp_path
 ):
-    settings = {"spark.sql.files.maxPartitionBytes": "256k"}
+    # The JVM keeps the settings of its first session, so Spark's default of four tries is restated.
+    settings = {"spark.sql.files.maxPartitionBytes": "256k", "spark.task.maxFailures": 4}
     with session(folder, "local-cluster[3,1,1024]", **settings) as spark:
         prepare(spark, folder)
         wait_for(lambda: spark.sparkContext.defaultParallelism == 3, "the executors")
