@@ -33,6 +33,7 @@ code varied by a third, so the first row is there to compare with. 0.6% of the o
 The last two columns also have the columnar runs. A tally takes 213 to 311 ns for a row of the small table, 38 to 57 for one of the index, and 32 to 52 for each in its task. A row is 11.5 bytes on a link, and 9.9 in the index.
 
 - **Decoding only hits** (`rows/input/hits.rs`) saves about a fifth, which is less than I expected. Every page has a hit, so zstd is about half of what is left, and reading and checksums an eighth. Those two are the floor.
+  A column at first stopped at its last hit. One flipped bit in a page's count of values then gave 171 wrong rows, where a full scan refuses the file. So the remaining headers are read too, in a row group that had a hit.
 - **The probe** first took 19 ns, and 83% of that was one load. zstd evicts the filter from the cache between batches. A loop that only loads the blocks, before any is tested, brought it to 5 ns. Vector instructions added nothing that I could tell from noise.
 - **Classes** first used xxh3, as digests do, at 9 ns. A collision of classes costs only work, so they now use the cheaper hash of the row checksums: 4 ns.
 

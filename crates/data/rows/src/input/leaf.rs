@@ -139,6 +139,12 @@ impl LeafReader {
         Ok(levels.len() + self.pages.skip_rows(rows - levels.len(), decompressor)?)
     }
 
+    /// Passes over the remaining pages, to check that their entries add up to the footer's count. No
+    /// checksum covers a page's own count, and a wrong one has put every later value in the wrong row.
+    pub fn finish(mut self, decompressor: &mut Decompressor) -> Result<()> {
+        self.pages.skip_rows(usize::MAX, decompressor).map(drop)
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.pages.is_exhausted() && self.next == self.levels[REPETITION].len()
     }

@@ -143,7 +143,7 @@ impl Pages {
     }
 
     /// Passes over up to `rows` entries of a flat leaf with their values, and returns how many. A page
-    /// that it passes whole is not read.
+    /// that it passes whole is not read, so it can also pass all that is left of a nested leaf.
     pub fn skip_rows(&mut self, rows: usize, decompressor: &mut Decompressor) -> Result<usize> {
         let rows = rows.min(self.entries_left);
         let entries_after = self.entries_left - rows;

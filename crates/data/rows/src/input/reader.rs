@@ -270,7 +270,12 @@ impl Reader {
     fn open_next_group(&mut self) -> Result<bool> {
         if let Some(hits) = &mut self.hits {
             // The others have stopped at their last hit.
-            self.leaves.truncate(hits.keys.columns.len());
+            let keys = hits.keys.columns.len().min(self.leaves.len());
+            for (leaf, cursor) in self.leaves.drain(keys..).zip(&hits.cursors[keys..]) {
+                if cursor.position > 0 {
+                    leaf.finish(&mut self.decompressor)?;
+                }
+            }
             hits.cursors.iter_mut().for_each(|cursor| cursor.position = 0);
         }
         if !self.leaves.drain(..).all(|leaf| leaf.is_exhausted()) {

@@ -87,6 +87,15 @@ impl ColumnReader {
         }
     }
 
+    /// See [`LeafReader::finish`].
+    pub fn finish(self, decompressor: &mut Decompressor) -> Result<()> {
+        let mut finish = |leaf: LeafReader| leaf.finish(decompressor);
+        match self {
+            ColumnReader::Stored(leaf) => finish(leaf),
+            ColumnReader::Shredded(it) => it.readers.into_iter().try_for_each(finish),
+        }
+    }
+
     pub fn is_exhausted(&self) -> bool {
         let (readers, pending) = self.contents();
         readers.iter().all(LeafReader::is_exhausted) && pending.iter().all(|it| it.len() == 0)

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, Int64Array};
+use arrow_array::types::Int64Type;
+use arrow_array::{ArrayRef, Int64Array, ListArray};
 use arrow_schema::{DataType, TimeUnit};
 use bytes::Bytes;
 use lazyjoin_model::{JoinSpec, JoinType, Side, Sides, Sieve, SieveTotals, Span};
@@ -79,13 +80,40 @@ fn a_row_group_between_the_keys_is_not_read() {
             ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(big.clone())).unwrap();
         let (start, length) = footer.row_group(4).column(0).byte_range();
         big[start as usize..][..length as usize].fill(0xff);
-        let mut checksummer = Checksummer::new();
-        checksummer.update(&big);
-        for (path, sums, _) in jobs.iter_mut().flat_map(|it| &mut it.splits.left) {
-            std::fs::write(path, &big).unwrap();
-            *sums = checksummer.clone().finish();
-        }
+        jobs.iter_mut().for_each(|job| replace_big_file(job, &big));
         assert!(jobs[0].segment().is_err());
         assert_eq!(lines(&read(jobs[1].segment().unwrap())), ["1099", "1950"]);
+    }
+}
+
+/// No checksum of Parquet's covers a page's header, and a wrong count shifts every later value.
+#[test]
+fn a_page_that_misstates_its_length_is_noticed_though_the_last_hit_is_early() {
+    let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(0..500));
+    let lists =
+        ListArray::from_iter_primitive::<Int64Type, _, _>((0..500).map(|it| Some([Some(it)])));
+    for payload in [numbers.clone(), Arc::new(lists)] {
+        let pages = WriterProperties::builder().set_dictionary_enabled(false);
+        let pages = pages.set_write_batch_size(50).set_data_page_row_count_limit(50);
+        let rows = batch([("key", numbers.clone()), ("payload", payload)]);
+        let mut big = parquet_with(&rows, pages.build());
+        let mut job = job(big.clone(), table([Some(120)], &DataType::Int64), "key", Some(SIEVE));
+        let footer =
+            ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(big.clone())).unwrap();
+        let header = &mut big[footer.row_group(0).column(1).byte_range().0 as usize..];
+        // The first field of the data page's own header, which is 50 in zigzag form.
+        let at = header.windows(3).position(|it| it == [0x2c, 0x15, 100]).unwrap();
+        header[at + 2] = 96;
+        replace_big_file(&mut job, &big);
+        assert!(job.segment().is_err());
+    }
+}
+
+fn replace_big_file(job: &mut Job, bytes: &[u8]) {
+    let mut checksummer = Checksummer::new();
+    checksummer.update(bytes);
+    for (path, sums, _) in &mut job.splits.left {
+        std::fs::write(path, bytes).unwrap();
+        *sums = checksummer.clone().finish();
     }
 }
