@@ -99,6 +99,12 @@ checked each result. It found no wrong result, no repeated conditional write and
 | Every commit listed the 16 shards twice, and listings are not hedged. | 45 listings before an ordinary commit, against 13 in d6c88c6. With 3% of requests hung, three joins of four were still committing after 170 s, and the fourth merging. | A commit lists the shards only if its files are in them. |
 | Amazon documents that an SSE-C upload with checksums needs the key to be completed, and `object_store` does not send it then. | By reading only. | SSE-C gets no checksum by default. |
 
+Later, one join through the proxy to SeaweedFS 4.48, on an overloaded machine, failed because a file was damaged before the commit. A task is ordered once, and its
+bytes are checked as they are sent, so one name never gets two contents from us. But we then cut a second PUT of a 900,000-byte object short, by hand. Cut after 100 or 400,000 bytes, it
+was refused. Cut after its headers, it **replaced the object with an empty one**. The loser of a hedge can be cut there. That is the likely cause, though the damaged object was not kept.
+`Content-MD5`, a SHA-256 checksum and `If-None-Match` each prevented it. Uploads of one request now carry the last, since it costs no hashing and every server must honour it already.
+Only the write that repairs an empty or missing object has no condition. A part of a larger upload that was cut the same way did no harm.
+
 These are not fixed:
 
 - A store that refuses every ranged read with 503 fails the job on time, but the error says that the store has not answered. d6c88c6 named `SlowDown`.

@@ -11,7 +11,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lazyjoin_model::{StoreKind, Url, is_job_folder};
 use object_store::retry::{RetryContext, RetryFailure, RetryPolicy};
-use object_store::{MultipartUpload, ObjectStoreExt, PutMultipartOptions, PutPayload};
+use object_store::{
+    Error, MultipartUpload, ObjectStoreExt, PutMode, PutMultipartOptions, PutPayload,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
@@ -142,9 +144,7 @@ impl Bucket {
         if size <= part_bytes {
             let _permit = memory.reserve(url, size).await;
             let (whole, _guard) = read(size as usize).await?;
-            let stored = self.store.put(&path, payload(whole)).await.map_err(fault)?;
-            step();
-            return Ok(stored.e_tag);
+            return self.put_once(url, whole).await.inspect(|_| step());
         }
         let options = PutMultipartOptions::default().with_retry_policy(Arc::new(PartRetries));
         let begun = self.store.put_multipart_opts(&path, options).await.map_err(fault)?;
@@ -177,6 +177,27 @@ impl Bucket {
             StoreKind::Hdfs => Ok(self.store.head(&path).await.map_err(fault)?.e_tag),
             _ => Ok(etag),
         }
+    }
+
+    /// Writes an object whose name is never given other bytes. There is no ETag if an earlier try wrote it.
+    ///
+    /// SeaweedFS stores a request that is dropped after its headers, as the loser of a hedge may be, as an
+    /// empty object. So a write to S3 has a condition, which keeps that from replacing the whole one.
+    pub(crate) async fn put_once(&self, url: &Url, bytes: Vec<u8>) -> Result<Option<String>> {
+        let (path, size, payload) = (path(url)?, bytes.len() as u64, payload(bytes));
+        if url.store() == StoreKind::S3 {
+            match self.store.put_opts(&path, payload.clone(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => {}
+                outcome => return Ok(outcome.map_err(fault)?.e_tag),
+            }
+            match self.store.head(&path).await {
+                Ok(found) if found.size == size => return Ok(None),
+                // The other try has left an empty object, or is still under way.
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(fault(error)),
+            }
+        }
+        Ok(self.store.put(&path, payload).await.map_err(fault)?.e_tag)
     }
 }
 
@@ -215,11 +236,87 @@ impl Drop for Unfinished {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Mutex;
+
+    use lazyjoin_model::JobId;
     use object_store::ClientOptions;
-    use object_store::client::{HttpConnector, ReqwestConnector};
+    use object_store::aws::AmazonS3Builder;
+    use object_store::client::{
+        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+        ReqwestConnector,
+    };
     use tokio::io::{AsyncReadExt, copy, sink};
 
     use super::*;
+    use crate::{Buckets, JobFolder};
+
+    /// Like SeaweedFS, it stores a request that ends after its headers as an empty object.
+    #[derive(Clone, Debug, Default)]
+    struct Lenient {
+        sizes: Arc<Mutex<BTreeMap<String, usize>>>,
+        /// Each write so far, without its body.
+        headers: Arc<Mutex<Vec<HttpRequest>>>,
+    }
+
+    impl HttpConnector for Lenient {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(self.clone()))
+        }
+    }
+
+    #[async_trait]
+    impl HttpService for Lenient {
+        async fn call(&self, request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
+            let (mut sizes, key) = (self.sizes.lock().unwrap(), request.uri().path().to_owned());
+            let mut answer = http::Response::builder().header("etag", "1");
+            if request.method() == http::Method::HEAD {
+                answer = answer.header("content-length", sizes[&key]);
+            } else if request.headers().contains_key("if-none-match") && sizes.contains_key(&key) {
+                answer = answer.status(412);
+            } else {
+                sizes.insert(key, request.body().content_length());
+                self.headers.lock().unwrap().push(request.map(|_| Vec::new().into()));
+            }
+            Ok(answer.body(Vec::new().into()).unwrap())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_dropped_request_empties_no_object_whenever_it_lands() {
+        let (server, memory) = (Lenient::default(), UploadMemory::new(0));
+        let store = AmazonS3Builder::new()
+            .with_http_connector(server.clone())
+            .with_endpoint("http://127.0.0.1:1")
+            .with_access_key_id("key")
+            .with_secret_access_key("secret")
+            .with_bucket_name("lake");
+        let mut bucket = Buckets::new(&[]).of(&Url::parse("file:///lake").unwrap()).unwrap();
+        bucket.store = Arc::new(store.build().unwrap());
+        let folder =
+            JobFolder::new(bucket.clone(), &Url::parse("s3://lake/out").unwrap(), JobId(1));
+        let (url, read) = (folder.pack_url(1), async |bytes| Ok((vec![7; bytes], ())));
+        let upload = async || {
+            bucket.upload(&url, 9, &memory, read).await.unwrap();
+            folder.write_index(1, &[]).await.unwrap();
+        };
+        let sizes = || Vec::from_iter(server.sizes.lock().unwrap().values().copied());
+
+        // The second is a retry after a lost answer.
+        upload().await;
+        upload().await;
+        let dropped = server.headers.lock().unwrap().clone();
+        let land =
+            || futures::future::try_join_all(dropped.iter().map(|it| server.call(it.clone())));
+        land().await.unwrap();
+        assert_eq!(sizes(), [1, 9], "they landed last");
+
+        server.sizes.lock().unwrap().clear();
+        land().await.unwrap();
+        assert_eq!(sizes(), [0, 0]);
+        upload().await;
+        assert_eq!(sizes(), [1, 9], "they landed first");
+    }
 
     #[tokio::test]
     async fn a_request_that_is_dropped_does_not_send_the_rest_of_its_body() {

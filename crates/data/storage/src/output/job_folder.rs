@@ -144,8 +144,7 @@ impl JobFolder {
     }
 
     pub async fn write_index(&self, serial: u64, index: &[IndexEntry]) -> Result<()> {
-        let url = path(&self.index_url(serial))?;
-        self.bucket.store.put(&url, encode(&index).into()).await.map(drop).map_err(fault)
+        self.bucket.put_once(&self.index_url(serial), encode(&index)).await.map(drop)
     }
 
     pub(super) async fn read_index(&self, serial: u64) -> Result<Vec<IndexEntry>> {
