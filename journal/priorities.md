@@ -18,6 +18,8 @@ Only the last two were built. The others were reasoned from the code.
 ## Details that mattered
 
 - **A turn lets work begin, and the work may end later.** A turn that had to finish a task would starve a join with long tasks. Since a turn may give each worker a whole task, a hold lasts twelve tasks if that is more than twelve turns.
+- **A turn is counted only once lost scans are made up.** With fixed turns, an audit that killed one of four ephemeral workers every 10 s, under a stream of urgent joins, saw a backfill stay at or below 21% for five minutes: its runs vanished as fast as its turns made them.
+  Freeing a join as soon as it loses runs would slow every urgent join that meets a loss, so the hold keeps its length and the turn grows. A new pass looks like such a loss, so its turn lasts for its scan.
 - **Only a join that moves, and has work for half of the workers, holds others.** Otherwise one stuck or narrow join of high priority would idle the cluster.
 - **A pass that fills the scratch is not held**, since the urgent join may need that room. Nor is a join that a leaving worker must hand over.
 - **The bound on tasks that wait for a scan was for all jobs together.** A backfill that is held in its scan would have kept that budget, and left the urgent join one task at a time. It is now for each job.

@@ -654,6 +654,11 @@ impl Schedule {
             || 2 * view.fleet.live().filter(is_busy).count() >= view.fleet.live().count()
     }
 
+    /// How much of the input is scanned. It falls when a worker is lost with its runs.
+    pub fn scanned_fraction(&self) -> f64 {
+        self.join.senders.scanned_fraction()
+    }
+
     /// About how long an ordinary task takes, from its first pull to its copy.
     pub fn task_time(&self) -> Duration {
         let forecast = &self.join.forecast;

@@ -72,18 +72,28 @@ pub(super) struct Turns {
     /// When it last had been free for a whole turn.
     ran_at: Duration,
     free_since: Option<Duration>,
+    /// The largest fraction of its input that has been scanned at one time.
+    scanned_max: f64,
 }
 
 impl Turns {
     pub fn new(now: Duration) -> Turns {
-        Turns { ran_at: now, free_since: None }
+        Turns { ran_at: now, free_since: None, scanned_max: 0.0 }
     }
 
-    /// The tasks of a turn run to their ends, which takes about `task_time`.
-    pub fn is_held(&mut self, is_outranked: bool, task_time: Duration, now: Duration) -> bool {
+    /// The tasks of a turn run to their ends, which takes about `task_time`. A turn is counted only
+    /// once lost scans have been made up, since workers could otherwise vanish with more than each turn gains.
+    pub fn is_held(
+        &mut self,
+        is_outranked: bool,
+        task_time: Duration,
+        scanned: f64,
+        now: Duration,
+    ) -> bool {
+        self.scanned_max = self.scanned_max.max(scanned);
         let is_held =
             is_outranked && now - self.ran_at < task_time.max(TURN).saturating_mul(HOLD_OVER_TURN);
-        if is_held {
+        if is_held || (is_outranked && scanned < self.scanned_max) {
             self.free_since = None;
         } else if now - *self.free_since.get_or_insert(now) >= TURN {
             self.ran_at = now;
@@ -157,7 +167,33 @@ mod tests {
     fn a_join_that_is_always_outranked_runs_for_a_small_part_of_the_time() {
         let mut turns = Turns::new(Duration::ZERO);
         let ticks = (0..10_000).map(|tick| Duration::from_millis(100 * tick));
-        let free = ticks.filter(|&now| !turns.is_held(true, Duration::ZERO, now)).count();
+        let free = ticks.filter(|&now| !turns.is_held(true, Duration::ZERO, 1.0, now)).count();
         assert!((700..900).contains(&free), "{free}");
+    }
+
+    /// Its scan takes 20 s, and one of four workers vanishes every 10 s.
+    #[test]
+    fn a_held_join_ends_its_scan_although_workers_keep_vanishing() {
+        let (mut turns, mut scanned) = (Turns::new(Duration::ZERO), 0.0);
+        let ends = (1..10_000).any(|tick| {
+            if tick % 100 == 0 {
+                scanned *= 0.75;
+            }
+            if !turns.is_held(true, Duration::ZERO, scanned, Duration::from_millis(100 * tick)) {
+                scanned += 0.005;
+            }
+            scanned >= 1.0
+        });
+        assert!(ends, "{scanned}");
+    }
+
+    #[test]
+    fn a_lost_scan_neither_prevents_a_hold_nor_shortens_it() {
+        let mut turns = Turns::new(Duration::ZERO);
+        for second in 0..100 {
+            let (scanned, now) = (if second == 0 { 1.0 } else { 0.5 }, Duration::from_secs(second));
+            let is_held = turns.is_held(second > 50, Duration::ZERO, scanned, now);
+            assert_eq!(is_held, (51..74).contains(&second), "{second}");
+        }
     }
 }

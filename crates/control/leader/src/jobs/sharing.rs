@@ -31,7 +31,8 @@ impl Sharing {
             let is_outranked = busy.iter().any(|it: &Contender| it.holds(contender))
                 && !leaving.any(|it| schedule.needs(it, view));
             let turns = self.0.entry(*job).or_insert(Turns::new(now));
-            schedule.set_outranked(turns.is_held(is_outranked, schedule.task_time(), now));
+            let (task_time, scanned) = (schedule.task_time(), schedule.scanned_fraction());
+            schedule.set_outranked(turns.is_held(is_outranked, task_time, scanned, now));
             schedule.set_scratch_taken(is_scratch_taken);
             if stalls.is_moving(now) {
                 is_scratch_taken |= schedule.is_worth_waiting_for(now);
