@@ -158,8 +158,7 @@ fn a_delta_table_is_read_as_its_latest_version_whoever_wrote_it() {
 fn an_attach_reads_only_footers_and_large_segments_go_up_in_parts() {
     let (lake, cluster) = Lake::on_cluster();
     let Lake { shell, s3 } = &lake;
-    let noise =
-        |row: i64| row.wrapping_mul(0x2545_f491_4f6c_dd1d).rotate_left(29).wrapping_mul(row | 1);
+    let noise = |row: i64| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes()) as i64;
     let columns = [
         ("id", numbers((0..1_500_000).map(|_| 300))),
         ("depot", numbers((0..1_500_000).map(noise))),
