@@ -113,6 +113,21 @@ A staged row is 110 bytes, is written once and read several times, and a run's r
 
 [The writer](parquet-writer.md) and [the sieve](sieve.md) have their own entries. The figures below are arithmetic from the plan.
 
+### At the full sizes
+
+These are release builds over d6c88c6, with every result checked. Only the first two rows are medians of three alternating runs, with the worst in brackets. The rest are one run of each build.
+
+| Build | Size and data | Seconds | Before | CPU seconds | Before |
+|---|---|--:|--:|--:|--:|
+| 8939537a | fast, Zipf | 10.2 (10.2) | 14.2 (14.2) | 254 (254) | 364 (367) |
+| 8939537a | fast, few matches | 3.3 (3.5) | 6.6 (7.2) | 70 (72) | 162 (169) |
+| 0235cd2c | fast, Zipf | 7.9 | 13.7 | 0.58 of before | |
+| 0235cd2c, on a contended host | fast, Zipf | 12.7 | 14.9 | 0.75 | |
+| the same | standard, `calm` | 29.1 | 30.9 | 0.81 | |
+| the same | standard, `slow-both` | 31.0 | 31.8 | 0.89 | |
+
+In 8939537a the scan took 4.27 s against 4.37, so all of the gain came after it. The later build prefetches in the scan, and finds fast links more readily. What each of those gains was not separated at this size.
+
 ## The disk
 
 With runs of R and a result of S times the input, workers move 1 + 2R + 5S bytes: the result is written twice, read for its copy, and read back twice before the commit. That last is promised, and stays.

@@ -39,3 +39,15 @@ One run of each, with a debug build on a busy machine: 10 workers at 40 Mbit/s w
 The urgent join's scan was hardly slower: 5.5 s against 4.8. Its links then stood nearly idle, alone as well, since its 465 tasks of 250 kB made two uploads each at a limit of 8.75 a second for each worker,
 and were then merged. Holding work cannot mend that. Tasks that write to a store need to be larger, and merging needs to take part in holding. Neither is built.
 The tiny join spent 1.4 s of its 2.6 after its last task, in requests to the store that follow one another.
+
+## At the standard size
+
+One run of `urgent` with 0235cd2c, optimized, on a quiet machine. All three results were right.
+
+| Seconds to the end of | Alone | Beside the backfill | Ratio |
+|---|--:|--:|--:|
+| the scan | 8.1 | 9.2 | 1.14 |
+| the last task | 23.4 | 27.0 | 1.15 |
+| the commit | 33.2 | 55.5 | **1.67**, against a bar of 1.15 |
+
+Holding does its part, and merging undoes it. Alone, the join left 1,526 files. Beside the backfill it merged them into 16, and a join that merges holds nobody.

@@ -32,3 +32,19 @@ DuckDB counted these at a quarter of that size, after night 2:
 
 We expected `rewritten` parcels to be much cheaper than `dumped` ones. At the standard size a day has 130,000 parcels, so a change to one in a thousand reaches every file: 64 of the 65 were new after one night.
 The two differ only in that a rewritten file keeps its order and its set of keys, so that a file can be compared with its predecessor. Only deletion vectors, in Delta or Iceberg, make a night's change to the small table small in bytes.
+
+## The first runs at the standard size
+
+All have the tables on the workers' disks, and are single runs. Ratios are over one full join by the older build.
+
+| Build, over | Machine | Nights | First night's time | A night's time | Link bytes | CPU |
+|---|---|--:|--:|--:|--:|--:|
+| 0235cd2c, over 0d4c4ea, which costs what d6c88c6 does | quiet | 5 | 1.24 | 0.195 (worst 0.226) | 0.091 | 0.153 |
+| 0235cd2c, over d6c88c6, release builds | shared | 5 | 1.21 | 0.205 (worst 0.22) | 0.092 | 0.148 |
+| 91ff183a, over d6c88c6 | waited for its host half as long as it ran | 13 | 1.14 | 0.32 (worst 0.475) | 0.103 | 0.18 |
+| The bars | | 30 | 1.5 | 0.10 (0.5) | 0.08 | 0.10 |
+
+In the first, both builds had the coordinator's crates at optimization level 1. Its full join took 28.6 s, 6,329 MB and 369 CPU seconds, and a night 5.6 s, 577 MB and 56.5. Nights 0 and 5 equalled DuckDB's rows,
+and the result was then 1.037 times a fresh one. The second had the same seed, and was checked likewise. The third ran out of time before any night but the first was checked.
+
+[The design](refresh.md#against-the-bars) expected 2.7 s, 340 MB and 31 s. A night's bytes need about 2.3 s of the links, and its CPU 1.8 s of 32 cores. Their sum is less than the night, so my guess is that the stages overlap neither.

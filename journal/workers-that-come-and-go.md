@@ -60,3 +60,14 @@ Either they may not vouch, and every planned restart of a cluster needs an opera
 
 So somebody must say that they will not return, and `retire --stopped` says it for all at once. It covers only workers whose draining the leader logged, since one that is merely down may be running behind a cut. Unlike `--force`, it gives up no file.
 An idle worker now waits up to 3 s for the leader to note its stop. The model lets up to three of four workers be given up at any step, and finds no loss under the same conditions as before.
+
+## What a review left open
+
+A model that wrote none of this ran 1,555 joins of mixed priorities through 383 kills, pauses and changes of leader, with tables on the cluster and in a shared folder. Every join committed DuckDB's rows.
+It found that a low priority [could starve](priorities.md), which is fixed, and these, which are not:
+
+- Three seconds after all holders of a table have stopped, `retire --stopped` rightly refuses, but blames a lack of machines and suggests `--force`. `explain_stranding` probably counts workers that are silent but not yet down.
+- For up to 3 s after the leader is lost, `status` can say that healthy workers do not answer.
+- `segments` can list an ephemeral worker as a third holder.
+
+Another found that the simulator excuses any commit that hangs in a cluster with no stable worker. No seed has such a cluster yet.
