@@ -31,6 +31,7 @@ mod partitioning;
 mod partners;
 mod plan;
 mod priority;
+mod query;
 mod racks;
 mod recovery;
 mod redundancy;
@@ -89,6 +90,10 @@ pub use partitioning::{Fingerprint, KeySample, Partitioning};
 pub use partners::Partners;
 pub use plan::{LocalHotPartitions, Plan, Split};
 pub use priority::Priority;
+pub use query::{
+    Aggregate, AggregateCall, AggregateMode, Firsts, Lookup, Named, Nearest, Query, QueryStage,
+    SortKey, Step, Steps,
+};
 pub use racks::{RackId, Racks};
 pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name};
 pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};

@@ -1,0 +1,143 @@
+//! What a SQL query adds to a join. A query is a list of joins, and its last one is the job itself.
+//!
+//! ```text
+//! scan, predicate, columns --exchange--> firsts --+
+//!                                                 +-- join on keys and condition --> after --> writer
+//! scan, predicate, columns --exchange--> firsts --+
+//! ```
+//!
+//! Every expression is text in DuckDB's dialect, which each node binds for itself. `journal/queries.md`
+//! has the reasons.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JoinSpec, JoinType, KeyPair, Sides};
+
+/// What a job reads and does before its own join. It is empty for `lazyjoin join`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Query {
+    /// The user's statement.
+    pub sql: String,
+    /// The tables of the last join's [`Lookup`]s.
+    pub lookups: Vec<String>,
+    /// Each reads only tables, and the results of stages before it.
+    pub earlier: Vec<QueryStage>,
+}
+
+/// A join whose result only later stages read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryStage {
+    /// It begins with `#`, as no table's name does. Stages of one name have the same columns, and
+    /// are read as one table, which is their `UNION ALL`.
+    pub name: String,
+    pub tables: Sides<String>,
+    pub lookups: Vec<String>,
+    pub spec: JoinSpec,
+}
+
+/// What a join does besides matching keys. The default is nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Steps {
+    /// What each side yields, from the columns of its table. The joined row has the left's and then the
+    /// right's, and no key is merged. Without this, it has the columns of `JOIN ... USING`.
+    pub columns: Option<Sides<Vec<Named>>>,
+    /// Only the left table is read, and each of its rows is a joined row. The right table's name and keys
+    /// repeat the left's, and the type is `Left`. With no keys, rows stay where they were scanned.
+    pub has_one_table: bool,
+    /// All rows with equal keys, even null ones, meet in one task.
+    pub keeps_keys_whole: bool,
+    /// Over that side's `columns`. Rows that are equal in `within` have equal keys.
+    pub firsts: Sides<Option<Firsts>>,
+    /// Two rows match only if this is also true of the `columns` of both.
+    pub condition: Option<String>,
+    pub nearest: Option<Nearest>,
+    /// Each works on what the one before it yields, within one task.
+    pub after: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Step {
+    Filter(String),
+    Project(Vec<Named>),
+    Lookup(Lookup),
+    Aggregate(Aggregate),
+    Firsts(Firsts),
+}
+
+/// A column. If its expression is only the name of another, it keeps that one's stored type.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Named {
+    pub name: String,
+    pub expression: String,
+}
+
+/// A join with a small table, on the right, of which every worker holds all rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookup {
+    /// A position in the stage's `lookups`.
+    pub table: u32,
+    pub predicate: Option<String>,
+    /// What it appends to a row, from the columns of its table. A semi or anti join appends nothing.
+    pub columns: Vec<Named>,
+    /// With none, every pair of rows is tried.
+    pub on: Vec<KeyPair>,
+    /// Over the row and `columns`.
+    pub condition: Option<String>,
+    /// Neither `Right` nor `Full`.
+    pub how: JoinType,
+}
+
+/// `ASOF JOIN`: of the right rows that match a left row, only the one nearest to it counts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Nearest {
+    pub columns: Sides<String>,
+    /// Whether the right value lies below the left one, or above it.
+    pub is_below: bool,
+    pub may_equal: bool,
+}
+
+/// It yields the `groups`, and then the `values` or their states. `DISTINCT` has no values.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub mode: AggregateMode,
+    pub groups: Vec<String>,
+    pub values: Vec<AggregateCall>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateMode {
+    /// From rows to states. It may yield a group many times.
+    Partial,
+    /// From the states of the same aggregate to values. One task must have all states of a group.
+    Final,
+    /// From rows to values. One task must have all rows of a group.
+    Whole,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AggregateCall {
+    pub name: String,
+    /// DuckDB's name for it.
+    pub function: String,
+    /// Names of columns. `count(*)` has none.
+    pub arguments: Vec<String>,
+    /// A column that must be true for a row to count.
+    pub filter: Option<String>,
+}
+
+/// Keeps the first rows of each group, as `row_number() OVER (...) <= rows` does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Firsts {
+    pub within: Vec<String>,
+    pub order: Vec<SortKey>,
+    pub rows: u64,
+    /// The name of a column to append, with each row's number.
+    pub number: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: String,
+    pub is_descending: bool,
+    pub nulls_first: bool,
+}
