@@ -267,7 +267,7 @@ impl Generator {
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], self.pick(&JoinType::ALL));
         let policy = self.pick(&[Policy::Lazy, Policy::Lazy, Policy::Weighted, Policy::Even]);
         let tables = Sides { left: left.into(), right: right.into() };
-        self.request(name, into, Work::Join(JoinRequest { tables, spec, policy }))
+        self.request(name, into, Work::Join(JoinRequest::new(tables, spec, policy)))
     }
 
     fn request(&mut self, name: &str, into: &str, work: Work) -> JobRequest {

@@ -155,6 +155,7 @@ impl<'a> Fields<'a> {
             "join" => {
                 let join_type = named(self.text("type")?, &JoinType::ALL)?;
                 Work::Join(JoinRequest {
+                    query: Box::default(),
                     tables: Sides { left: self.get("left")?, right: self.get("right")? },
                     spec: JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], join_type),
                     policy: named(self.text("policy")?, &Policy::ALL)?,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Side,
-    Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Query,
+    Side, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -143,6 +143,8 @@ pub struct JoinRequest {
     pub tables: Sides<String>,
     pub spec: JoinSpec,
     pub policy: Policy,
+    #[serde(default)]
+    pub query: Box<Query>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -157,6 +159,11 @@ pub enum Outcome {
 }
 
 impl JoinRequest {
+    /// A join that reads nothing but its two tables.
+    pub fn new(tables: Sides<String>, spec: JoinSpec, policy: Policy) -> JoinRequest {
+        JoinRequest { tables, spec, policy, query: Box::default() }
+    }
+
     /// How to attach a folder for this join alone, as the table of those sides that `is_read_by`.
     pub fn attach_options(
         &self,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use crate::{Side, Sides};
+use crate::{Side, Sides, Steps};
 
 /// Everything, besides the two tables, that decides which rows and columns a join yields, and how
 /// they are stored.
@@ -21,13 +21,15 @@ pub struct JoinSpec {
     /// The result's columns, in order, each as `COLUMN` or `COLUMN AS NAME`. Empty for all.
     pub select: Vec<String>,
     pub encodings: Encodings,
+    #[serde(default)]
+    pub steps: Box<Steps>,
 }
 
 impl JoinSpec {
     /// A join of all rows and all columns.
     pub fn new(on: Vec<KeyPair>, how: JoinType) -> JoinSpec {
-        let (predicates, suffixes, select, encodings) = Default::default();
-        JoinSpec { on, how, predicates, suffixes, select, encodings }
+        let (predicates, suffixes, select, encodings, steps) = Default::default();
+        JoinSpec { on, how, predicates, suffixes, select, encodings, steps }
     }
 }
 

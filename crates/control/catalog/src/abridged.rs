@@ -15,9 +15,9 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
     let digest = format!("(abridged {:032x})", xxh3_128(&arguments(request)));
     let work = match &request.work {
-        Work::Join(JoinRequest { tables, spec, policy }) => {
+        Work::Join(JoinRequest { tables, spec, policy, .. }) => {
             let spec = JoinSpec { select: vec![digest], ..JoinSpec::new(Vec::new(), spec.how) };
-            Work::Join(JoinRequest { tables: tables.clone(), spec, policy: *policy })
+            Work::Join(JoinRequest::new(tables.clone(), spec, *policy))
         }
         Work::Attach { folder, .. } => {
             let options = AttachOptions { filter: Some(digest), ..AttachOptions::default() };
@@ -47,9 +47,14 @@ pub(crate) fn request_bytes(request: &JobRequest) -> usize {
 /// name, and only if it has another value than stored requests get by default.
 fn arguments(request: &JobRequest) -> Vec<u8> {
     let work = match &request.work {
-        Work::Join(JoinRequest { tables, spec, policy }) => {
-            let JoinSpec { on, how, predicates, suffixes, select, encodings } = spec;
-            bytes(&(0u8, tables, on, how, predicates, suffixes, select, encodings, policy))
+        Work::Join(JoinRequest { tables, spec, policy, query }) => {
+            let JoinSpec { on, how, predicates, suffixes, select, encodings, steps } = spec;
+            let mut work =
+                bytes(&(0u8, tables, on, how, predicates, suffixes, select, encodings, policy));
+            if *steps != Box::default() || *query != Box::default() {
+                work.extend(bytes(&("query", steps, query)));
+            }
+            work
         }
         Work::Attach { folder, options } => {
             let AttachOptions {

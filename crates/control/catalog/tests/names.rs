@@ -98,7 +98,7 @@ fn a_repeat_is_recognized_for_10_000_jobs_however_long_their_requests_are() {
         spec.predicates.left = Some(format!("{}{last}", "x".repeat(120_000)));
         spec.select = vec![column.into()];
         let tables = Sides::from_fn(|_| "t".into());
-        let work = Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy });
+        let work = Work::Join(JoinRequest::new(tables, spec, Policy::Lazy));
         JobRequest { work, ..request("long", "s3://lake/out") }
     };
     let mut jobs = Jobs::default();

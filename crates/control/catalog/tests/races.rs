@@ -140,7 +140,7 @@ fn ready_to_publish() -> Catalog {
         unreachable!()
     };
     let (tables, spec) = (Sides::default(), JoinSpec::new(Vec::new(), JoinType::Inner));
-    request.work = Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy });
+    request.work = Work::Join(JoinRequest::new(tables, spec, Policy::Lazy));
     *redundancy = Redundancy::ObjectStore;
     let mut catalog = after([submit(1, "t", false, None), publish(1), join]);
     let cover = catalog.jobs().join(JobId(2)).unwrap().plan.extent().whole();

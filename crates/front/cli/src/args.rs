@@ -503,6 +503,7 @@ impl JoinArgs {
             suffixes: self.suffixes.clone().unwrap_or_default(),
             select: self.select.clone(),
             encodings: self.encodings,
+            steps: Box::default(),
         }
     }
 

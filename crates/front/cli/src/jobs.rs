@@ -40,7 +40,7 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
              load` makes a table, or unset LAZYJOIN_COORDINATORS to join local folders here"
         )));
     }
-    let join = JoinRequest { tables: args.tables(), spec: args.spec(), policy: args.placement };
+    let join = JoinRequest::new(args.tables(), args.spec(), args.placement);
     let request = request(&args.job, &args.into, Work::Join(join));
     let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
     let mut request = JobRequest {

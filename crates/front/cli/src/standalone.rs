@@ -54,7 +54,7 @@ pub fn join(args: &JoinArgs) -> CliResult {
     }
     process::start_logging(Level::ERROR, process::LogFormat::Text)?;
     let resources = WorkerResources::of(args.resources, 1);
-    let join = JoinRequest { tables: paths, spec: args.spec(), policy: args.placement };
+    let join = JoinRequest::new(paths, args.spec(), args.placement);
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
     let request = JobRequest {
         deadline: args.deadline,

@@ -330,7 +330,7 @@ impl State {
 
     /// A refresh, or with no plan a load. Either may replace any table.
     fn submission(&self, job: JobId, into: &str, plan: Option<Plan>) -> JobCommand {
-        let join = JoinRequest { tables: Sides::default(), spec: spec(), policy: Policy::Lazy };
+        let join = JoinRequest::new(Sides::default(), spec(), Policy::Lazy);
         let work =
             if plan.is_some() { Work::Join(join) } else { Work::Load { digest: Checksum(0) } };
         let request = JobRequest::new(job.to_string(), into.into(), Default::default(), work);

@@ -263,7 +263,7 @@ impl Setting {
             request(table, table.into(), Work::Attach { folder: place(table), options })
         };
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], self.how);
-        let join = JoinRequest { tables: TABLES.map(|&it| it.into()), spec, policy: self.policy };
+        let join = JoinRequest::new(TABLES.map(|&it| it.into()), spec, self.policy);
         [
             attach(TABLES.left),
             attach(TABLES.right),

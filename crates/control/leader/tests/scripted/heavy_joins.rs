@@ -23,7 +23,7 @@ fn attach(script: &mut Script, table: &str, columns: usize, files: usize) {
 fn join(script: &mut Script, name: &str, table: &str) -> JobId {
     let spec = JoinSpec::new(vec![Sides::from_fn(|_| "c0".into())], JoinType::Semi);
     let tables = Sides::from_fn(|_| table.into());
-    script.feed([submit(name, Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy }))]);
+    script.feed([submit(name, Work::Join(JoinRequest::new(tables, spec, Policy::Lazy)))]);
     settle(script);
     script.last_job()
 }

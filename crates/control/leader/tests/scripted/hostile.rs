@@ -35,7 +35,7 @@ fn one_file(schema: Schema) -> Answer {
 fn join() -> Work {
     let spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".to_owned())], JoinType::Inner);
     let tables = Sides::from_fn(|_| "t".to_owned());
-    Work::Join(JoinRequest { tables, spec, policy: Policy::Lazy })
+    Work::Join(JoinRequest::new(tables, spec, Policy::Lazy))
 }
 
 fn failure(script: &Script) -> String {

@@ -47,11 +47,11 @@ impl Script {
     }
 
     pub fn submit_join(&mut self, name: &str, into: &str, deadline: Option<Timestamp>) {
-        let join = JoinRequest {
-            tables: Sides::from_fn(|_| "t".into()),
-            spec: JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner),
-            policy: Policy::Lazy,
-        };
+        let join = JoinRequest::new(
+            Sides::from_fn(|_| "t".into()),
+            JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner),
+            Policy::Lazy,
+        );
         let into = into.into();
         let request = JobRequest { into, deadline, ..request(name, Work::Join(join)) };
         self.feed([ask(Request::Submit(request.into()))]);

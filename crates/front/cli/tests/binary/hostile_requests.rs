@@ -230,7 +230,7 @@ async fn a_request_is_refused_before_it_grows_past_twelve_times_its_size() {
     let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let plain = JoinSpec::new(vec![Sides::from_fn(|_| "id".into())], JoinType::Inner);
     let spec = JoinSpec { select: vec![String::new(); 8 << 20], ..plain };
-    let join = JoinRequest { tables: Sides::from_fn(|_| "t".into()), spec, policy: Policy::Lazy };
+    let join = JoinRequest::new(Sides::from_fn(|_| "t".into()), spec, Policy::Lazy);
     let job = JobRequest::new("j".into(), "out".into(), Duration::from_secs(60), Work::Join(join));
     let before = peak_of_leader(&cluster);
     let reply = ask(client, Request::Submit(job.into())).await;
