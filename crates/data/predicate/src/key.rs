@@ -3,17 +3,12 @@
 //! They are written in the language of predicates, and are as deterministic. That matters even more
 //! here, because a key decides the partition to which its row is sent.
 
-use std::sync::atomic::AtomicBool;
-
-use arrow_array::{ArrayRef, BooleanArray};
-use arrow_buffer::BooleanBuffer;
 use arrow_schema::DataType::{self, *};
-use arrow_select::filter::filter;
 
 use crate::bind::{self, Bound, Expr, Node};
 use crate::functions::Function::{Contains, EndsWith, StartsWith};
 use crate::syntax::Op;
-use crate::{Columns, PredicateError, Result, Syntax, TextNeed, types};
+use crate::{Columns, Expression, PredicateError, Result, Syntax, types};
 
 /// One side of a computed key, whose names and types have been checked against its table.
 #[derive(Clone, Debug)]
@@ -35,7 +30,7 @@ impl KeyExpression {
 
     /// Casts both sides to the type in which `=` would compare them. Two of their values are then
     /// equal exactly if their bits are, which is why floats are refused.
-    pub fn unify(left: Self, right: Self) -> Result<[KeyExpression; 2]> {
+    pub fn unify(left: Self, right: Self) -> Result<[Expression; 2]> {
         let names = [&left, &right].map(|key| types::name(key.data_type()));
         let refuse = |why: String| Err(PredicateError::Types(why));
         let common = match types::common(left.data_type(), right.data_type()) {
@@ -49,17 +44,17 @@ impl KeyExpression {
         let roots = [left.0.root.clone(), right.0.root.clone()];
         bind::common_unit(&roots)?;
         let char_length = bind::common_char_length(&roots);
-        let cast = |KeyExpression(bound)| -> Result<KeyExpression> {
+        let cast = |KeyExpression(bound)| -> Result<Expression> {
             let root = match char_length {
                 Some(length) => bind::pad(bound.root, length)?,
                 None => bind::convert(bound.root, &common)?,
             };
-            Ok(KeyExpression(Bound { root, ..bound }))
+            Ok(Expression(Bound { root, ..bound }))
         };
         Ok([cast(left)?, cast(right)?])
     }
 
-    pub fn data_type(&self) -> &DataType {
+    fn data_type(&self) -> &DataType {
         &self.0.root.data_type
     }
 
@@ -74,42 +69,5 @@ impl KeyExpression {
             }
         }
         *self.data_type() == Boolean && has_test(&self.0.root)
-    }
-
-    /// The most that one key takes: so many bytes, and so many copies of its operands' text.
-    pub fn bytes_and_copies(&self) -> (usize, usize) {
-        let value = self.0.root.cost.value;
-        (value.fixed_bytes, value.copies)
-    }
-
-    /// As [`Predicate::operand_paths`](crate::Predicate::operand_paths).
-    pub fn operand_paths(&self) -> impl Iterator<Item = (usize, &[usize])> {
-        self.0.operand_paths()
-    }
-
-    /// As [`Predicate::text_need`](crate::Predicate::text_need), for the `wanted` rows.
-    pub fn text_need(
-        &self,
-        operands: &[ArrayRef],
-        wanted: &BooleanBuffer,
-        memory_bytes: usize,
-    ) -> Result<TextNeed> {
-        TextNeed::of_long_rows(&self.0, operands, wanted, memory_bytes)
-    }
-
-    /// Passes the keys of the `wanted` rows to `sink`, in order, in as many pieces as `memory_bytes`
-    /// requires. Other rows are not evaluated, so a predicate can keep a cast from failing on them.
-    pub fn evaluate(
-        &self,
-        operands: &[ArrayRef],
-        wanted: &BooleanBuffer,
-        memory_bytes: usize,
-        cancelled: &AtomicBool,
-        sink: impl FnMut(ArrayRef),
-    ) -> Result<()> {
-        let mask = BooleanArray::new(wanted.clone(), None);
-        let operands =
-            operands.iter().map(|it| filter(it, &mask)).collect::<Result<Vec<_>, _>>()?;
-        self.0.evaluate(&operands, wanted.count_set_bits(), memory_bytes, cancelled, sink)
     }
 }

@@ -22,6 +22,7 @@ mod cast;
 mod cost;
 mod dialect;
 mod evaluate;
+mod expression;
 mod functions;
 mod key;
 mod like;
@@ -43,13 +44,15 @@ use arrow_schema::{ArrowError, DataType};
 
 use bind::Bound;
 pub use cost::TextNeed;
+pub use evaluate::rows_where;
+pub use expression::Expression;
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use text::padding;
-pub use types::{JSON, UTC, UUID, character, counted, decimal, instant, opaque};
+pub use types::{JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened};
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]
@@ -173,6 +176,12 @@ impl Predicate {
     }
 }
 
+impl From<Predicate> for Expression {
+    fn from(predicate: Predicate) -> Expression {
+        Expression(predicate.0)
+    }
+}
+
 fn field_advice(existing: &[String]) -> String {
     match existing {
         [] => "it is not a struct whose fields can be read".into(),
@@ -180,7 +189,8 @@ fn field_advice(existing: &[String]) -> String {
     }
 }
 
-fn excerpt(text: &str) -> String {
+/// The beginning of a text that may be too long for a message.
+pub fn excerpt(text: &str) -> String {
     match text.char_indices().nth(EXCERPT_CHARS) {
         Some((end, _)) => format!("{}…", &text[..end]),
         None => text.to_owned(),

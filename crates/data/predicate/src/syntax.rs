@@ -1,5 +1,6 @@
 //! The small expression language to which SQL is reduced. Everything in it is deterministic.
 
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -32,6 +33,22 @@ impl Syntax {
             Term::Column(path) if path.len() == 1 => Some(&path[0]),
             _ => None,
         }
+    }
+
+    /// The names of the top-level columns that it reads, with repetitions.
+    pub fn columns(&self) -> Vec<&str> {
+        let (mut names, mut unvisited, mut seen) = (Vec::new(), vec![&self.0], HashSet::new());
+        while let Some(term) = unvisited.pop() {
+            match term {
+                Term::Column(path) => names.push(path[0].as_str()),
+                // Shared operands are visited once, since each level of them can double the tree.
+                Term::Call(_, terms) if seen.insert(Rc::as_ptr(terms)) => {
+                    unvisited.extend(&**terms)
+                }
+                _ => {}
+            }
+        }
+        names
     }
 
     /// Whether its outermost operator is a comparison, or another that states a condition.

@@ -11,7 +11,7 @@
 //! almost nothing for each partition, and a [`Merge`] collects a partition from many runs into
 //! compressed *blocks* when a receiver asks for it.
 //!
-//! Only keys, predicates and Spark's legacy calendar make this crate interpret a value. Otherwise
+//! Only keys, expressions and Spark's legacy calendar make this crate interpret a value. Otherwise
 //! values are carried in their Parquet physical types, with one column for each *leaf* of the
 //! schema, and the result is written with the input's own logical types. So every type that Parquet
 //! can hold comes through unchanged, including those that Arrow cannot express.
@@ -25,6 +25,7 @@
 //!  merge    collects it with the rest of its partition, and applies any Bloom `filter`
 //!  block    passes pieces on, or compresses them for a slow link, and decodes it on the receiver
 //!  join     adds it to the receiver's row checksum, groups it by key, and pairs it
+//!  steps    filters it and computes its columns, if a query asks for that
 //!  layout   casts it and divides it by partition value, if it goes into a table of files
 //!  output   encodes it into the Parquet pages of a segment
 //! ```
@@ -59,6 +60,7 @@ mod scan;
 mod schema;
 mod sieve;
 mod simd;
+mod steps;
 mod sums;
 mod thrift;
 
@@ -113,6 +115,7 @@ pub use schema::{
     self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
+pub use steps::{column_types, project_schema};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The smallest `memory_bytes` for which [`scan()`] and [`join()`] promise to stay within their budget.

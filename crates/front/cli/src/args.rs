@@ -447,7 +447,7 @@ pub struct JoinArgs {
     /// What to add to the names of columns that both tables have. One of the two may be empty
     #[arg(long, value_name = "LEFT,RIGHT", allow_hyphen_values = true, value_parser = parse_suffixes)]
     pub suffixes: Option<Sides<String>>,
-    /// The result's columns, in order, with any suffixes. `COLUMN AS NAME` renames one [default: the keys, then all others]
+    /// The result's columns, in order, with any suffixes. `COLUMN AS NAME` renames one, and `SQL AS NAME` computes one [default: the keys, then all others]
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
     pub select: Vec<String>,
     /// `all` adds BYTE_STREAM_SPLIT, which makes floats smaller, but which Spark cannot read by default

@@ -137,8 +137,10 @@ impl<'a, 'w> Joiner<'a, 'w> {
             }
             matched_rows = Sides::from_fn(|side| Some(matched_rows[side]? + matched[side]?));
             self.blocks.checksum_unread(start..partition.keys.right.end)?;
+            self.writer.end_partition()?;
             start = partition.keys.right.end;
         }
+        self.classes = self.writer.classes().unwrap_or(self.classes);
         let (stats, sums, pieces) = self.writer.finish()?;
         Ok(Joined {
             stats,

@@ -25,10 +25,11 @@ use crate::layout::LayoutWriter;
 use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::refresh::{write_tally, write_vectors};
+use crate::steps::{self, Pipeline};
 use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
 pub(crate) use blocks::Blocks;
 use joiner::Joiner;
-use writer::ResultWriter;
+pub(crate) use writer::ResultWriter;
 
 /// The part of the budget that is set aside for zstd's contexts, and for the one block by which
 /// each side may exceed its share.
@@ -158,6 +159,7 @@ pub fn join<H: BlockHandle>(
     if kind == Some(StageKind::Strike) {
         return sum_up(resolved, input, context, |blocks| write_vectors(blocks, owns, &mut out));
     }
+    let (task, context) = (context, without_steps(resolved, context));
     let (mut format, own_cache) = (resolved.file_format(), EncodingCache::default());
     // The shared cache holds whatever this worker happens to have written before.
     if input.is_reproducible {
@@ -170,7 +172,8 @@ pub fn join<H: BlockHandle>(
         return sum_up(resolved, input, context, |it| write_tally(kind, it, owns, bytes, writer));
     }
     writer.set_keys(resolved.result_keys());
-    join_into(resolved, input, context, ResultWriter::Segment(writer.into()))
+    let writer = ResultWriter::Segment(writer.into());
+    join_into(resolved, input, context, Pipeline::before(writer, resolved, task, new_scratch)?)
 }
 
 /// As [`join`], but writes one piece for each partition of `layout` to `out`, one after another.
@@ -183,9 +186,17 @@ pub fn join_in_layout<H: BlockHandle>(
     new_scratch: NewScratch<'_>,
 ) -> Result<Joined, JoinError> {
     let _oversized = open_scope(resolved, context);
+    let (task, context) = (context, without_steps(resolved, context));
     let writer_bytes = shares(context.memory_bytes).0;
     let writer = LayoutWriter::new(layout, resolved, writer_bytes, context, out, new_scratch)?;
-    join_into(resolved, input, context, ResultWriter::Layout(writer.into()))
+    let writer = ResultWriter::Layout(writer.into());
+    join_into(resolved, input, context, Pipeline::before(writer, resolved, task, new_scratch)?)
+}
+
+/// What is left of a task's memory for the join itself.
+fn without_steps<'a>(resolved: &ResolvedJoin, task: ExecContext<'a>) -> ExecContext<'a> {
+    let memory_bytes = task.memory_bytes - steps::memory_bytes(resolved, task.memory_bytes);
+    ExecContext { memory_bytes, ..task }
 }
 
 fn open_scope(resolved: &ResolvedJoin, context: ExecContext<'_>) -> OversizedScope {

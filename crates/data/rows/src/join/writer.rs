@@ -1,15 +1,18 @@
-//! Where a join's rows go: into one segment, or into the pieces of a table's layout.
+//! Where a join's rows go: into one segment, into the pieces of a table's layout, or through a
+//! query's steps into one of those.
 
-use lazyjoin_model::FileStats;
+use lazyjoin_model::{FileStats, RowChecksum};
 
 use super::JoinError;
 use crate::layout::LayoutWriter;
 use crate::output::{SegmentWriter, Selection};
+use crate::steps::{Pipeline, Rows};
 use crate::{ChunkSums, Piece};
 
 pub enum ResultWriter<'a> {
     Segment(Box<SegmentWriter<'a>>),
     Layout(Box<LayoutWriter<'a>>),
+    Steps(Box<Pipeline<'a>>),
 }
 
 impl<'a> ResultWriter<'a> {
@@ -18,6 +21,7 @@ impl<'a> ResultWriter<'a> {
         match self {
             ResultWriter::Segment(writer) => writer,
             ResultWriter::Layout(writer) => writer.limits(),
+            ResultWriter::Steps(steps) => steps.writer().limits(),
         }
     }
 
@@ -27,6 +31,7 @@ impl<'a> ResultWriter<'a> {
             _ if self.limits().overflows(outer_bytes.max(inner_bytes)) => 1,
             ResultWriter::Segment(writer) => writer.rows_per_append(outer_bytes + inner_bytes),
             ResultWriter::Layout(writer) => writer.rows_per_append(outer_bytes + inner_bytes),
+            ResultWriter::Steps(_) => self.limits().rows_per_append(outer_bytes + inner_bytes),
         }
     }
 
@@ -34,6 +39,7 @@ impl<'a> ResultWriter<'a> {
         match self {
             ResultWriter::Segment(writer) => writer.expect_fast_link(),
             ResultWriter::Layout(writer) => writer.expect_fast_link(),
+            ResultWriter::Steps(steps) => steps.writer_mut().expect_fast_link(),
         }
     }
 
@@ -50,7 +56,19 @@ impl<'a> ResultWriter<'a> {
             ResultWriter::Layout(writer) => {
                 writer.append(&Vec::from_iter(selections), rows, is_own_group)
             }
+            ResultWriter::Steps(steps) => {
+                steps.push(&Rows { count: rows, leaves: selections.collect() })
+            }
         }
+    }
+
+    pub fn end_partition(&mut self) -> Result<(), JoinError> {
+        if let ResultWriter::Steps(steps) = self { steps.end_partition() } else { Ok(()) }
+    }
+
+    /// [`super::Joined::classes`], if the rows that are written are not those that were appended.
+    pub fn classes(&self) -> Option<RowChecksum> {
+        if let ResultWriter::Steps(steps) = self { steps.classes() } else { None }
     }
 
     pub fn finish(self) -> Result<(FileStats, ChunkSums, Vec<Piece>), JoinError> {
@@ -61,6 +79,7 @@ impl<'a> ResultWriter<'a> {
             ResultWriter::Layout(writer) => {
                 writer.finish().map(|(stats, pieces)| (stats, ChunkSums::default(), pieces))
             }
+            ResultWriter::Steps(steps) => steps.finish(),
         }
     }
 }

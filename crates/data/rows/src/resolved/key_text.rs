@@ -66,21 +66,37 @@ pub fn is_bracketed(text: &str) -> bool {
 /// `text` with underscores in place of all that is in brackets or quotes, and of what is not ASCII.
 /// If brackets or quotes are not balanced, the text is not SQL but has names such as `driver's id`,
 /// and it is all kept.
-fn outer_level(text: &str) -> Vec<u8> {
-    let (mut depth, mut quote) = (0, None);
+pub fn outer_level(text: &str) -> Vec<u8> {
+    let mut nesting = Nesting::default();
     let outer = Vec::from_iter(text.bytes().map(|byte| {
-        let was_outside = depth == 0 && quote.is_none();
-        match (quote, byte) {
-            (Some(opening), _) if byte == opening => quote = None,
-            (None, b'\'' | b'"') => quote = Some(byte),
-            (None, b'(') => depth += 1,
-            (None, b')') => depth -= 1,
+        let was_outside = nesting.is_outside();
+        nesting.pass(byte);
+        if (was_outside || nesting.is_outside()) && byte.is_ascii() { byte } else { b'_' }
+    }));
+    if nesting.is_outside() { outer } else { text.into() }
+}
+
+/// The brackets and the quote that are open at some point of a text.
+#[derive(Default)]
+pub struct Nesting {
+    depth: isize,
+    quote: Option<u8>,
+}
+
+impl Nesting {
+    pub fn pass(&mut self, byte: u8) {
+        match (self.quote, byte) {
+            (Some(opening), _) if byte == opening => self.quote = None,
+            (None, b'\'' | b'"') => self.quote = Some(byte),
+            (None, b'(') => self.depth += 1,
+            (None, b')') => self.depth -= 1,
             _ => {}
         }
-        let is_outside = was_outside || (depth == 0 && quote.is_none());
-        if is_outside && byte.is_ascii() { byte } else { b'_' }
-    }));
-    if depth == 0 && quote.is_none() { outer } else { text.into() }
+    }
+
+    pub fn is_outside(&self) -> bool {
+        self.depth == 0 && self.quote.is_none()
+    }
 }
 
 #[cfg(test)]

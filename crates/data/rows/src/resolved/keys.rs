@@ -8,12 +8,7 @@
 //! within each table, and joining on that gives a cross product, so it is refused.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
-use arrow_array::ArrayRef;
-use arrow_array::cast::AsArray;
-use arrow_array::types::{Decimal128Type, Int64Type};
-use arrow_buffer::BooleanBuffer;
 use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, KeyPair, Side, Sides};
 use lazyjoin_predicate::{KeyExpression, PredicateError, Syntax, UUID, Unresolved};
@@ -23,9 +18,7 @@ use parquet::schema::types::Type;
 use super::key_text::{Equation, is_bracketed};
 use super::spaces::{self, Neighbours};
 use super::{AnalysisError, Scope, Shipped};
-use crate::column::Column;
-use crate::input::FileError;
-use crate::schema::{self, Cast, Field, Leaf, Operand, Unjoinable};
+use crate::schema::{self, Cast, Field, Leaf, Unjoinable};
 
 /// One pair of `--on`.
 pub struct Key {
@@ -35,15 +28,6 @@ pub struct Key {
     pub columns: Option<Sides<Field>>,
     pub result: Option<Field>,
     pub is_null_safe: bool,
-}
-
-/// One side of a pair that has an expression.
-#[derive(Debug)]
-pub struct ComputedKey {
-    /// As the user wrote it.
-    text: String,
-    pub expression: KeyExpression,
-    pub operands: Vec<Operand>,
 }
 
 /// What one side of a pair turns out to be.
@@ -223,70 +207,9 @@ fn computed(
     };
     let node = Type::primitive_type_builder("key", storage).with_repetition(Repetition::OPTIONAL);
     let field = Field::of(Arc::new(node.build().expect("a bare physical type is valid")));
-    let shipped = |side: Side, expression: KeyExpression| {
-        let operands = tables[side].operands(expression.operand_paths());
-        let key = ComputedKey { text: pair[side].clone(), expression, operands };
-        Shipped { computed: Some(Arc::new(key)), ..Shipped::whole(&field) }
-    };
+    let shipped = |side: Side, it| tables[side].computed(("key", &pair[side]), it, &field);
     let shipped = Sides { left: shipped(Side::Left, left), right: shipped(Side::Right, right) };
     Ok(Key { shipped, columns: None, result: None, is_null_safe: false })
-}
-
-impl ComputedKey {
-    /// Appends the keys of the `wanted` rows to `out`.
-    pub fn append(
-        &self,
-        operands: &[ArrayRef],
-        wanted: &BooleanBuffer,
-        memory_bytes: usize,
-        cancelled: &AtomicBool,
-        out: &mut Column,
-    ) -> Result<(), FileError> {
-        let sink = |keys| append_values(&keys, out);
-        match self.expression.evaluate(operands, wanted, memory_bytes, cancelled, sink) {
-            Ok(()) => Ok(()),
-            Err(PredicateError::Cancelled) => Err(FileError::Cancelled),
-            Err(error) => Err(FileError::Unfit(format!(
-                "the key `{}` fails on a row: {error}; use TRY_CAST, or filter such rows out",
-                self.text
-            ))),
-        }
-    }
-}
-
-/// No reader ever sees these values, so they only have to be equal exactly when the keys are.
-fn append_values(keys: &ArrayRef, out: &mut Column) {
-    fn each<T>(keys: impl Iterator<Item = Option<T>>, out: &mut Column, push: fn(&mut Column, T)) {
-        for key in keys {
-            match key {
-                Some(key) => {
-                    push(out, key);
-                    out.nulls.push(false);
-                }
-                None => out.push_null(),
-            }
-        }
-    }
-    match keys.data_type() {
-        DataType::Utf8 => each(keys.as_string::<i32>().iter(), out, |out, it| {
-            out.values.push_bytes(it.as_bytes())
-        }),
-        DataType::Binary => {
-            each(keys.as_binary::<i32>().iter(), out, |out, it| out.values.push_bytes(it))
-        }
-        &UUID => each(keys.as_fixed_size_binary().iter(), out, |out, it| out.values.push_bytes(it)),
-        DataType::Decimal128(..) => {
-            each(keys.as_primitive::<Decimal128Type>().iter(), out, |out, it| {
-                out.values.push_bytes(&it.to_be_bytes())
-            })
-        }
-        _ => {
-            let numbers =
-                arrow_cast::cast(keys, &DataType::Int64).expect("other keys are integers");
-            let numbers = numbers.as_primitive::<Int64Type>().iter();
-            each(numbers, out, |out, it| out.values.words.push(it as u64))
-        }
-    }
 }
 
 fn refuse(keys: Sides<&Field>, why: Unjoinable) -> AnalysisError {

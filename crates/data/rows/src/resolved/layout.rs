@@ -1,16 +1,17 @@
 //! Decides which columns a result has, in what order and under what names.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
-use lazyjoin_model::{JoinSpec, Side, Sides};
-use lazyjoin_predicate::{Names, Unresolved};
+use lazyjoin_model::{JoinSpec, Named, Side, Sides, Step};
+use lazyjoin_predicate::Names;
 
 use super::keys::Key;
-use super::spaces::{self, Neighbours};
+use super::select::{self, Item};
 use crate::AnalysisError;
 use crate::schema::Field;
 
 /// One column of the result.
+#[derive(Clone)]
 pub struct Output<'a> {
     pub name: String,
     pub role: Role<'a>,
@@ -26,7 +27,7 @@ pub enum Role<'a> {
 }
 
 /// The result's columns: those of `--select`, or else the keys, the left payload and the right
-/// payload.
+/// payload. If `--select` computes anything, they are the columns that it reads, and a step comes with them.
 ///
 /// A key keeps its left name. Another column takes its side's suffix if the other side, or a key,
 /// has the same name, whether or not that one is selected.
@@ -34,7 +35,7 @@ pub fn outputs<'a>(
     tables: &'a Sides<Vec<Field>>,
     keys: &'a [Key],
     spec: &'a JoinSpec,
-) -> Result<Vec<Output<'a>>, AnalysisError> {
+) -> Result<(Vec<Output<'a>>, Option<Step>), AnalysisError> {
     let payload = Sides::from_fn(|side| {
         let is_key = |field: &Field| keys.iter().any(|key| key.is_column(side, field));
         let is_shown = side == Side::Left || spec.how.emits_pairs();
@@ -58,69 +59,37 @@ pub fn outputs<'a>(
     }
 
     let names = Names::from_iter(all.iter().map(|it| it.name.as_str()));
-    let select_item = |(position, item): (usize, &'a String)| {
-        let neighbours = Neighbours::in_list(position, spec.select.len());
-        select(&names, spaces::as_meant(item, neighbours, |it| names.has(it))?)
-    };
-    let selected =
-        spec.select.iter().enumerate().map(select_item).collect::<Result<Vec<_>, _>>()?;
-    let wanted: HashSet<_> = selected.iter().map(|&(at, _)| &all[at].name).collect();
-    let is_wanted = |name: &String| wanted.is_empty() || wanted.contains(name);
+    let items = select::items(&names, &spec.select)?;
+    let read = BTreeSet::from_iter(items.iter().flat_map(|it| it.columns.iter().copied()));
+    let wanted: HashSet<_> = read.iter().map(|&at| &all[at].name).collect();
+    let is_wanted = |name: &String| items.is_empty() || wanted.contains(name);
     let (names, mut seen) = (all.iter().map(|output| &output.name), HashSet::new());
     let columns = Vec::from_iter(names.filter(|&it| !seen.insert(it) && is_wanted(it)).cloned());
     if !columns.is_empty() {
         return Err(AnalysisError::Clash { columns });
     }
-    if selected.is_empty() {
-        return Ok(all);
+    if items.is_empty() {
+        return Ok((all, None));
     }
     let (mut sources, mut names) = (HashSet::new(), HashSet::new());
-    let output = |&(at, name): &(usize, _)| {
+    for Item { name, columns, expression } in &items {
         let twice = |column: &str| Err(AnalysisError::SelectedTwice { column: column.to_owned() });
-        match (sources.insert(at), names.insert(name)) {
-            (false, _) => twice(&all[at].name),
-            (_, false) => twice(name),
-            _ => Ok(Output { name: name.to_owned(), role: all[at].role }),
-        }
-    };
-    selected.iter().map(output).collect()
-}
-
-/// Resolves one item of `--select`, which is `COLUMN` or `COLUMN AS NAME`. Returns the column's
-/// position in `names`, and its name in the result. If some column's own name has an `AS` in it, that
-/// reading wins.
-fn select<'a>(names: &'a Names, item: &'a str) -> Result<(usize, &'a str), AnalysisError> {
-    let (column, alias) = match split_alias(item) {
-        _ if names.has(item) => (item, None),
-        Some((column, alias)) => (unquoted(column), Some(unquoted(alias))),
-        None => (unquoted(item), None),
-    };
-    let at = names.resolve(column).map_err(|why| match why {
-        Unresolved::Missing => {
-            AnalysisError::NotInResult { column: column.to_owned(), existing: names.all().to_vec() }
-        }
-        Unresolved::Ambiguous(candidates) => {
-            AnalysisError::AmbiguousSelection { column: column.to_owned(), candidates }
-        }
-    })?;
-    Ok((at, alias.unwrap_or(&names.all()[at])))
-}
-
-/// Splits at the last `AS`, in any case, that is outside double quotes.
-fn split_alias(item: &str) -> Option<(&str, &str)> {
-    const AS: &str = " as ";
-    let (mut is_quoted, mut found) = (false, None);
-    for (at, letter) in item.char_indices() {
-        is_quoted ^= letter == '"';
-        if !is_quoted && item.get(at..at + AS.len()).is_some_and(|it| it.eq_ignore_ascii_case(AS)) {
-            found = Some((item[..at].trim(), item[at + AS.len()..].trim()));
+        if expression.is_none() && !sources.insert(columns[0]) {
+            return twice(&all[columns[0]].name);
+        } else if !names.insert(name) {
+            return twice(name);
         }
     }
-    found.filter(|(_, alias)| !unquoted(alias).is_empty())
-}
-
-fn unquoted(name: &str) -> &str {
-    name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(name)
+    if items.iter().all(|it| it.expression.is_none()) {
+        let output = |it: Item| Output { role: all[it.columns[0]].role, name: it.name };
+        return Ok((items.into_iter().map(output).collect(), None));
+    }
+    let named = |Item { name, columns, expression }| {
+        let quoted = || format!("\"{}\"", all[columns[0]].name.replace('"', "\"\""));
+        Named { expression: expression.unwrap_or_else(quoted), name }
+    };
+    let project = Step::Project(items.into_iter().map(named).collect());
+    Ok((read.into_iter().map(|at| all[at].clone()).collect(), Some(project)))
 }
 
 /// The name that the result has for a column of one side, unless that is a key or is left out.

@@ -1,12 +1,16 @@
 //! Checks a join's specification against the schemas of its two tables, as Spark's analyzer
 //! resolves a query.
 
+mod computed;
 mod file_filter;
+mod joined;
 mod key_text;
 mod keys;
 mod layout;
+mod select;
 mod spaces;
 mod stage;
+mod steps;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,17 +21,18 @@ use lazyjoin_predicate::{Bounds, Columns, Names, Predicate, PredicateError, Synt
 
 use crate::block::Content;
 use crate::column::{Batch, Column, Kind};
-use crate::input::Conversion;
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::Habits;
-use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError, Widening};
+use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError};
+use crate::steps::ResolvedStep;
+pub(crate) use computed::Computed;
 pub use file_filter::{FileFilter, FilterColumn};
+use joined::JoinedRow;
 pub use key_text::split_keys;
-pub(crate) use keys::ComputedKey;
-use layout::Role;
 pub use stage::{CLASS_COLUMN, with_class_column};
 pub(crate) use stage::{Digests, ResolvedStage, index_columns};
+pub(crate) use steps::{Selected, unusable};
 
 /// The most predicate operations that the leader spends on pruning one side's files. It is bounded
 /// because the join waits meanwhile.
@@ -59,9 +64,12 @@ struct Parts {
     /// The in-memory kind of each leaf of those columns.
     kinds: Sides<Vec<Kind>>,
     conditions: Sides<Option<Condition>>,
-    /// The result's columns, and where each of their leaves comes from.
-    result: Vec<Field>,
+    /// The columns of the joined row, and where each of their leaves comes from.
+    joined: Vec<Field>,
     result_leaves: Vec<ResultLeaf>,
+    /// What makes the result's columns of those.
+    steps: Vec<Box<dyn ResolvedStep>>,
+    result: Vec<Field>,
     result_keys: Vec<usize>,
     result_schema: Schema,
     stage: Option<ResolvedStage>,
@@ -72,7 +80,7 @@ struct Parts {
     habits: Habits,
 }
 
-/// Where a leaf of the result comes from. The number is the index of a column in a batch.
+/// Where a leaf of the joined row comes from. The number is the index of a column in a batch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ResultLeaf {
     /// A key, which both sides have.
@@ -104,14 +112,14 @@ pub(crate) struct Shipped {
     /// The index of the first of `leaves` among those of `source`. It is zero unless only one field
     /// of a struct is read.
     pub first_leaf: usize,
-    /// Present for a key that the scan computes. `source` is then no column of the table, and only
-    /// says how the key is stored.
-    pub computed: Option<Arc<ComputedKey>>,
+    /// Present for what the scan computes. `source` is then no column of the table, and only
+    /// says how the values are stored.
+    pub computed: Option<Arc<Computed>>,
 }
 
 /// A table's columns, against which expressions are bound.
-struct Scope<'a> {
-    fields: &'a [Field],
+pub(crate) struct Scope<'a> {
+    pub fields: &'a [Field],
     names: Names,
     /// Computed on first use, since most joins have no expression.
     types: OnceCell<Columns>,
@@ -172,6 +180,16 @@ pub enum AnalysisError {
     UnknownOrder { column: String },
     #[error("--{0}-where: {1}")]
     Predicate(Side, PredicateError),
+    #[error("cannot compute `{text}`: {error}")]
+    Expression { text: String, error: PredicateError },
+    #[error("--select: `{text}` needs a name; write EXPRESSION AS NAME")]
+    Unnamed { text: String },
+    #[error("column `{column}` cannot be stored: {advice}")]
+    Unstorable { column: String, advice: &'static str },
+    #[error("two columns are named `{column}`; rename one with AS")]
+    NamedTwice { column: String },
+    #[error("{0} is not supported")]
+    Unsupported(&'static str),
 }
 
 /// Parses a join's predicates, so that syntax errors are reported before its tables are known.
@@ -188,46 +206,25 @@ impl ResolvedJoin {
         let how = spec.how;
         let scopes = tables.map(|fields| Scope::new(fields));
         let keys = keys::resolve(&spec.on, &scopes, how)?;
-        let mut shipped =
-            Sides::from_fn(|side| Vec::from_iter(keys.iter().map(|key| key.shipped[side].clone())));
-
-        let (mut result, mut result_leaves, mut result_keys) = (Vec::new(), Vec::new(), Vec::new());
-        let mut leaf_counts = Sides::from_fn(|_| spec.on.len());
-        let outputs = layout::outputs(&tables, &keys, spec)?;
-        let mut ship = |side: Side, field: &Field| {
-            let (column, first) = (Shipped::whole(field), leaf_counts[side]);
-            leaf_counts[side] += column.leaves.len();
-            shipped[side].push(column);
-            first..leaf_counts[side]
-        };
-        for output in &outputs {
-            match output.role {
-                Role::Key(at, field) => {
-                    let kept = field.with(&output.name, field.is_nullable());
-                    result.push(kept.with_renamed_references(|_| None));
-                    result_keys.push(result_leaves.len());
-                    let columns = keys[at].columns.as_ref().filter(|_| keys[at].is_computed());
-                    result_leaves.push(match (columns, schema::key_source(how)) {
-                        (None, _) => ResultLeaf::Key(at),
-                        (Some(it), Some(side)) => {
-                            ResultLeaf::Payload(side, ship(side, &it[side]).start)
-                        }
-                        (Some(it), None) => ResultLeaf::Coalesced(Sides::from_fn(|side| {
-                            ship(side, &it[side]).start
-                        })),
-                    });
-                }
-                Role::Payload(side, field) => {
-                    let kept = field.with(&output.name, field.is_nullable());
-                    let kept =
-                        kept.with_renamed_references(|name| layout::renamed(&outputs, side, name));
-                    let is_padded = how.keeps_unmatched(side.other());
-                    result.push(if is_padded { kept.null_padded() } else { kept });
-                    result_leaves.extend(ship(side, field).map(|at| ResultLeaf::Payload(side, at)));
-                }
+        steps::refuse_unbuilt(&spec.steps)?;
+        let (row, selecting) = match &spec.steps.columns {
+            Some(_) if !spec.select.is_empty() => {
+                return Err(AnalysisError::Unsupported("--select in a query"));
             }
+            Some(columns) => (JoinedRow::of_columns(columns, &scopes, &keys, how)?, None),
+            None => {
+                let (outputs, selecting) = layout::outputs(&tables, &keys, spec)?;
+                (JoinedRow::merged(&outputs, &keys, how), selecting)
+            }
+        };
+        let JoinedRow { shipped, fields: joined, leaves: result_leaves, .. } = row;
+        let steps = steps::resolve_after(selecting.iter().chain(&spec.steps.after), &joined)?;
+        let result = steps.last().map_or(&joined[..], |it| it.fields()).to_vec();
+        let passed = |leaf| steps.iter().try_fold(leaf, |leaf, step| step.passes_on(leaf));
+        let result_keys = row.keys.into_iter().filter_map(passed).collect();
+        if result.is_empty() {
+            return Err(AnalysisError::Unsupported("a result with no columns"));
         }
-        let result = Vec::from_iter(result.into_iter().map(Field::rewritten));
         if let Some(field) = result.iter().find(|field| field.has_unknown_order()) {
             return Err(AnalysisError::UnknownOrder { column: field.name().to_owned() });
         }
@@ -244,6 +241,8 @@ impl ResolvedJoin {
             shipped,
             kinds,
             conditions,
+            joined,
+            steps,
             result,
             result_leaves,
             result_keys,
@@ -269,10 +268,8 @@ impl ResolvedJoin {
     /// tables have it as it is shipped, and its nulls match nothing.
     pub(crate) fn ranked_key(&self, side: Side) -> Option<Operand> {
         let operand = |side| {
-            let Shipped { source, leaves, cast, computed, .. } = &self.shipped(side)[0];
-            let own = &source.leaves()[0];
-            let conversion = Conversion::between(own, own, &leaves[0], None, Widening::None, *cast);
-            (computed.is_none() && conversion.is_none()).then(|| Operand::of(source))
+            let key = &self.shipped(side)[0];
+            key.is_unchanged().then(|| Operand::of(&key.source))
         };
         let other = operand(side.other()).filter(|_| !self.0.null_safe[0])?;
         operand(side).filter(|it| it.data_type == other.data_type)
@@ -366,7 +363,7 @@ impl ResolvedJoin {
         &self.0.result_keys
     }
 
-    /// Where each leaf of the result comes from.
+    /// Where each leaf of the joined row comes from.
     pub(crate) fn result_leaves(&self) -> &[ResultLeaf] {
         &self.0.result_leaves
     }
@@ -430,18 +427,18 @@ impl Shipped {
 }
 
 impl<'a> Scope<'a> {
-    fn new(fields: &'a [Field]) -> Scope<'a> {
+    pub fn new(fields: &'a [Field]) -> Scope<'a> {
         let (names, (types, structs)) =
             (fields.iter().map(Field::name).collect(), Default::default());
         Scope { fields, names, types, structs }
     }
 
-    fn types(&self) -> &Columns {
+    pub fn types(&self) -> &Columns {
         let typed = |field: &'a Field| (field.name(), Operand::type_of(field));
         self.types.get_or_init(|| Columns::new(&Vec::from_iter(self.fields.iter().map(typed))))
     }
 
-    fn operands<'p>(&self, paths: impl Iterator<Item = (usize, &'p [usize])>) -> Vec<Operand> {
+    pub fn operands<'p>(&self, paths: impl Iterator<Item = (usize, &'p [usize])>) -> Vec<Operand> {
         let mut structs = self.structs.borrow_mut();
         paths
             .map(|(column, path)| structs.entry(column).or_default().at(&self.fields[column], path))

@@ -79,6 +79,8 @@ impl ResolvedJoin {
             }
             if stores_classes {
                 parts.result.push(class_field());
+            }
+            if stores_classes || !parts.steps.is_empty() {
                 parts.result_leaves.push(ResultLeaf::Class);
             }
         } else {
@@ -130,9 +132,11 @@ impl ResolvedJoin {
 impl Parts {
     /// The column of the result that holds a key as it is compared.
     fn key_in_result(&self, key: usize) -> Option<&Field> {
-        let fields = self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len()));
         let is_it = |leaf: &ResultLeaf| matches!(*leaf, ResultLeaf::Key(at) if at == key);
-        fields.zip(&self.result_leaves).find(|(_, leaf)| is_it(leaf)).map(|(field, _)| field)
+        let joined = self.result_leaves.iter().enumerate().filter(|(_, leaf)| is_it(leaf));
+        let passed = |leaf| self.steps.iter().try_fold(leaf, |leaf, step| step.passes_on(leaf));
+        let leaf = joined.map(|(at, _)| at).find_map(passed)?;
+        self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len())).nth(leaf)
     }
 
     /// The keys' columns in a table that holds the result. They are read as they were written.
@@ -159,6 +163,7 @@ impl Parts {
         self.result = columns.iter().map(|it| it.source.clone()).collect();
         self.result_leaves = vec![ResultLeaf::Key(0), ResultLeaf::Payload(Side::Left, 1)];
         self.result_keys.clear();
+        self.steps.clear();
         self.shipped = Sides::from_fn(|_| columns.clone());
     }
 }

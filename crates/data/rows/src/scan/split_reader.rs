@@ -1,5 +1,5 @@
 //! Reads the rows of a split that are not deleted and that pass its side's predicate, and adds to
-//! them any computed keys and the columns that the file does not store.
+//! them the columns that are computed and those that the file does not store.
 //!
 //! It does what Spark calls column pruning and predicate pushdown: only the columns that are
 //! shipped or tested are decoded, and row groups whose statistics rule out every row are skipped.
@@ -17,7 +17,7 @@ use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
     Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
 };
-use crate::resolved::{ComputedKey, Condition, Shipped, bounds_of};
+use crate::resolved::{Computed, Condition, Shipped, bounds_of};
 use crate::schema::{Leaf, LeafDefault, Operand, Widening};
 use crate::{ExecContext, KeyTest, ResolvedJoin, SieveKeys, Split, partition_values};
 
@@ -67,8 +67,8 @@ pub(crate) struct RowCounts {
 
 enum OutputSource {
     Read(LeafSource),
-    /// A key, and where each operand of its expression comes from.
-    Computed(Arc<ComputedKey>, Vec<LeafSource>),
+    /// A key or a column, and where each operand of its expression comes from.
+    Computed(Arc<Computed>, Vec<LeafSource>),
 }
 
 enum LeafSource {

@@ -370,11 +370,11 @@ pub fn unit_nanos(unit: TimeUnit) -> i64 {
     }
 }
 
-fn decimal(precision: i32, scale: i32) -> Field {
+pub fn decimal(precision: i32, scale: i32) -> Field {
     build(node::decimal_storage(precision), Some(LogicalType::decimal(scale, precision)))
 }
 
-fn build((storage, length): (Storage, i32), logical: Option<LogicalType>) -> Field {
+pub fn build((storage, length): (Storage, i32), logical: Option<LogicalType>) -> Field {
     let mut builder = Type::primitive_type_builder("key", storage).with_length(length);
     if let Some(LogicalType::Decimal(decimal)) = &logical {
         builder = builder.with_precision(decimal.precision).with_scale(decimal.scale);

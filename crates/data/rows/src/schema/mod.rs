@@ -13,6 +13,7 @@
 
 mod categories;
 mod chars;
+mod computed;
 mod delta;
 mod delta_columns;
 mod entries;
@@ -45,6 +46,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 pub(crate) use categories::{ORDERED_BYTES_MAX as CATEGORY_BYTES_MAX, is_categorical};
+pub(crate) use computed::{append_array, computed_field};
 pub use delta::DeltaSchema;
 pub use delta_columns::DeltaColumns;
 pub(crate) use entries::{Entries, EntryFormat};

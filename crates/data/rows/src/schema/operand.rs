@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow_array::{
-    ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, FixedSizeBinaryArray,
+    Array, ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, FixedSizeBinaryArray,
     Float32Array, Float64Array, Int64Array, StringArray, StructArray, make_array,
 };
-use arrow_buffer::{BooleanBuffer, NullBuffer};
+use arrow_buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow_schema::{DataType, TimeUnit};
 use lazyjoin_predicate::{JSON, UUID, character, counted, decimal, instant, opaque};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
@@ -16,8 +16,9 @@ use parquet::basic::{LogicalType, Repetition, Type as Storage};
 use super::key::{Class, DAY_NANOS, Timescale, classify};
 use super::{Field, Leaf, Number, node};
 use crate::bits::Cursor;
-use crate::column::Column;
+use crate::column::{Column, length_of, short};
 use crate::input::read_number;
+use crate::output::Selection;
 
 /// A column, or a field of a struct, that a predicate or a computed key reads.
 #[derive(Clone, Debug)]
@@ -134,47 +135,87 @@ impl Operand {
 
     /// Converts the first `rows` rows of the operand's leaf. Returns `None` if text is not UTF-8.
     pub fn array(&self, column: &Column, rows: usize) -> Option<ArrayRef> {
+        self.array_of(column, true, rows, |at| at)
+    }
+
+    /// As [`Operand::array`], for selected rows.
+    pub fn gather(&self, Selection { column, has_nulls, rows }: Selection) -> Option<ArrayRef> {
+        self.array_of(column, has_nulls, rows.len(), |at| rows[at] as usize)
+    }
+
+    fn array_of(
+        &self,
+        column: &Column,
+        has_nulls: bool,
+        count: usize,
+        row: impl Fn(usize) -> usize + Copy,
+    ) -> Option<ArrayRef> {
         match &self.nesting {
-            Some(nesting) => self.flat_array(&nesting.flatten(column, rows), rows),
-            None => self.flat_array(column, rows),
+            Some(nesting) => {
+                let flat = nesting.flatten(column, (0..count).map(row));
+                self.flat_array(&flat, true, count, std::convert::identity)
+            }
+            None => self.flat_array(column, has_nulls, count, row),
         }
     }
 
-    fn flat_array(&self, column: &Column, rows: usize) -> Option<ArrayRef> {
-        let (values, words) = (&column.values, column.values.words[..rows].iter().copied());
-        let present = BooleanBuffer::collect_bool(rows, |row| !column.nulls[row]);
-        let nulls = Some(NullBuffer::new(present)).filter(|nulls| nulls.null_count() > 0);
-        let strings = words.clone().map(|word| values.bytes(word));
-        let numbers = words.clone().map(|word| {
-            self.number.and_then(|form| read_number(form, values, word)?.to_i128()).unwrap_or(0)
+    fn flat_array(
+        &self,
+        Column { values, nulls }: &Column,
+        has_nulls: bool,
+        count: usize,
+        row: impl Fn(usize) -> usize + Copy,
+    ) -> Option<ArrayRef> {
+        let (all_words, nulls) = (values.words.as_slice(), nulls.as_slice());
+        let words = (0..count).map(move |at| all_words[row(at)]);
+        let present = || NullBuffer::new(BooleanBuffer::collect_bool(count, |at| !nulls[row(at)]));
+        let nulls = has_nulls.then(present).filter(|nulls| nulls.null_count() > 0);
+        let strings = |nulls| {
+            let (mut places, mut bytes) = (Vec::from_iter(words.clone()), Vec::new());
+            let offsets = OffsetBuffer::from_lengths(places.iter().map(|&it| length_of(it)));
+            short::append_all(&values.data, &mut places, &mut bytes);
+            BinaryArray::new(offsets, bytes.into(), nulls)
+        };
+        let is_signed = matches!(self.number, Some(Number::Signed32 | Number::Signed64));
+        let is_as_stored = is_signed && self.stored_unit_nanos == self.unit_nanos;
+        let numbers = words.clone().map(|word| match self.number {
+            _ if is_signed => (word as i64).into(),
+            form => form.and_then(|form| read_number(form, values, word)?.to_i128()).unwrap_or(0),
         });
-        let array: ArrayRef = match self.data_type {
-            DataType::Struct(_) => {
-                return Some(Arc::new(StructArray::new_empty_fields(rows, nulls)));
+        let integers = || match is_as_stored {
+            true => Vec::from_iter(words.clone().map(|word| word as i64)),
+            false => numbers.clone().map(|it| self.in_units(it)).collect(),
+        };
+        Some(match self.data_type {
+            DataType::Struct(_) => Arc::new(StructArray::new_empty_fields(count, nulls)),
+            DataType::Boolean => {
+                Arc::new(BooleanArray::new(words.map(|word| word != 0).collect(), nulls))
             }
-            DataType::Boolean => Arc::new(BooleanArray::from_iter(words.map(|word| word != 0))),
-            DataType::Float32 => {
-                Arc::new(Float32Array::from_iter_values(words.map(|it| f32::from_bits(it as u32))))
-            }
+            DataType::Float32 => Arc::new(Float32Array::new(
+                words.map(|it| f32::from_bits(it as u32)).collect(),
+                nulls,
+            )),
             DataType::Float64 => {
-                Arc::new(Float64Array::from_iter_values(words.map(f64::from_bits)))
+                Arc::new(Float64Array::new(words.map(f64::from_bits).collect(), nulls))
             }
-            DataType::Binary => Arc::new(BinaryArray::from_iter_values(strings)),
+            DataType::Binary => Arc::new(strings(nulls)),
+            DataType::Utf8 => Arc::new(StringArray::try_from_binary(strings(nulls)).ok()?),
             UUID => {
-                let uuids = strings.map(|it| Some(it).filter(|it| !it.is_empty()));
+                let uuids = words.map(|it| Some(values.bytes(it)).filter(|it| !it.is_empty()));
                 Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(uuids, 16).ok()?)
             }
-            DataType::Utf8 => {
-                Arc::new(StringArray::try_from_binary(BinaryArray::from_iter_values(strings)).ok()?)
+            DataType::Decimal128(..) => {
+                let decimals = Decimal128Array::new(numbers.collect(), nulls);
+                Arc::new(decimals.with_data_type(self.data_type.clone()))
             }
-            DataType::Decimal128(..) => Arc::new(Decimal128Array::from_iter_values(numbers)),
             DataType::Date32 => {
-                Arc::new(Date32Array::from_iter_values(numbers.map(|it| self.in_units(it) as i32)))
+                Arc::new(Date32Array::new(integers().iter().map(|&it| it as i32).collect(), nulls))
             }
-            _ => Arc::new(Int64Array::from_iter_values(numbers.map(|it| self.in_units(it)))),
-        };
-        let data = array.to_data().into_builder().data_type(self.data_type.clone()).nulls(nulls);
-        data.build().ok().map(make_array)
+            _ => {
+                let data = Int64Array::new(integers().into(), nulls).into_data().into_builder();
+                make_array(data.data_type(self.data_type.clone()).build().ok()?)
+            }
+        })
     }
 
     /// Converts a stored time to the unit of `data_type`. Times beyond that type's range are
@@ -191,10 +232,10 @@ impl Operand {
 impl Nesting {
     /// The field's values, as a top-level column would hold them. Only the first entry of each row
     /// matters, because no list or map lies between the column and the field.
-    fn flatten(&self, entries: &Column, rows: usize) -> Column {
+    fn flatten(&self, entries: &Column, rows: impl Iterator<Item = usize>) -> Column {
         let mut flat = Column::new(self.leaf.physical.kind());
         let repetitions = u64::from(self.leaf.repetition_max()) + 1;
-        for (&word, &is_null) in entries.values.words[..rows].iter().zip(&entries.nulls) {
+        for (word, is_null) in rows.map(|it| (entries.values.words[it], entries.nulls[it])) {
             let mut entry = Cursor(entries.values.bytes(word));
             let mut level = || entry.varint().expect("the reader wrote this entry") / repetitions;
             if is_null || level() < self.defined {

@@ -12,5 +12,6 @@ mod refresh;
 mod remote;
 mod reproducible;
 mod sieve;
+mod steps;
 mod types;
 mod variants;

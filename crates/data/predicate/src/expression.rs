@@ -1,0 +1,84 @@
+//! An expression of any type: a computed column, or one side of a computed key.
+
+use std::sync::atomic::AtomicBool;
+
+use arrow_array::{ArrayRef, BooleanArray};
+use arrow_buffer::BooleanBuffer;
+use arrow_schema::DataType;
+use arrow_select::filter::filter;
+
+use crate::bind::{self, Bound};
+use crate::{Columns, Result, Syntax, TextNeed};
+
+/// An expression whose names and types have been checked against some columns.
+#[derive(Clone, Debug)]
+pub struct Expression(pub(crate) Bound);
+
+impl Expression {
+    /// As [`Predicate::bind`](crate::Predicate::bind), for an expression of any type.
+    pub fn bind(text: &str, columns: &Columns) -> Result<Expression> {
+        Expression::of(&Syntax::parse(text)?, columns)
+    }
+
+    pub fn of(syntax: &Syntax, columns: &Columns) -> Result<Expression> {
+        let bound = bind::bind(&syntax.0, columns)?;
+        Ok(Expression(match bound.root.data_type {
+            DataType::Null => Bound { root: bind::convert(bound.root, &DataType::Int32)?, ..bound },
+            _ => bound,
+        }))
+    }
+
+    /// The type that DuckDB gives it. Its arrays have the [`widened`](crate::widened) form of that.
+    pub fn data_type(&self) -> &DataType {
+        &self.0.root.data_type
+    }
+
+    /// The most that one value takes: so many bytes, and so many copies of its operands' text.
+    pub fn bytes_and_copies(&self) -> (usize, usize) {
+        let value = self.0.root.cost.value;
+        (value.fixed_bytes, value.copies)
+    }
+
+    /// As [`Predicate::operand_paths`](crate::Predicate::operand_paths).
+    pub fn operand_paths(&self) -> impl Iterator<Item = (usize, &[usize])> {
+        self.0.operand_paths()
+    }
+
+    /// As [`Predicate::text_need`](crate::Predicate::text_need), for the `wanted` rows.
+    pub fn text_need(
+        &self,
+        operands: &[ArrayRef],
+        wanted: &BooleanBuffer,
+        memory_bytes: usize,
+    ) -> Result<TextNeed> {
+        TextNeed::of_long_rows(&self.0, operands, wanted, memory_bytes)
+    }
+
+    /// Passes the values of all rows to `sink`, in order, in as many pieces as `memory_bytes` requires.
+    pub fn evaluate(
+        &self,
+        operands: &[ArrayRef],
+        rows: usize,
+        memory_bytes: usize,
+        cancelled: &AtomicBool,
+        sink: impl FnMut(ArrayRef),
+    ) -> Result<()> {
+        self.0.evaluate(operands, rows, memory_bytes, cancelled, sink)
+    }
+
+    /// As [`Expression::evaluate`], for only the `wanted` rows. So a predicate can keep a cast from
+    /// failing on the others.
+    pub fn evaluate_where(
+        &self,
+        operands: &[ArrayRef],
+        wanted: &BooleanBuffer,
+        memory_bytes: usize,
+        cancelled: &AtomicBool,
+        sink: impl FnMut(ArrayRef),
+    ) -> Result<()> {
+        let mask = BooleanArray::new(wanted.clone(), None);
+        let operands =
+            operands.iter().map(|it| filter(it, &mask)).collect::<Result<Vec<_>, _>>()?;
+        self.evaluate(&operands, wanted.count_set_bits(), memory_bytes, cancelled, sink)
+    }
+}

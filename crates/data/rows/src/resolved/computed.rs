@@ -1,0 +1,58 @@
+//! A key or a column that a scan computes from the columns of its table.
+
+use std::sync::atomic::AtomicBool;
+
+use arrow_array::ArrayRef;
+use arrow_buffer::BooleanBuffer;
+use lazyjoin_predicate::{Expression, PredicateError, excerpt};
+
+use super::{Scope, Shipped};
+use crate::column::Column;
+use crate::input::FileError;
+use crate::schema::{Field, Leaf, Operand, append_array};
+
+#[derive(Debug)]
+pub struct Computed {
+    /// What it is for people, with its text as the user wrote it.
+    title: String,
+    pub expression: Expression,
+    pub operands: Vec<Operand>,
+    leaf: Leaf,
+}
+
+impl Scope<'_> {
+    /// `field` says how the values are stored, and `role` is "key" or "column".
+    pub(super) fn computed(
+        &self,
+        (role, text): (&str, &str),
+        expression: Expression,
+        field: &Field,
+    ) -> Shipped {
+        let title = format!("the {role} `{}`", excerpt(text));
+        let operands = self.operands(expression.operand_paths());
+        let computed = Computed { title, expression, operands, leaf: field.leaves().remove(0) };
+        Shipped { computed: Some(computed.into()), ..Shipped::whole(field) }
+    }
+}
+
+impl Computed {
+    /// Appends the values of the `wanted` rows to `out`.
+    pub fn append(
+        &self,
+        operands: &[ArrayRef],
+        wanted: &BooleanBuffer,
+        memory_bytes: usize,
+        cancelled: &AtomicBool,
+        out: &mut Column,
+    ) -> Result<(), FileError> {
+        let sink = |values| append_array(&values, &self.leaf, out);
+        match self.expression.evaluate_where(operands, wanted, memory_bytes, cancelled, sink) {
+            Ok(()) => Ok(()),
+            Err(PredicateError::Cancelled) => Err(FileError::Cancelled),
+            Err(error) => Err(FileError::Unfit(format!(
+                "{} fails on a row: {error}; use TRY_CAST, or filter such rows out",
+                self.title
+            ))),
+        }
+    }
+}

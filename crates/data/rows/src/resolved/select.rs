@@ -1,0 +1,105 @@
+//! Reads the items of `--select`, each of which is `COLUMN`, `COLUMN AS NAME` or `EXPRESSION AS NAME`.
+//!
+//! A column's name wins over any reading of its text as SQL. Only the tables can tell the two apart, so
+//! the list arrives cut at every comma, and the pieces of an expression are put together again here.
+
+use lazyjoin_predicate::{Names, PredicateError, Syntax, Unresolved, excerpt};
+
+use super::key_text::{Nesting, outer_level};
+use super::spaces::{self, Neighbours};
+use super::{AnalysisError, unusable};
+
+pub struct Item {
+    /// Its name in the result.
+    pub name: String,
+    /// The positions of the columns that it reads. There is one, unless it has an `expression`.
+    pub columns: Vec<usize>,
+    pub expression: Option<String>,
+}
+
+pub fn items(names: &Names, pieces: &[String]) -> Result<Vec<Item>, AnalysisError> {
+    let (mut items, mut position) = (Vec::new(), 0);
+    while let Some(piece) = pieces.get(position) {
+        let neighbours = Neighbours::in_list(position, pieces.len());
+        let (item, count) =
+            match column(names, spaces::as_meant(piece, neighbours, |it| names.has(it))?) {
+                Err(missing @ AnalysisError::NotInResult { .. }) => {
+                    let (rest, mut nesting) = (&pieces[position..], Nesting::default());
+                    let is_last = |piece: &String| {
+                        piece.bytes().for_each(|byte| nesting.pass(byte));
+                        nesting.is_outside()
+                    };
+                    let count = rest.iter().position(is_last).unwrap_or(0) + 1;
+                    (computed(names, rest[..count].join(",").trim(), missing)?, count)
+                }
+                item => (item?, 1),
+            };
+        items.push(item);
+        position += count;
+    }
+    Ok(items)
+}
+
+/// If some column's own name has an `AS` in it, that reading wins.
+fn column(names: &Names, item: &str) -> Result<Item, AnalysisError> {
+    let (column, alias) = match split_alias(item) {
+        _ if names.has(item) => (item, None),
+        Some((column, alias)) => (unquoted(column), Some(unquoted(alias))),
+        None => (unquoted(item), None),
+    };
+    let at = find(names, column)?;
+    Ok(Item { name: alias.unwrap_or(&names.all()[at]).into(), columns: vec![at], expression: None })
+}
+
+/// `missing` is the error for an item that is more likely to be a misspelt name.
+fn computed(names: &Names, item: &str, missing: AnalysisError) -> Result<Item, AnalysisError> {
+    let is_as =
+        |it: &[u8]| it.trim_ascii().eq_ignore_ascii_case(b"as") && it[1..3].trim_ascii().len() == 2;
+    let (text, name) = match outer_level(item).windows(4).rposition(is_as) {
+        Some(at) => (item[..at].trim(), unquoted(item[at + 4..].trim())),
+        None => (item, ""),
+    };
+    let syntax = match Syntax::parse(text) {
+        Err(PredicateError::Syntax(_)) if !text.contains('(') || name.is_empty() => {
+            return Err(missing);
+        }
+        Err(_) if name.is_empty() => return Err(missing),
+        parsed => parsed.map_err(unusable(text))?,
+    };
+    let columns = syntax.columns().into_iter().map(|it| find(names, it)).collect();
+    match (columns, name) {
+        (Err(_), "") => Err(missing),
+        (Ok(_), "") => Err(AnalysisError::Unnamed { text: excerpt(text) }),
+        (columns, _) => {
+            Ok(Item { name: name.into(), columns: columns?, expression: Some(text.into()) })
+        }
+    }
+}
+
+fn find(names: &Names, column: &str) -> Result<usize, AnalysisError> {
+    names.resolve(column).map_err(|why| match why {
+        Unresolved::Missing => {
+            AnalysisError::NotInResult { column: column.to_owned(), existing: names.all().to_vec() }
+        }
+        Unresolved::Ambiguous(candidates) => {
+            AnalysisError::AmbiguousSelection { column: column.to_owned(), candidates }
+        }
+    })
+}
+
+/// Splits at the last `AS`, in any case, that is outside double quotes.
+fn split_alias(item: &str) -> Option<(&str, &str)> {
+    const AS: &str = " as ";
+    let (mut is_quoted, mut found) = (false, None);
+    for (at, letter) in item.char_indices() {
+        is_quoted ^= letter == '"';
+        if !is_quoted && item.get(at..at + AS.len()).is_some_and(|it| it.eq_ignore_ascii_case(AS)) {
+            found = Some((item[..at].trim(), item[at + AS.len()..].trim()));
+        }
+    }
+    found.filter(|(_, alias)| !unquoted(alias).is_empty())
+}
+
+fn unquoted(name: &str) -> &str {
+    name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(name)
+}

@@ -1,0 +1,85 @@
+//! What a task does with its joined rows before it writes them: the steps of `Steps::after`.
+//!
+//! ```text
+//! Emitter --Rows--> Operator --Rows--> ... --Rows--> the Parquet writer
+//! ```
+//!
+//! [`Rows`] are row numbers into columns that someone else holds. So a column that only passes through
+//! is never copied or converted, and only the operands of expressions become Arrow arrays.
+
+mod bridge;
+mod filter;
+mod pipeline;
+mod project;
+mod repeats;
+mod rows;
+
+use std::fmt::Debug;
+
+use lazyjoin_model::Step;
+
+use crate::schema::Field;
+pub(crate) use crate::schema::{append_array, computed_field};
+use crate::{AnalysisError, ExecContext, JoinError};
+pub(crate) use bridge::{RowCondition, RowScope};
+pub use bridge::{column_types, project_schema};
+use filter::Filter;
+pub(crate) use pipeline::{Pipeline, memory_bytes};
+use project::Project;
+pub(crate) use rows::Rows;
+
+/// Where an [`Operator`] sends the rows that it yields.
+pub(crate) type Next<'n> = dyn FnMut(&Rows<'_>) -> Result<(), JoinError> + 'n;
+
+/// A step whose names and types have been checked.
+pub(crate) trait ResolvedStep: Debug + Send + Sync {
+    /// The columns that it yields.
+    fn fields(&self) -> &[Field];
+
+    /// Whether it keeps rows from one batch to the next, and so needs much of the task's memory.
+    fn holds_rows(&self) -> bool {
+        false
+    }
+
+    /// Where a leaf of its input comes out unchanged, if it does.
+    fn passes_on(&self, _leaf: usize) -> Option<usize> {
+        None
+    }
+
+    fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError>;
+}
+
+/// A step at work in one task.
+pub(crate) trait Operator {
+    fn push(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError>;
+
+    /// Says that no later row has the join key of an earlier one, unless that key is hot or null.
+    fn end_partition(&mut self, _next: &mut Next<'_>) -> Result<(), JoinError> {
+        Ok(())
+    }
+
+    fn finish(&mut self, _next: &mut Next<'_>) -> Result<(), JoinError> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct StepContext<'a> {
+    /// Its `memory_bytes` are this step's share.
+    pub exec: ExecContext<'a>,
+    #[allow(dead_code, reason = "only a step that holds rows spills")]
+    pub new_scratch: crate::NewScratch<'a>,
+}
+
+pub(crate) fn resolve(
+    step: &Step,
+    input: &[Field],
+) -> Result<Box<dyn ResolvedStep>, AnalysisError> {
+    Ok(match step {
+        Step::Lookup(_) => return Err(AnalysisError::Unsupported("a lookup")),
+        Step::Filter(text) => Box::new(Filter::resolve(text, input)?),
+        Step::Project(columns) => Box::new(Project::resolve(columns, input)?),
+        Step::Aggregate(_) => return Err(AnalysisError::Unsupported("an aggregate")),
+        Step::Firsts(_) => return Err(AnalysisError::Unsupported("row_number()")),
+    })
+}

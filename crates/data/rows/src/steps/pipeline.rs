@@ -1,0 +1,128 @@
+//! Runs a task's steps one into another, and the last into the writer.
+
+use lazyjoin_model::{FileStats, RowChecksum};
+
+use super::{Next, Operator, ResolvedStep, Rows, StepContext};
+use crate::join::ResultWriter;
+use crate::{ChunkSums, ExecContext, JoinError, NewScratch, Piece, ResolvedJoin};
+
+/// The steps that work row by row share this part of a task's memory, up to a limit for each beyond which
+/// batches would be no larger. Those that hold rows share another part.
+const STREAMING_DIVISOR: usize = 8;
+const STREAMING_BYTES_MAX: usize = 64 << 20;
+const HOLDING_DIVISOR: usize = 3;
+
+pub(crate) struct Pipeline<'a> {
+    operators: Vec<Box<dyn Operator + 'a>>,
+    sink: Sink<'a>,
+}
+
+struct Sink<'a> {
+    writer: ResultWriter<'a>,
+    written_leaves: usize,
+    /// In a refresh, the sum of the classes of the rows that were written.
+    classes: Option<RowChecksum>,
+}
+
+/// What the steps of a join take together, of a task's memory.
+pub(crate) fn memory_bytes(resolved: &ResolvedJoin, task_bytes: usize) -> usize {
+    resolved.steps().iter().map(|step| share(resolved, &**step, task_bytes)).sum()
+}
+
+fn share(resolved: &ResolvedJoin, step: &dyn ResolvedStep, task_bytes: usize) -> usize {
+    let alike = resolved.steps().iter().filter(|it| it.holds_rows() == step.holds_rows()).count();
+    match step.holds_rows() {
+        true => task_bytes / HOLDING_DIVISOR / alike,
+        false => (task_bytes / STREAMING_DIVISOR / alike).min(STREAMING_BYTES_MAX),
+    }
+}
+
+impl<'a> Pipeline<'a> {
+    /// Puts the join's steps, if it has any, before `writer`. The `context` is that of the whole task.
+    pub fn before(
+        writer: ResultWriter<'a>,
+        resolved: &'a ResolvedJoin,
+        context: ExecContext<'a>,
+        new_scratch: NewScratch<'a>,
+    ) -> Result<ResultWriter<'a>, JoinError> {
+        if resolved.steps().is_empty() {
+            return Ok(writer);
+        }
+        let operators = resolved.steps().iter().map(|step| {
+            let memory_bytes = share(resolved, &**step, context.memory_bytes);
+            step.start(StepContext { exec: ExecContext { memory_bytes, ..context }, new_scratch })
+        });
+        let operators = operators.collect::<Result<_, _>>()?;
+        let written_leaves = resolved.result().iter().map(|it| it.leaves().len()).sum();
+        let classes = resolved.stage().map(|_| RowChecksum::default());
+        let sink = Sink { writer, written_leaves, classes };
+        Ok(ResultWriter::Steps(Pipeline { operators, sink }.into()))
+    }
+
+    pub fn writer(&self) -> &ResultWriter<'a> {
+        &self.sink.writer
+    }
+
+    pub fn writer_mut(&mut self) -> &mut ResultWriter<'a> {
+        &mut self.sink.writer
+    }
+
+    pub fn classes(&self) -> Option<RowChecksum> {
+        self.sink.classes
+    }
+
+    pub fn push(&mut self, rows: &Rows<'_>) -> Result<(), JoinError> {
+        push(&mut self.operators, &mut self.sink, rows)
+    }
+
+    pub fn end_partition(&mut self) -> Result<(), JoinError> {
+        self.tell_each(|operator, next| operator.end_partition(next))
+    }
+
+    pub fn finish(mut self) -> Result<(FileStats, ChunkSums, Vec<Piece>), JoinError> {
+        self.tell_each(|operator, next| operator.finish(next))?;
+        drop(self.operators);
+        self.sink.writer.finish()
+    }
+
+    fn tell_each(
+        &mut self,
+        tell: fn(&mut dyn Operator, &mut Next<'_>) -> Result<(), JoinError>,
+    ) -> Result<(), JoinError> {
+        let mut later = &mut self.operators[..];
+        while let Some(operator) = later.split_off_first_mut() {
+            tell(&mut **operator, &mut |rows| push(later, &mut self.sink, rows))?;
+        }
+        Ok(())
+    }
+}
+
+fn push(
+    operators: &mut [Box<dyn Operator + '_>],
+    sink: &mut Sink<'_>,
+    rows: &Rows<'_>,
+) -> Result<(), JoinError> {
+    match operators {
+        _ if rows.count == 0 => Ok(()),
+        [] => sink.write(rows),
+        [first, later @ ..] => first.push(rows, &mut |rows| push(later, sink, rows)),
+    }
+}
+
+impl Sink<'_> {
+    fn write(&mut self, rows: &Rows<'_>) -> Result<(), JoinError> {
+        if let Some(sum) = &mut self.classes {
+            let classes = rows.leaves.last().copied().flatten().expect("each step keeps them");
+            let words = classes.rows.iter().map(|&row| classes.column.values.words[row as usize]);
+            *sum += words.map(|hash_sum| RowChecksum { rows: 1, hash_sum }).sum();
+        }
+        let row_bytes = rows.row_bytes_max();
+        for part in rows.chunks(self.writer.rows_per_append(row_bytes, 0)) {
+            let is_own_group =
+                part.count == 1 && self.writer.limits().overflows(part.row_bytes_max() / 2);
+            let leaves = part.leaves.into_iter().take(self.written_leaves);
+            self.writer.append(leaves, part.count, is_own_group)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! `Step::Project`: selects, renames and computes columns.
+
+use std::ops::Range;
+
+use lazyjoin_model::Named;
+
+use super::bridge::RowExpression;
+use super::repeats::Repeats;
+use super::{Next, Operator, ResolvedStep, RowScope, Rows, StepContext, append_array};
+use crate::column::Column;
+use crate::output::Selection;
+use crate::resolved::Selected;
+use crate::schema::{Field, Leaf};
+use crate::{AnalysisError, ExecContext, JoinError};
+
+#[derive(Debug)]
+pub struct Project {
+    fields: Vec<Field>,
+    sources: Vec<Source>,
+    input_leaves: usize,
+}
+
+#[derive(Debug)]
+enum Source {
+    Leaves(Range<usize>),
+    Computed(Box<RowExpression>, Leaf),
+}
+
+struct Projecting<'a> {
+    project: &'a Project,
+    /// Half of the step's memory, for evaluating. The other half holds the values.
+    context: ExecContext<'a>,
+    /// The numbers from zero.
+    in_order: Vec<u32>,
+}
+
+impl Project {
+    pub fn resolve(columns: &[Named], input: &[Field]) -> Result<Project, AnalysisError> {
+        let row = RowScope::new(input);
+        let (fields, selected) = row.scope.select(columns)?;
+        let source = |((selected, named), field): ((_, &Named), &Field)| match selected {
+            Selected::Column(at) => Source::Leaves(row.leaves_of(at..at + 1)),
+            Selected::Computed(expression) => {
+                let expression = row.expression(&named.expression, *expression);
+                Source::Computed(expression.into(), field.leaves().remove(0))
+            }
+        };
+        let sources = selected.into_iter().zip(columns).zip(&fields).map(source).collect();
+        Ok(Project { fields, sources, input_leaves: row.leaves_of(0..input.len()).end })
+    }
+
+    fn computed(&self) -> impl Iterator<Item = (&RowExpression, &Leaf)> {
+        self.sources.iter().filter_map(|source| match source {
+            Source::Leaves(_) => None,
+            Source::Computed(expression, leaf) => Some((&**expression, leaf)),
+        })
+    }
+}
+
+impl ResolvedStep for Project {
+    fn fields(&self) -> &[Field] {
+        &self.fields
+    }
+
+    fn passes_on(&self, leaf: usize) -> Option<usize> {
+        let leaves = |source: &Source| match source {
+            Source::Leaves(leaves) => leaves.clone(),
+            Source::Computed(..) => usize::MAX - 1..usize::MAX,
+        };
+        self.sources.iter().flat_map(leaves).position(|it| it == leaf)
+    }
+
+    fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError> {
+        let context = ExecContext { memory_bytes: context.exec.memory_bytes / 2, ..context.exec };
+        Ok(Box::new(Projecting { project: self, context, in_order: Vec::new() }))
+    }
+}
+
+impl Operator for Projecting<'_> {
+    fn push(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError> {
+        let bytes = |(it, _): (&RowExpression, _)| it.value_bytes_max(&it.operands(rows));
+        let row_bytes: usize = self.project.computed().map(bytes).sum();
+        rows.chunks(self.context.memory_bytes / (row_bytes + size_of::<u32>()))
+            .try_for_each(|rows| self.project(&rows, next))
+    }
+}
+
+impl Projecting<'_> {
+    fn project(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError> {
+        self.in_order.extend(self.in_order.len() as u32..rows.count as u32);
+        let mut computed = Vec::new();
+        for (expression, leaf) in self.project.computed() {
+            let (operands, mut column) = (expression.operands(rows), Column::new(leaf.kind()));
+            let repeats = Repeats::find(&operands);
+            let distinct = repeats.as_ref().map(|it| operands.taken(&it.firsts));
+            let operands = distinct.as_ref().map_or(operands, |it| it.rows());
+            column.values.words.reserve_exact(operands.count);
+            column.nulls.reserve_exact(operands.count);
+            let append = |values| append_array(&values, leaf, &mut column);
+            expression.evaluate(&operands, self.context, append)?;
+            computed.push((column, repeats.map(|it| it.numbers)));
+        }
+
+        let (mut leaves, mut computed) = (Vec::new(), computed.iter());
+        for source in &self.project.sources {
+            match source {
+                Source::Leaves(own) => leaves.extend(&rows.leaves[own.clone()]),
+                Source::Computed(..) => leaves.push(computed.next().map(|(column, numbers)| {
+                    let rows = numbers.as_deref().unwrap_or(&self.in_order[..rows.count]);
+                    Selection { column, has_nulls: column.has_nulls(), rows }
+                })),
+            }
+        }
+        leaves.extend(&rows.leaves[self.project.input_leaves..]);
+        next(&Rows { count: rows.count, leaves })
+    }
+}
