@@ -74,6 +74,12 @@ impl Output {
         let (layout, (base, warnings)) = (self.layout.clone(), Default::default());
         Output { folder: top.folder_of(parent), layout, base, warnings, is_hidden }
     }
+
+    /// The same for an earlier stage of a query. Every clean-up deletes a job's staged files.
+    pub fn of_earlier_stage(&self, parent: JobId) -> Output {
+        let folder = self.folder.folder_of(parent).join(crate::STAGING_FOLDER);
+        Output { folder, ..self.of_stage(parent, true) }
+    }
 }
 
 /// How the pieces that a job's tasks have uploaded become its files. With the job's ledger it fixes

@@ -81,6 +81,7 @@ pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
 pub use membership::Membership;
 pub use objects::{
     DELTA_LOG_FOLDER, FILE_LIST_NAME, HIDDEN_FILE_PREFIX, HIDDEN_FOLDER, JOB_FOLDER_PREFIX, Object,
+    STAGING_FOLDER,
 };
 pub use output::{
     ColumnStats, DataFile, Layout, PartitionField, PartitionTuple, Scalar, Transform,
@@ -110,7 +111,9 @@ pub use side::{Side, Sides};
 pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;
 pub use stage::{Emits, StageKind, StagePlan, StageTotals, VECTORS_HEADER};
-pub use summary::{MISSED_DEADLINE, MatchCounts, Phases, Summary, Traffic, WorkerShare};
+pub use summary::{
+    MISSED_DEADLINE, MatchCounts, Phases, StageSummary, Summary, Traffic, WorkerShare,
+};
 pub use table::{
     Checksum, FileStats, Location, Origin, Part, Schema, Table, TableFile, TableIdentity, digest_of,
 };

@@ -11,6 +11,8 @@ pub const FILE_LIST_NAME: &str = "_files.json";
 pub const DELTA_LOG_FOLDER: &str = "_delta_log";
 /// Readers, vacuums and the removal of orphan files all skip a name that begins so.
 pub const HIDDEN_FOLDER: &str = "_lazyjoin";
+/// In a job's folder, it has what no table will name.
+pub const STAGING_FOLDER: &str = "_staging";
 pub const HIDDEN_FILE_PREFIX: &str = "hidden-";
 
 /// One version of one object. Every read is conditional on the ETag, so all readers see the same

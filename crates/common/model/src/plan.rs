@@ -29,6 +29,12 @@ pub struct Plan {
     /// No task crosses these. There are none unless the join repeats another.
     #[serde(default)]
     pub earlier_cuts: EarlierCuts,
+    /// The versions of the tables that its steps look rows up in.
+    #[serde(default)]
+    pub lookups: Vec<JobId>,
+    /// The sides of which every cover must have all splits. See [`JoinSpec::uncut_sides`](crate::JoinSpec::uncut_sides).
+    #[serde(default)]
+    pub uncut: Sides<bool>,
 }
 
 /// Who should scan which splits of the big table, and join their rows in the local hot partitions.
@@ -41,6 +47,11 @@ pub struct LocalHotPartitions {
 }
 
 impl Plan {
+    /// The versions and views whose rows it reads.
+    pub fn reads(&self) -> impl Iterator<Item = JobId> {
+        [self.inputs.left, self.inputs.right].into_iter().chain(self.lookups.iter().copied())
+    }
+
     pub fn extent(&self) -> Extent {
         Extent {
             partitions: self.partitioning.partitions,

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JoinSpec, JoinType, KeyPair, Sides};
+use crate::{JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides};
 
 /// What a job reads and does before its own join. It is empty for `lazyjoin join`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +76,9 @@ pub struct Named {
 pub struct Lookup {
     /// A position in the stage's `lookups`.
     pub table: u32,
+    /// That table's columns. The leader puts in those that it finds.
+    #[serde(default)]
+    pub schema: Schema,
     pub predicate: Option<String>,
     /// What it appends to a row, from the columns of its table. A semi or anti join appends nothing.
     pub columns: Vec<Named>,
@@ -140,4 +143,95 @@ pub struct SortKey {
     pub column: String,
     pub is_descending: bool,
     pub nulls_first: bool,
+}
+
+impl QueryStage {
+    /// The names of the tables and stages that it reads.
+    pub fn reads(&self) -> impl Iterator<Item = &String> {
+        [&self.tables.left, &self.tables.right].into_iter().chain(&self.lookups)
+    }
+}
+
+impl Query {
+    pub fn has_stage(&self, name: &str) -> bool {
+        self.earlier.iter().any(|stage| stage.name == name)
+    }
+}
+
+impl JoinRequest {
+    /// The names of the tables and stages that the last join reads.
+    pub fn reads(&self) -> impl Iterator<Item = &String> {
+        [&self.tables.left, &self.tables.right].into_iter().chain(&self.query.lookups)
+    }
+
+    /// Every place where it names one of the user's tables.
+    pub fn inputs(&self) -> impl Iterator<Item = &String> {
+        let sides = self.reads().take(2).filter(|name| !self.query.has_stage(name));
+        sides.chain(self.other_inputs())
+    }
+
+    /// The same, without the two sides of the last join.
+    pub fn other_inputs(&self) -> impl Iterator<Item = &String> {
+        let earlier = self.query.earlier.iter().flat_map(QueryStage::reads);
+        self.query.lookups.iter().chain(earlier).filter(|name| !self.query.has_stage(name))
+    }
+
+    pub fn inputs_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let Query { lookups, earlier, .. } = &mut *self.query;
+        let stages = Vec::from_iter(earlier.iter().map(|stage| stage.name.clone()));
+        let earlier = earlier.iter_mut().map(|stage| (&mut stage.tables, &mut stage.lookups));
+        let joins = [(&mut self.tables, lookups)].into_iter().chain(earlier);
+        let names = joins
+            .flat_map(|(Sides { left, right }, lookups)| [left, right].into_iter().chain(lookups));
+        names.filter(move |name| !stages.contains(name))
+    }
+
+    /// One of its earlier stages, as a join of its own.
+    pub fn of_stage(&self, stage: &QueryStage) -> JoinRequest {
+        let mut join = JoinRequest::new(stage.tables.clone(), stage.spec.clone(), self.policy);
+        join.query.lookups = stage.lookups.clone();
+        join
+    }
+
+    /// The last join, with no name.
+    pub fn last_stage(&self) -> QueryStage {
+        let (tables, lookups) = (self.tables.clone(), self.query.lookups.clone());
+        QueryStage { name: String::new(), tables, lookups, spec: self.spec.clone() }
+    }
+
+    /// Whether a refresh may join only the keys and files that have changed.
+    pub fn is_refreshable_in_part(&self) -> bool {
+        self.query.earlier.is_empty() && *self.spec.steps == Steps::default()
+    }
+}
+
+impl JoinSpec {
+    /// The sides of which a task needs all rows that have its keys. Under a condition, the keys of the rest
+    /// would not tell it which rows of the other side stand alone.
+    pub fn uncut_sides(&self) -> Sides<bool> {
+        let Steps { keeps_keys_whole, firsts, condition, nearest, .. } = &*self.steps;
+        Sides::from_fn(|side| {
+            *keeps_keys_whole
+                || firsts[side].is_some()
+                || (nearest.is_some() && side == Side::Right)
+                || (condition.is_some() && self.how.emits_alone(side.other()))
+        })
+    }
+
+    /// Gives each lookup the schema at its position. It is `None` if one has none.
+    pub fn with_lookup_schemas(&self, schemas: &[&Schema]) -> Option<JoinSpec> {
+        let mut spec = self.clone();
+        for step in &mut spec.steps.after {
+            if let Step::Lookup(lookup) = step {
+                lookup.schema = Schema::clone(schemas.get(lookup.table as usize)?);
+            }
+        }
+        Some(spec)
+    }
+}
+
+impl Steps {
+    pub fn lookups(&self) -> impl Iterator<Item = &Lookup> {
+        self.after.iter().filter_map(|it| if let Step::Lookup(it) = it { Some(it) } else { None })
+    }
 }

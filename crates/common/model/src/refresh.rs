@@ -105,6 +105,8 @@ pub enum Reason {
     KeysLost,
     #[error("the table's rows or index do not add up to its record")]
     Mismatch,
+    #[error("only one join with filters, computed columns and lookups can be refreshed in part")]
+    Query,
 }
 
 /// What a refresh did, or is expected to do.
@@ -124,6 +126,11 @@ pub enum RefreshKind {
 }
 
 impl Record {
+    /// That of a query which is always run in full has no keys, groups or classes, and only lists its files.
+    pub fn has_classes(&self) -> bool {
+        !self.spec.on.is_empty()
+    }
+
     /// Each group's files, and then the lone rows'.
     pub fn parts(&self) -> impl Iterator<Item = &Files> {
         self.groups.iter().map(|group| &group.files).chain([&self.lone])

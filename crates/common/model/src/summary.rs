@@ -39,6 +39,18 @@ pub struct Summary {
     pub warnings: Vec<String>,
     #[serde(default)]
     pub refresh: Option<Refreshed>,
+    /// A query's earlier stages, in the order in which they ended.
+    #[serde(default)]
+    pub stages: Vec<StageSummary>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StageSummary {
+    pub name: String,
+    pub rows: u64,
+    pub bytes: u64,
+    /// Counted from the job's submission.
+    pub end_millis: u64,
 }
 
 impl Summary {

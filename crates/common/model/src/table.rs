@@ -122,6 +122,13 @@ impl Table {
         self.files.iter().map(|file| file.stats.bytes).sum()
     }
 
+    /// A cautious guess at what a worker holds to look rows up in it, with all its rows and columns.
+    pub fn lookup_bytes(&self) -> u64 {
+        const INDEX_BYTES_PER_ROW: u64 = 80;
+        let decoded_bytes: u64 = self.files.iter().map(|file| file.stats.decoded_bytes).sum();
+        2 * decoded_bytes + INDEX_BYTES_PER_ROW * self.rows()
+    }
+
     pub fn is_in_object_storage(&self) -> bool {
         self.files.first().is_some_and(|file| matches!(file.location, Location::Object(_)))
     }

@@ -136,6 +136,8 @@ pub struct TableWrite {
     pub arguments: u64,
     /// The digest of each table that the job reads, and where that table came from.
     pub inputs: Sides<(Checksum, Option<Origin>)>,
+    /// The same for those that only a query's lookups and earlier stages read.
+    pub other_inputs: Vec<(Checksum, Option<Origin>)>,
     pub result: Schema,
     pub table: Url,
     pub format: OutputFormat,

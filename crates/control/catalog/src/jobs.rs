@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::abridged::{abridged, request_bytes};
 use crate::forgotten::{Forgotten, as_try, state_of};
-use crate::{Denial, Refresh, StageOf, Stages, Writing};
+use crate::{Denial, Earlier, Refresh, StageOf, Stages, Writing};
 
 const RUNNING_MAX: usize = 64;
 /// A job's details are kept until this many later jobs have ended, and beyond that for as long as its
@@ -55,11 +55,16 @@ pub struct Job {
     /// Present if it is only a stage of another job.
     #[serde(default)]
     pub stage: Option<StageOf>,
-    /// This and `refresh` are emptied when the job ends.
+    /// This, `refresh` and `earlier` are emptied when the job ends.
     #[serde(default)]
     pub stages: Stages,
     #[serde(default)]
     pub refresh: Option<Refresh>,
+    #[serde(default)]
+    pub earlier: Option<Box<Earlier>>,
+    /// As `input_digests`, for a query's [other inputs](lazyjoin_model::JoinRequest::other_inputs).
+    #[serde(default)]
+    pub other_digests: Vec<Checksum>,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -86,7 +91,7 @@ impl Job {
         input_digests: Option<Sides<Checksum>>,
     ) -> Job {
         let request = request.into();
-        let (join, stage, stages, refresh) = Default::default();
+        let (join, stage, stages, refresh, earlier, other_digests) = Default::default();
         let (handovers, past) = (0, Past::Known);
         Job {
             id,
@@ -99,6 +104,8 @@ impl Job {
             stage,
             stages,
             refresh,
+            earlier,
+            other_digests,
         }
     }
 
@@ -107,10 +114,16 @@ impl Job {
         self.stage.map_or(self.id, |of| of.parent)
     }
 
+    /// Whether it is a query whose own join must wait for earlier stages.
+    pub fn awaits_earlier(&self) -> bool {
+        self.earlier.as_ref().is_some_and(|earlier| !earlier.is_over)
+    }
+
     /// The versions and views that must stay for as long as it runs.
     pub fn pins(&self) -> impl Iterator<Item = JobId> {
         let plans = self.join.iter().map(|join| &join.plan);
-        let inputs = plans.clone().flat_map(|plan| [plan.inputs.left, plan.inputs.right]);
+        let inputs = plans.clone().flat_map(|plan| plan.reads());
+        let inputs = inputs.chain(self.earlier.iter().flat_map(|earlier| earlier.pins()));
         let sets = plans.flat_map(|plan| &plan.stage).flat_map(|it| [it.dirty, it.wanted]);
         let base = self.refresh.as_ref().and_then(|refresh| refresh.base?.ok());
         let results = self.stages.finished.iter().map(|stage| stage.job);
@@ -139,6 +152,7 @@ pub struct Join {
 impl Join {
     pub(crate) fn new(plan: Plan, redundancy: Redundancy) -> Join {
         let ledger = Ledger::new(plan.extent(), redundancy).cut_by(plan.groups.clone());
+        let ledger = ledger.leaving_uncut(plan.uncut);
         Join { plan: plan.into(), ledger, writing: None }
     }
 
@@ -175,8 +189,11 @@ impl Jobs {
     }
 
     pub(crate) fn stages_mut(&mut self, parent: JobId) -> &mut Stages {
-        let parent = self.running.iter_mut().find(|job| job.id == parent);
-        &mut parent.expect("the job is running").stages
+        &mut self.parent_mut(parent).stages
+    }
+
+    pub(crate) fn parent_mut(&mut self, id: JobId) -> &mut Job {
+        self.running.iter_mut().find(|job| job.id == id).expect("the job is running")
     }
 
     pub fn running(&self, id: JobId) -> Option<&Job> {
@@ -339,7 +356,7 @@ impl Jobs {
     }
 
     pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
-        let mut job = Job { refresh: None, ..self.remove(id) };
+        let mut job = Job { refresh: None, earlier: None, ..self.remove(id) };
         job.join.take_if(|_| !matches!(outcome, Outcome::Unknown(_)));
         self.remember(job, outcome);
     }

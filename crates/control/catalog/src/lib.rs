@@ -8,6 +8,7 @@
 mod abridged;
 mod commands;
 mod drops;
+mod earlier;
 mod forgotten;
 mod intents;
 mod jobs;
@@ -34,6 +35,7 @@ pub use commands::{
     StageCommand, Suspect, TableCommand, WorkerCommand,
 };
 pub use drops::Drops;
+pub use earlier::{Earlier, Sources};
 pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;

@@ -13,6 +13,8 @@ pub struct Recipe {
     input_digests: Sides<Checksum>,
     /// Its `earlier_cuts` are the join's own.
     plan: Plan,
+    #[serde(default)]
+    lookup_digests: Vec<Checksum>,
 }
 
 impl Recipe {
@@ -24,7 +26,8 @@ impl Recipe {
         let join = job.join.as_ref()?;
         let earlier_cuts = EarlierCuts::new(join.ledger.segments().map(|it| it.segment.cover));
         let plan = Plan { earlier_cuts, ..Plan::clone(&join.plan) };
-        Some(Recipe { spec: request.spec.clone(), input_digests: job.input_digests?, plan })
+        let (input_digests, lookup_digests) = (job.input_digests?, job.other_digests.clone());
+        Some(Recipe { spec: request.spec.clone(), input_digests, plan, lookup_digests })
     }
 }
 
@@ -42,6 +45,7 @@ impl Catalog {
         let fits = |it: &&Recipe| {
             it.spec == *spec
                 && it.input_digests.map(|&it| Some(it)) == fresh.inputs.map(digest)
+                && it.lookup_digests.iter().copied().map(Some).eq(fresh.lookups.iter().map(digest))
                 && files(&it.plan) == files(fresh)
         };
         let recipe = self.tables.version(version).and_then(|it| it.recipe.as_deref());
@@ -50,6 +54,6 @@ impl Catalog {
                 "--cut-like {version}: no table has that version from the same join of the same files with --keep-cuts"
             ))
         })?;
-        Ok(Plan { inputs: fresh.inputs, ..recipe.plan.clone() })
+        Ok(Plan { inputs: fresh.inputs, lookups: fresh.lookups.clone(), ..recipe.plan.clone() })
     }
 }

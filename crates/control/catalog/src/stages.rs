@@ -1,8 +1,8 @@
 //! A *parent* is a job that makes its table in several *stages*, and commits once.
 //!
-//! A stage is a running join like any other, with its own id, plan and ledger, and its parent's request.
+//! A stage is a running join like any other, with its own id, plan and ledger, and its parent's name.
 //! But it publishes nothing and has no outcome. Its result is a version with no name, which lives for as
-//! long as the parent runs. A stage may also read a *view*, which lists some files of other versions.
+//! long as the parent pins it. A stage may also read a *view*, which lists some files of other versions.
 //!
 //! ```text
 //! Start --> running --End--> finished --the parent ends, or starts over--> tombstone

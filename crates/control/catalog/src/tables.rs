@@ -36,7 +36,7 @@ pub struct Tables {
     /// The jobs that failed after they were [carried over](crate::Past), and those whose files an
     /// operator has discarded, oldest first.
     doubtful: VecDeque<JobId>,
-    /// Lists of some versions' files, each of which lasts as long as the stage that reads it.
+    /// Lists of some versions' files, each of which lasts as long as a job pins it.
     #[serde(default)]
     views: BTreeMap<JobId, Table>,
 }
@@ -164,6 +164,10 @@ impl Tables {
 
     pub(crate) fn add_view(&mut self, view: Table) {
         self.views.insert(view.job, view);
+    }
+
+    pub(crate) fn view_mut(&mut self, id: JobId) -> &mut Table {
+        self.views.get_mut(&id).expect("the view is pinned")
     }
 
     /// It gets no manifest, and lasts only while a job pins it.

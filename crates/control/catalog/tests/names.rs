@@ -13,7 +13,15 @@ impl Jobs {
         // All ids take the same number of bytes, as random ones do.
         let (job, redundancy) = (JobId(1 << 63 | self.0.sequence()), Redundancy::TwoMachines);
         let request = Box::new(JobRequest { replace: true, ..request });
-        self.0.apply(JobCommand::Submit { job, request, redundancy, plan: None }).map(|()| job)
+        self.0
+            .apply(JobCommand::Submit {
+                job,
+                request,
+                redundancy,
+                plan: None,
+                sources: Default::default(),
+            })
+            .map(|()| job)
     }
 
     fn commit(&mut self, request: JobRequest) {

@@ -24,6 +24,8 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         partitioning: Partitioning::plain(0, 1),
         estimates: Sides::default(),
         earlier_cuts: Default::default(),
+        lookups: Vec::new(),
+        uncut: Default::default(),
         groups: None,
         local_hot_sets: None,
         splits: Sides::default(),
@@ -31,6 +33,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         sieve: None,
     });
     Command::Job(JobCommand::Submit {
+        sources: Default::default(),
         job: JobId(job),
         request,
         redundancy: Redundancy::TwoMachines,

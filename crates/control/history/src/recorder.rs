@@ -71,6 +71,20 @@ impl HistoryRecorder {
         saved: Option<JobHistory>,
         now: Timestamp,
     ) -> HistoryRecorder {
+        let mut recorder = HistoryRecorder::for_stage(job, deadline, saved, now);
+        if recorder.history.has_begun() {
+            recorder.note(now, Kind::NewLeader, None, "");
+        }
+        recorder
+    }
+
+    /// Carries on from what the same leader has saved of the job's other stages.
+    pub fn for_stage(
+        job: JobId,
+        deadline: Option<Timestamp>,
+        saved: Option<JobHistory>,
+        now: Timestamp,
+    ) -> HistoryRecorder {
         let is_resumed = saved.as_ref().is_some_and(JobHistory::has_begun);
         let history = saved.unwrap_or(JobHistory::submitted_at(now));
         let trackers = history.workers.iter().map(|worker| WorkerTracker {
@@ -79,7 +93,7 @@ impl HistoryRecorder {
             absent: Debounce::new(worker.inbound.condition == Condition::Absent),
             ..WorkerTracker::default()
         });
-        let mut recorder = HistoryRecorder {
+        HistoryRecorder {
             job,
             deadline,
             trackers: trackers.collect(),
@@ -92,11 +106,7 @@ impl HistoryRecorder {
             snapshots_without_gain: 0,
             moves: 0,
             hot_partitions: 0,
-        };
-        if is_resumed {
-            recorder.note(now, Kind::NewLeader, None, "");
         }
-        recorder
     }
 
     /// Notes a worker that is there as the join starts, so that it is reported as lost even if it

@@ -4,8 +4,8 @@
 //! leader would do the same to all of them. The limits are far beyond what any real request needs.
 
 use lazyjoin_model::{
-    Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, Schema,
-    TableFile, Work,
+    Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, QueryStage,
+    Schema, TableFile, Work,
 };
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -18,6 +18,8 @@ const NAME_BYTES_MAX: usize = 4 << 10;
 /// A suffix is repeated for every column that both tables have.
 const SUFFIX_BYTES_MAX: usize = 256;
 const KEYS_MAX: usize = 256;
+const STAGES_MAX: usize = 256;
+const STEPS_MAX: usize = 256;
 const PARTITION_FIELDS_MAX: usize = 64;
 const SELECTED_MAX: usize = 50_000;
 /// Keys, selected columns and predicates together. The catalog keeps them after the job has ended.
@@ -86,14 +88,19 @@ fn check_job(job: &JobRequest) -> Result<(), Failure> {
         Work::Attach { folder, .. } => return check_name(folder),
         Work::Load { .. } => return Ok(()),
     };
-    check_name(&join.tables.left)?;
-    check_name(&join.tables.right)?;
+    at_most(join.query.earlier.len(), STAGES_MAX, "stages in a query")?;
     check_partition_fields(&job.write.partition_by)?;
     if let OutputFormat::Files(Some(layout)) = &job.write.format {
         check_partition_fields(&layout.partition_by)?;
         at_most(layout.schema.0.len(), SPEC_BYTES_MAX, "bytes in a layout")?;
     }
-    let spec = &join.spec;
+    join.query.earlier.iter().chain([&join.last_stage()]).try_for_each(check_stage)
+}
+
+fn check_stage(stage: &QueryStage) -> Result<(), Failure> {
+    stage.reads().chain([&stage.name]).try_for_each(|name| check_name(name))?;
+    let spec = &stage.spec;
+    at_most(spec.steps.after.len().max(stage.lookups.len()), STEPS_MAX, "steps after a join")?;
     let suffix_bytes = spec.suffixes.left.len().max(spec.suffixes.right.len());
     at_most(suffix_bytes, SUFFIX_BYTES_MAX, "bytes in a suffix")?;
     at_most(spec.on.len(), KEYS_MAX, "keys")?;

@@ -17,8 +17,8 @@ mod vectors;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
-    Cover, Extent, Groups, Incarnation, Location, Redundancy, Region, Roster, SegmentId, Sides,
-    SplitId, SplitTotals, TableFile, WorkerId,
+    Cover, Extent, Groups, Incarnation, Location, Redundancy, Region, Roster, SegmentId, Side,
+    Sides, SplitId, SplitTotals, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same, Seq};
@@ -57,6 +57,9 @@ pub struct Ledger {
     /// The edges that no cover may cross, if the result is cut by groups.
     #[serde(default)]
     groups: Option<Groups>,
+    /// The sides of which every cover must have all splits, so that no key's rows are divided.
+    #[serde(default)]
+    uncut: Sides<bool>,
 }
 
 /// A logical clock that advances whenever the ledger accepts a segment or a copy. It tells whether
@@ -112,6 +115,8 @@ pub enum Rejection {
     Mismatch(#[from] Mismatch),
     #[error("{0:?} crosses the edge of a group")]
     CrossesGroups(Cover),
+    #[error("{0:?} has only some of the rows of its keys")]
+    SplitsKeys(Cover),
 }
 
 impl Ledger {
@@ -127,11 +132,16 @@ impl Ledger {
             revision: Revision::default(),
             covered_at: Revision::default(),
             groups: None,
+            uncut: Sides::default(),
         }
     }
 
     pub fn cut_by(self, groups: Option<Groups>) -> Ledger {
         Ledger { groups, ..self }
+    }
+
+    pub fn leaving_uncut(self, uncut: Sides<bool>) -> Ledger {
+        Ledger { uncut, ..self }
     }
 
     /// Makes an entry, or changes nothing if it is rejected.
@@ -154,6 +164,7 @@ impl Ledger {
             }
             Entry::Redo { serial_min } => {
                 let fresh = Ledger::new(self.extent, self.redundancy).cut_by(self.groups.take());
+                let fresh = fresh.leaving_uncut(self.uncut);
                 // It must be above zero, because that is how `was_redone` knows.
                 *self = Ledger { serial_min: serial_min.max(1), revision: self.revision, ..fresh };
             }
@@ -192,6 +203,10 @@ impl Ledger {
         }
         if self.groups.as_ref().is_some_and(|groups| !groups.admits(cover)) {
             return Err(Rejection::CrossesGroups(cover));
+        }
+        let whole = self.extent.whole().splits;
+        if Side::BOTH.into_iter().any(|it| self.uncut[it] && cover.splits[it] != whole[it]) {
+            return Err(Rejection::SplitsKeys(cover));
         }
         Ok(())
     }

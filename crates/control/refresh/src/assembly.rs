@@ -94,14 +94,19 @@ fn apply<'a>(
 }
 
 fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
+    let has_classes = record.has_classes();
     let Record { groups, lone, .. } = record;
     let mut parts = Vec::from_iter(groups.iter_mut().map(|group| &mut group.files).chain([lone]));
     let lone = parts.len() - 1;
     let (mut homes, mut batches) = (BTreeMap::new(), vec![(0, 0); parts.len()]);
     for segment in join.ledger.segments().map(|accepted| &accepted.segment) {
-        require(segment.classes.rows == segment.stats.rows)?;
-        let home = join.ledger.group_of(segment.cover).map_or(lone, |group| group as usize);
-        parts[home].live += segment.classes;
+        let (group, live) = match has_classes {
+            true => (join.ledger.group_of(segment.cover), segment.classes),
+            false => (None, RowChecksum { rows: segment.stats.rows, hash_sum: 0 }),
+        };
+        require(live.rows == segment.stats.rows)?;
+        let home = group.map_or(lone, |group| group as usize);
+        parts[home].live += live;
         homes.insert(segment.id, home);
     }
     for (file, segment) in

@@ -58,6 +58,9 @@ pub enum Part {
 
 impl Course {
     pub fn new(base: &Result<Base, Reason>, inputs: &Inputs) -> Course {
+        if !inputs.is_refreshable_in_part {
+            return Course::in_full(Reason::Query, inputs);
+        }
         let base = base.as_ref().map_err(|&reason| reason);
         let course = base.and_then(|base| Course::incremental(base, inputs));
         course.unwrap_or_else(|reason| Course::in_full(reason, inputs))
@@ -65,10 +68,15 @@ impl Course {
 
     pub fn in_full(reason: Reason, inputs: &Inputs) -> Course {
         let (big, mut groups, mut members) = (inputs.big(), Vec::new(), Vec::new());
-        grouping::place_others(&mut groups, &mut members, big, inputs);
+        // No join has this spec, so none builds on the result of any other query.
+        let mut spec = JoinSpec::new(Vec::new(), inputs.spec.how);
+        if inputs.is_refreshable_in_part {
+            grouping::place_others(&mut groups, &mut members, big, inputs);
+            spec = inputs.spec.clone();
+        }
         let record = Record {
             release: RELEASE.into(),
-            spec: inputs.spec.clone(),
+            spec,
             schemas: inputs.schemas(),
             big,
             classes: inputs.classes(big.other()),
@@ -83,7 +91,7 @@ impl Course {
             record,
             members,
             dropped: Vec::new(),
-            renews_index: true,
+            renews_index: inputs.is_refreshable_in_part,
             renews_lone_rows: true,
             dirty: Some(0),
             lost_groups: 0,

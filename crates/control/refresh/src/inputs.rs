@@ -20,6 +20,8 @@ pub struct Inputs<'a> {
     pub files: Sides<Vec<u32>>,
     /// A full refresh hashes keys with this from then on.
     pub seed: u64,
+    /// See [`JoinRequest::is_refreshable_in_part`](lazyjoin_model::JoinRequest::is_refreshable_in_part).
+    pub is_refreshable_in_part: bool,
 }
 
 impl Inputs<'_> {

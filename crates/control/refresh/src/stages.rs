@@ -24,6 +24,8 @@ pub enum Purpose {
     Join,
     LoneStrike,
     LoneJoin,
+    /// The stage of a query at this position. All of those end before a refresh has a course.
+    Earlier(u32),
 }
 
 impl Purpose {

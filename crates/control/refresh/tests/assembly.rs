@@ -37,6 +37,8 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
     let (part, popular) = (Part { index: 0, count: 1 }, Default::default());
     let plan = Plan {
         earlier_cuts: Default::default(),
+        lookups: Vec::new(),
+        uncut: Default::default(),
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
         partitioning: Partitioning { seed: 0, partitions: 1, local_hot_partitions: 0, popular },
@@ -73,10 +75,11 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     (found[1].right.set, found[2].left.set) = (SET, SET);
     tamper(&mut found);
 
-    let (spec, big) = (JoinSpec::new(Vec::new(), JoinType::Inner), table(1, 10_000));
+    let (spec, big) =
+        (JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner), table(1, 10_000));
     let inputs = |right| {
         let (tables, files) = (Sides { left: &big, right }, Sides::from_fn(|_| vec![0]));
-        Inputs { spec: &spec, tables, files, seed: 0 }
+        Inputs { spec: &spec, tables, files, seed: 0, is_refreshable_in_part: true }
     };
     let (small_before, small_now) = (table(2, 100), table(3, 101));
     let result = Table { hidden: vec![file(5, 100)], ..table(4, 10_000) };

@@ -130,6 +130,8 @@ mod tests {
             splits: Sides { left: vec![split], right: vec![split; 4] },
             estimates: Sides::from_fn(|_| Estimate::whole(&[])),
             earlier_cuts: Default::default(),
+            lookups: Vec::new(),
+            uncut: Default::default(),
             groups: None,
             local_hot_sets: Some(LocalHotPartitions { side: Side::Right, owners: owners.into() }),
             stage: None,

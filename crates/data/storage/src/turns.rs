@@ -336,6 +336,7 @@ mod tests {
             [(OutputFormat::Delta, 3), (OutputFormat::Iceberg, 3), (OutputFormat::Files(None), 0)]
         {
             let write = Arc::new(TableWrite {
+                other_inputs: Vec::new(),
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,

@@ -76,6 +76,7 @@ pub fn json(progress: &Progress) -> Value {
     json!({
         "phase": progress.phase,
         "fraction": progress.fraction,
+        "stages": progress.stages.map(|(ended, all)| json!({ "ended": ended, "all": all })),
         "seconds_left": progress.time_left.map(|left| left.as_secs_f64()),
         "bottleneck": progress.bottleneck,
         "slow_links": progress.slow_links,
@@ -94,6 +95,9 @@ pub fn describe(progress: &Progress) -> String {
         Phase::Committing => "committing",
     };
     let mut text = format!("{:.0}% {phase}", (100.0 * progress.fraction).floor());
+    if let Some((ended, all)) = progress.stages {
+        text += &format!(" in stage {} of {all}", ended + 1);
+    }
     if let Some(left) = progress.time_left {
         text += &format!(", {} left", units::time(left));
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, Summary,
-    Traffic, Work, WorkerShare,
+    Bottleneck, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, StageSummary,
+    Summary, Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -92,6 +92,13 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     if let Some(list) = &summary.file_list {
         json["file_list"] = json!(list);
     }
+    if !summary.stages.is_empty() {
+        let stage = |&StageSummary { ref name, rows, bytes, end_millis }| {
+            let end = seconds(end_millis);
+            json!({ "name": name, "rows": rows, "bytes": bytes, "end_seconds": end })
+        };
+        json["stages"] = summary.stages.iter().map(stage).collect();
+    }
     if !summary.origins.is_empty() {
         json["origins"] = json!(summary.origins);
     }
@@ -143,6 +150,10 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
     }
     if !matches!(request.work, Work::Join(_)) {
         return text;
+    }
+    for StageSummary { name, rows, bytes, end_millis } in &summary.stages {
+        let (rows, bytes, end) = (count(*rows, "row"), size(*bytes), millis(*end_millis));
+        text += &format!("stage:   {name} made {rows}, {bytes}, by {end}\n");
     }
     for side in Side::BOTH {
         if let Some(counts) = summary.matches[side] {

@@ -336,6 +336,7 @@ impl State {
         let request = JobRequest::new(job.to_string(), into.into(), Default::default(), work);
         let request = JobRequest { replace: true, refresh: plan.is_some(), ..request }.into();
         JobCommand::Submit {
+            sources: Default::default(),
             job,
             request,
             redundancy: self.left.redundancy(),

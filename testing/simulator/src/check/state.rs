@@ -76,6 +76,7 @@ impl State {
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [
             Command::Job(JobCommand::Submit {
+                sources: Default::default(),
                 job: INPUT,
                 request: request("in"),
                 redundancy,
@@ -83,6 +84,7 @@ impl State {
             }),
             Command::Job(JobCommand::Publish { table, summary: Box::default() }),
             Command::Job(JobCommand::Submit {
+                sources: Default::default(),
                 job: JOIN,
                 request: request("out"),
                 redundancy,
@@ -365,6 +367,8 @@ pub fn plan() -> Plan {
         stage: None,
         groups: None,
         earlier_cuts: Default::default(),
+        lookups: Vec::new(),
+        uncut: Default::default(),
         sieve: None,
     }
 }

@@ -205,7 +205,7 @@ fn record_version(table: &str, catalog: &Catalog, env: &mut Environment) {
 /// A command as the trace shows it, without its bulky fields.
 fn summarize(command: &Command) -> String {
     match command {
-        Command::Job(JobCommand::Submit { job, request, plan, redundancy }) => {
+        Command::Job(JobCommand::Submit { job, request, plan, redundancy, .. }) => {
             let extent = plan.as_ref().map(|plan| plan.extent());
             format!("Submit {job:?} {request:?} {redundancy:?} {extent:?}")
         }

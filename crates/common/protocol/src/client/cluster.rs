@@ -21,6 +21,8 @@ pub struct Status {
     pub expiring_keys: Vec<KeyInfo>,
     /// Why the latest change cannot be confirmed, and which workers to bring back.
     pub unconfirmed: Option<String>,
+    /// What the smallest worker may hold for the lookups of one join. It is zero with no worker.
+    pub lookup_bytes_max: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -70,6 +70,8 @@ pub struct Progress {
     /// stall timeout.
     pub unknown_outcome: Option<String>,
     pub warnings: Vec<String>,
+    /// For a query of several stages, how many have ended, and how many there are.
+    pub stages: Option<(u32, u32)>,
 }
 
 /// The earliest phase that has not ended.

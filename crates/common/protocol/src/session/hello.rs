@@ -67,3 +67,10 @@ pub enum HelloReply {
     /// be forgotten with it.
     AddressIsStable,
 }
+
+impl Capacity {
+    /// What the worker may hold for the lookups of one join.
+    pub fn lookup_bytes_max(self) -> u64 {
+        self.task_bytes_max
+    }
+}

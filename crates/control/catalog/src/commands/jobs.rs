@@ -7,18 +7,27 @@ use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::{Accepted, Confirmations, Entry};
 use lazyjoin_model::{
     CommitOrder, Failure, Incarnation, JobId, JobRequest, Outcome, Plan, Record, Redundancy, Sides,
-    Summary, Table, TableFile, WorkerId,
+    Summary, Table, TableFile, Work, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
 use crate::recipe::Recipe;
-use crate::{Catalog, Denial, Job, Refresh, Version, intents, is_recoverable, with_totals};
+use crate::{
+    Catalog, Denial, Earlier, Job, Refresh, Sources, Version, intents, is_recoverable, with_totals,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobCommand {
-    /// Starts a job. A join comes with its plan.
-    Submit { job: JobId, request: Box<JobRequest>, redundancy: Redundancy, plan: Option<Box<Plan>> },
+    /// Starts a job. A join comes with its plan, and one that has earlier stages with their sources.
+    Submit {
+        job: JobId,
+        request: Box<JobRequest>,
+        redundancy: Redundancy,
+        plan: Option<Box<Plan>>,
+        #[serde(default)]
+        sources: Sources,
+    },
     /// Records a job that could not start as failed, unless its name is known.
     Refuse { job: JobId, request: Box<JobRequest>, failure: Failure },
     /// Makes an entry in a join's ledger.
@@ -80,8 +89,8 @@ impl Catalog {
     pub(crate) fn apply_to_jobs(&mut self, command: JobCommand) -> Result<(), Denial> {
         use JobCommand::*;
         match command {
-            Submit { job, request, redundancy, plan } => {
-                self.submit(job, *request, redundancy, plan.map(|it| *it))?
+            Submit { job, request, redundancy, plan, sources } => {
+                self.submit(job, *request, redundancy, plan.map(|it| *it), sources)?
             }
             Refuse { job, request, failure } => {
                 self.jobs
@@ -109,10 +118,12 @@ impl Catalog {
         request: JobRequest,
         redundancy: Redundancy,
         plan: Option<Plan>,
+        Sources { tables, views }: Sources,
     ) -> Result<(), Denial> {
         self.check_target(&request)?;
-        let digest = |input: JobId| match self.tables.version(input) {
-            Some(version) => Ok(version.table.digest()),
+        let view = |input| views.iter().find(|view| view.job == input);
+        let digest = |input: JobId| match self.tables.table(input).or(view(input)) {
+            Some(table) => Ok(table.digest()),
             None => Err(Failure::NoSuchTable(input.to_string())),
         };
         let digests =
@@ -121,8 +132,15 @@ impl Catalog {
         let base = request.destination().is_none().then(|| self.base_named(&request.into));
         let base = base.map(|base| base.map(|version| version.table.job));
         let refresh = request.is_refresh().then_some(Refresh { base, course: None });
-        let job = Job { refresh, ..Job::new(job, request, redundancy, input_digests) };
-        Ok(self.jobs.start(job, plan)?)
+        let mut job = Job { refresh, ..Job::new(job, request, redundancy, input_digests) };
+        if let (Work::Join(join), Some(plan)) = (&job.request.work, &plan) {
+            job.earlier = Earlier::of(join, tables).map(Box::new);
+            job.other_digests =
+                self.other_inputs(&job, plan).into_iter().map(Table::digest).collect();
+        }
+        self.jobs.start(job, plan)?;
+        views.into_iter().for_each(|view| self.tables.add_view(view));
+        Ok(())
     }
 
     fn fail(&mut self, job: JobId, failure: Failure) -> Result<(), Denial> {
@@ -180,7 +198,8 @@ impl Catalog {
         job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
         self.check_target(&job.request)?;
         let name = job.request.into.clone();
-        let read = job.join.iter().flat_map(|it| [it.plan.inputs.left, it.plan.inputs.right]);
+        let read = job.join.iter().flat_map(|it| it.plan.reads());
+        let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));
         if self.tables.has_replaced_any(&name, read) {
             return Err(Failure::InputReplaced(name).into());
         }

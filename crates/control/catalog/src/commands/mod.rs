@@ -1,6 +1,7 @@
 //! What is written in the quorum's log. Each subject's file has its commands, says how the leader must
 //! treat each, and applies them.
 
+mod earlier;
 mod jobs;
 mod keys;
 mod objects;

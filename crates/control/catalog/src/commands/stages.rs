@@ -7,7 +7,7 @@ use lazyjoin_model::{
     Change, CommitOrder, JobId, Outcome, Plan, Reason, Record, Redundancy, SegmentId, Summary,
     Table, TableFile,
 };
-use lazyjoin_refresh::{Course, Finished};
+use lazyjoin_refresh::{Course, Finished, Purpose};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -31,6 +31,11 @@ pub enum StageCommand {
     SetCourse { job: JobId, course: Arc<Course> },
     /// Ends a refresh whose base is right as it is.
     LeaveUnchanged { job: JobId, summary: Box<Summary> },
+    /// Gives a query the plan of its own join, once its earlier stages have ended.
+    PlanLast { job: JobId, plan: Box<Plan> },
+    /// Gives up the result of a query's earlier stage, so that it is made again, and stops all that runs. The
+    /// job goes on under a new id, since workers must never see two plans under one.
+    LoseResult { job: JobId, stage: u32, new_id: JobId },
 }
 
 impl Subject for StageCommand {
@@ -38,7 +43,7 @@ impl Subject for StageCommand {
         match self {
             Self::LeaveUnchanged { .. } => Witnessing::Commit,
             // These permit deletions. No stage waits for their witnesses.
-            Self::EndStage { .. } => Witnessing::Needed,
+            Self::EndStage { .. } | Self::LoseResult { .. } => Witnessing::Needed,
             Self::SetCourse { course, .. } if course.full.is_some() => Witnessing::Needed,
             _ => Witnessing::NotNeeded,
         }
@@ -62,6 +67,8 @@ impl Catalog {
                 }
             }
             LeaveUnchanged { job, summary } => self.leave_unchanged(job, *summary)?,
+            PlanLast { job, plan } => self.plan_last(job, *plan)?,
+            LoseResult { job, stage, new_id } => self.lose_result(job, stage, new_id)?,
         }
         self.tombstone_unused();
         Ok(())
@@ -79,7 +86,7 @@ impl Catalog {
         views: Vec<Table>,
     ) -> Result<(), Denial> {
         let parent = self.jobs.revocable(of.parent)?;
-        let (request, redundancy) = (parent.request.clone(), parent.redundancy);
+        let (request, redundancy) = (parent.request_for(of.purpose), parent.redundancy);
         let join = Join::new(plan, redundancy);
         let job = Job::new(id, request, redundancy, None);
         self.jobs.start_stage(Job { join: Some(join), stage: Some(of), ..job });
@@ -107,6 +114,13 @@ impl Catalog {
             self.unnamed_version(stage, Table::new(job, join.plan.result.clone(), files))?;
         self.tables.add_unnamed(version);
         let Join { plan, ledger, .. } = self.jobs.remove(job).join.expect("it was just seen");
+        if let (Purpose::Earlier(at), Some(earlier)) =
+            (of.purpose, &mut self.jobs.parent_mut(of.parent).earlier)
+        {
+            earlier.end(at, self.tables.table(job).expect("it was just added"), &summary);
+            self.fill_views(of.parent);
+            return Ok(());
+        }
         let finished = FinishedStage { job, purpose: of.purpose, plan, ledger, segments, summary };
         self.jobs.stages_mut(of.parent).finished.push(finished.into());
         Ok(())

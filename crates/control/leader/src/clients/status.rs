@@ -28,6 +28,7 @@ pub fn status(
     let Observer { log, fleet, .. } = cluster;
     let mut short = table_statuses(maintenance, cluster);
     short.retain(|table| table.files_short + table.files_unavailable > 0);
+    let capacities = fleet.live().filter_map(|it| fleet.capacity(it));
     Status {
         cluster: cluster.settings.cluster,
         leader: cluster.settings.address.clone(),
@@ -38,6 +39,7 @@ pub fn status(
         unknown_tables: keepers.unknown_tables(cluster),
         expiring_keys: expiring_keys(cluster),
         unconfirmed: log.obstacle(fleet).or_else(|| log.absent_witnesses(fleet)),
+        lookup_bytes_max: capacities.map(|it| it.lookup_bytes_max()).min().unwrap_or(0),
     }
 }
 

@@ -12,8 +12,12 @@ use crate::cluster::views::Observer;
 use crate::jobs::{Jobs, Runner};
 
 pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
+    let stages = job.earlier.as_ref().map(|earlier| earlier.progress());
     let mut progress = match jobs.get(job.id) {
         _ if let Some(join) = jobs.shown(job.id) => join.history.progress(&join.schedule, cluster),
+        _ if let Some((ended, all)) = stages.filter(|_| job.awaits_earlier()) => {
+            Progress { fraction: ended as f32 / all as f32, ..Progress::default() }
+        }
         Some(Runner::Staging) if job.stages.finished.iter().all(|it| !it.purpose.makes_rows()) => {
             Progress { phase: Phase::Scanning, ..Progress::default() }
         }
@@ -25,6 +29,7 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
         Some(Runner::Rechecking(it)) => it.progress(cluster),
         _ => Progress::default(),
     };
+    progress.stages = stages;
     if job.request.deadline.is_some_and(|it| it < cluster.timestamp()) {
         progress.warnings.push(MISSED_DEADLINE.into());
     } else if is_late(job, jobs, cluster) {

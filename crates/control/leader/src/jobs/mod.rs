@@ -4,6 +4,7 @@
 //! Unlogged --> Attach, Listing or Load
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
 //!    |-------> Staging --> Adoption                (a refresh, whose stages are Joins of their own)
+//!    |-------> Staging --> Join                    (a query with earlier stages)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
 //!
@@ -13,6 +14,7 @@
 mod adoption;
 mod answering;
 pub mod attach;
+mod earlier;
 mod heavy;
 mod load;
 mod precedence;
@@ -374,7 +376,7 @@ impl Jobs {
 
     /// Returns the runner for the stage at which the catalog has the job, or `None` if it must wait.
     fn start(&mut self, job: JobId, cluster: &mut Director) -> Option<Runner> {
-        let Job { request, past, refresh, .. } = cluster.catalog().jobs().running(job)?;
+        let running @ Job { request, past, refresh, .. } = cluster.catalog().jobs().running(job)?;
         let timer = StallTimer::new(job, request.stall_timeout, cluster.fleet.now());
         match cluster.catalog().jobs().writing(job) {
             _ if *past == Past::Unchecked => {
@@ -396,6 +398,7 @@ impl Jobs {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer))
             }
+            Work::Join(_) if running.awaits_earlier() => Runner::Staging,
             Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
             Work::Join(join) => {
                 Runner::Join(self.start_join(job, join.policy, timer, cluster)?.into())
@@ -476,6 +479,7 @@ impl Jobs {
                 }
                 runner.review(&mut self.contention, cluster);
             }
+            earlier::remake_lost_results(&mut cluster.decider());
         }
     }
 

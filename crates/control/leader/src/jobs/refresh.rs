@@ -144,8 +144,9 @@ fn may_get_further(
 /// holder that is only down is worth the stall timeout, since a full join takes much longer.
 pub(super) fn waits_in_vain(job: &Job, cluster: Observer) -> bool {
     let (catalog, Some(own)) = (cluster.catalog(), &job.join) else { return false };
-    let read = catalog.jobs().stages_of(job.id).flat_map(Job::pins);
-    let views = read.filter(|&it| it != own.plan.inputs.left && it != own.plan.inputs.right);
+    let stages = catalog.jobs().stages_of(job.id).filter(|_| !job.awaits_earlier());
+    let read = stages.flat_map(Job::pins);
+    let views = read.filter(|&it| own.plan.reads().all(|input| input != it));
     let mut files = views.filter_map(|it| catalog.tables().table(it)).flat_map(Table::needed_files);
     files.any(|file| file.holders.is_empty() && file.location.segment().is_some())
 }
@@ -210,6 +211,7 @@ fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> In
         tables: plan.inputs.map(table),
         files,
         seed: !plan.partitioning.seed,
+        is_refreshable_in_part: join.is_refreshable_in_part(),
     }
 }
 
@@ -222,6 +224,7 @@ fn summary(job: &Job, refresh: Option<Refreshed>, cluster: Observer) -> Box<Summ
             summary.matches = stage.summary.matches.map(|counts| counts.filter(|_| is_full(job)));
         }
     }
+    job.earlier.iter().for_each(|earlier| earlier.add_to(&mut summary));
     let (history, now) = (cluster.catalog().history_store().get(job.id), cluster.timestamp());
     summary.note_time(history.map_or(0, |it| it.millis_at(now)), now, job.request.deadline);
     summary

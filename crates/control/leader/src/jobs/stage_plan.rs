@@ -18,6 +18,9 @@ pub(super) fn plan_stage(
     let job = catalog.jobs().running(parent)?;
     let Work::Join(request) = &job.request.work else { unreachable!("a refresh is a join") };
     let (full, course) = (&job.join.as_ref()?.plan, job.refresh.as_ref()?.course.as_ref()?);
+    if !request.is_refreshable_in_part() {
+        return Some((Plan::clone(full), Vec::new()));
+    }
     let inputs = full.inputs.map(|&id| catalog.tables().table(id).expect("inputs are kept"));
     let base = catalog.base_of(parent)?.ok().map(|(version, _)| &version.table);
 
@@ -45,6 +48,9 @@ pub(super) fn plan_stage(
     let how = request.spec.how;
     let mut draft =
         Draft::new(tables, how, request.policy, cluster.fleet, catalog.roster().racks());
+    if matches!(stage.kind, StageKind::Join(_)) {
+        draft.for_steps(&request.spec, full.lookups.clone());
+    }
     let mut sieved = tables.map(|table| vec![false; table.files.len()]);
     for side in Side::BOTH {
         let Source::Input(input, files) = &stage.sources[side] else { continue };

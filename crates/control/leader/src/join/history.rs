@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::Job;
+use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_history::{HistoryRecorder, JobHistory, Kind, LinkSnapshot, Snapshot, WorkerSnapshot};
 use lazyjoin_model::{Direction, JobId, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
@@ -20,7 +20,7 @@ const RISE_FRESH_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct History {
     job: JobId,
-    /// The job whose history this is. Of a parent's stages, only the main join is shown and logged.
+    /// The job whose history this is. Of a refresh's stages, only the main join is shown and logged.
     pub shown_as: Option<JobId>,
     /// The name that the user gave the job.
     pub name: String,
@@ -34,7 +34,14 @@ impl History {
         let (catalog, now) = (cluster.catalog(), cluster.timestamp());
         let saved = catalog.history_store().get(running.owner()).cloned();
         let is_new = !saved.as_ref().is_some_and(JobHistory::has_begun);
-        let mut recorder = HistoryRecorder::new(job, deadline, saved, now);
+        let is_of_this_term = saved.as_ref().is_some_and(|it| {
+            let began_millis = it.millis_at(cluster.settings.began_at);
+            it.last_column().is_some_and(|last| last.at_millis >= began_millis)
+        });
+        let mut recorder = match is_of_this_term && stages_of(running.owner(), catalog).is_some() {
+            true => HistoryRecorder::for_stage(job, deadline, saved, now),
+            false => HistoryRecorder::new(job, deadline, saved, now),
+        };
         if is_new {
             cluster.fleet.live().for_each(|worker| recorder.add_worker(worker));
         }
@@ -43,7 +50,9 @@ impl History {
             let detail = format!("{popular} {}", if popular == 1 { "key" } else { "keys" });
             recorder.note(now, Kind::PopularKeys, None, &detail);
         }
-        let is_shown = running.stage.is_none_or(|of| of.purpose == Purpose::Join);
+        let is_shown = running
+            .stage
+            .is_none_or(|of| matches!(of.purpose, Purpose::Join | Purpose::Earlier(_)));
         let shown_as = is_shown.then(|| running.owner());
         History { job, shown_as, name: running.request.name.clone(), recorder }
     }
@@ -72,7 +81,7 @@ impl History {
         let now = cluster.timestamp();
         let Some(view) = cluster.view(self.job) else { return };
         if self.recorder.is_snapshot_due(now) {
-            let progress = schedule.progress(view);
+            let progress = self.of_whole_job(schedule.progress(view), cluster.catalog());
             let snapshot = Snapshot {
                 fraction: progress.fraction.into(),
                 is_scanning: progress.phase == Phase::Scanning,
@@ -106,7 +115,8 @@ impl History {
 
     pub fn progress(&self, schedule: &Schedule, cluster: Observer) -> Progress {
         let Some(view) = cluster.view(self.job) else { return Progress::default() };
-        let (mut progress, now) = (schedule.progress(view), cluster.timestamp());
+        let mut progress = self.of_whole_job(schedule.progress(view), cluster.catalog());
+        let now = cluster.timestamp();
         // A new schedule knows nothing of what is left until it has been reviewed.
         if !self.recorder.has_snapshot() {
             progress.fraction = self.recorder.job_history().fraction() as f32;
@@ -115,6 +125,19 @@ impl History {
         progress.time_left = progress.time_left.max(left);
         progress
     }
+
+    /// Takes a query's stages to be equally long. Only the last one can tell the time that is left.
+    fn of_whole_job(&self, mut progress: Progress, catalog: &Catalog) -> Progress {
+        if let Some((ended, all)) = self.shown_as.and_then(|job| stages_of(job, catalog)) {
+            progress.fraction = (ended as f32 + progress.fraction) / all as f32;
+            progress.time_left.take_if(|_| ended + 1 < all);
+        }
+        progress
+    }
+}
+
+fn stages_of(job: JobId, catalog: &Catalog) -> Option<(u32, u32)> {
+    Some(catalog.jobs().running(job)?.earlier.as_ref()?.progress())
 }
 
 fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: Observer) -> Snapshot {

@@ -18,7 +18,7 @@ mod stall_detector;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Denial, JobCommand, Past, StageCommand};
+use lazyjoin_catalog::{Denial, Job, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
@@ -90,7 +90,7 @@ impl Join {
         });
         let descriptor = Arc::new(JobDescriptor {
             job,
-            spec: JoinSpec { how, ..request.spec.clone() },
+            spec: JoinSpec { how, ..cluster.catalog().spec_of(running) },
             stage,
             sieve: join.plan.sieve.map(|sieve| describe_sieve(sieve, &join.plan, view)),
             schemas: view.tables.map(|table| table.schema.clone()),
@@ -140,8 +140,12 @@ impl Join {
     ) {
         // A worker that missed the redo may still have the very runs that caused it.
         let was_redone = cluster.view(self.job).is_some_and(|view| view.ledger.was_redone());
+        // A query gets its plan late, so a lost part of the log may have given it another.
+        let running = cluster.catalog().jobs().running(self.job);
+        let may_differ = running.is_some_and(|it| it.earlier.is_some() && it.past != Past::Known);
         let is_stale = |held: &mut RetainedJob| {
-            was_redone && held.tasks.iter().all(|(task, _)| task.id.serial < REDO_SERIAL_MIN)
+            may_differ
+                || was_redone && held.tasks.iter().all(|(task, _)| task.id.serial < REDO_SERIAL_MIN)
         };
         if retained.take_if(is_stale).is_some() {
             cluster.outbox.order(worker, Order::Close(self.job));
@@ -357,8 +361,12 @@ impl Join {
     fn summary(&self, cluster: Observer) -> Box<Summary> {
         let view = cluster.view(self.job).expect("it is running");
         let mut summary = Box::new(self.metrics.summary(&self.schedule, view));
-        let request = &cluster.catalog().jobs().running(self.job).expect("it is running").request;
-        if let Work::Join(join) = &request.work {
+        let Job { request, earlier, .. } =
+            cluster.catalog().jobs().running(self.job).expect("it is running");
+        earlier.iter().for_each(|earlier| earlier.add_to(&mut summary));
+        if let Work::Join(join) = &request.work
+            && !join.spec.steps.has_one_table
+        {
             summary.matches = Sides::from_fn(|side| view.ledger.match_counts(side, join.spec.how));
         }
         summary.note_time(self.history.millis(cluster), cluster.timestamp(), request.deadline);

@@ -216,6 +216,7 @@ impl Leader {
             // A job can end in its first review.
             self.stop_ended_jobs();
         }
+        self.submissions.plan_stages(&mut self.jobs, &mut self.cluster.decider());
         self.maintenance.delete_tombstoned(&mut self.cluster.proposer());
     }
 

@@ -5,7 +5,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Plan, Sides, Work, WorkerId};
+use lazyjoin_model::{
+    Checksum, JobId, JobRequest, JoinSpec, Output, Plan, Sides, Table, Work, WorkerId,
+};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -77,7 +79,8 @@ impl Preflight {
 pub(super) fn running_write(id: JobId, catalog: &Catalog) -> Arc<TableWrite> {
     let job = catalog.jobs().running(id).expect("the job is running");
     let (join, digests) = job.join.as_ref().zip(job.input_digests).expect("the job is a join");
-    table_write(id, &job.request, &join.plan, digests, catalog)
+    let others = catalog.other_inputs(job, &join.plan);
+    table_write(id, &job.request, &join.plan, digests, &others, catalog)
 }
 
 pub(super) fn table_write(
@@ -85,12 +88,18 @@ pub(super) fn table_write(
     request: &JobRequest,
     plan: &Plan,
     digests: Sides<Checksum>,
+    other_inputs: &[&Table],
     catalog: &Catalog,
 ) -> Arc<TableWrite> {
     let Work::Join(join) = &request.work else { unreachable!("only a join has a destination") };
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let mut arguments = Xxh3::new();
-    (&join.spec, mode, &partition_by).hash(&mut arguments);
+    // Tables keep this hash, so a later field counts only if it is set.
+    let JoinSpec { on, how, predicates, suffixes, select, encodings, steps } = &join.spec;
+    (on, how, predicates, suffixes, select, encodings, mode, &partition_by).hash(&mut arguments);
+    if *steps != Box::default() || join.query != Box::default() {
+        (steps, &join.query).hash(&mut arguments);
+    }
     let origin = |input| catalog.tables().version(input)?.table.origin;
     let inputs = Sides::from_fn(|side| (digests[side], origin(plan.inputs[side])));
     Arc::new(TableWrite {
@@ -99,6 +108,7 @@ pub(super) fn table_write(
         is_name_generated: request.is_name_generated,
         arguments: arguments.finish(),
         inputs,
+        other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         result: plan.result.clone(),
         table: request.destination().expect("the job has a destination"),
         format: request.write.format.clone(),

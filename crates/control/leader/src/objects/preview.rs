@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobId, JobRequest, Plan, WorkerId};
+use lazyjoin_model::{Failure, JobId, JobRequest, Plan, Table, WorkerId};
 use lazyjoin_protocol::objects::{Base, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use rand::Rng;
@@ -28,13 +28,26 @@ pub(crate) struct Preview {
 
 impl Preview {
     /// For a join into object storage. Any plan of it will do, even one made before its samples.
-    pub fn new(request: &JobRequest, plan: Plan, ticket: Ticket, cluster: &mut Asker) -> Preview {
+    pub fn new(
+        request: &JobRequest,
+        plan: Plan,
+        other_inputs: &[&Table],
+        ticket: Ticket,
+        cluster: &mut Asker,
+    ) -> Preview {
         let tables = cluster.catalog().tables();
+        // An earlier stage's result has no files yet.
         let digests =
-            plan.inputs.map(|&it| tables.version(it).expect("it is planned").table.digest());
+            plan.inputs.map(|&it| tables.table(it).map(Table::digest).unwrap_or_default());
         // The made-up id names the test object with which the worker tries its right to write.
-        let write =
-            table_write(JobId(cluster.random.random()), request, &plan, digests, cluster.catalog());
+        let write = table_write(
+            JobId(cluster.random.random()),
+            request,
+            &plan,
+            digests,
+            other_inputs,
+            cluster.catalog(),
+        );
         let write = Arc::new(TableWrite { is_dry_run: true, ..Arc::unwrap_or_clone(write) });
         let (until, request) = (cluster.fleet.now() + TIME_MAX, HedgedRequest::default());
         Preview { ticket, write, until, request, outcome: None }

@@ -10,9 +10,10 @@ use lazyjoin_catalog::{Catalog, ObjectCommand, Sealed, StageCommand};
 use lazyjoin_ledger::Segment;
 use lazyjoin_model::{
     Commit, Compaction, DeletionVector, FileLists, JobId, Location, MIB, Output, Record, Summary,
-    TableFile, Url, Work,
+    TableFile, Url,
 };
 use lazyjoin_protocol::objects::{Base, Successor};
+use lazyjoin_refresh::Purpose;
 use lazyjoin_rows::{ResolvedJoin, with_class_column};
 use rand::Rng;
 
@@ -41,12 +42,14 @@ pub(crate) fn prepare_stage(job: JobId, log: &mut Log) {
 
 fn stage_output(id: JobId, catalog: &Catalog) -> Option<Output> {
     let job = catalog.jobs().running(id)?;
-    let (of, stage) = (job.stage?, job.join.as_ref()?.plan.stage.as_ref()?);
+    let (of, stage) = (job.stage?, job.join.as_ref()?.plan.stage.as_ref());
     let parent = &catalog.jobs().writing(of.parent)?.output;
+    if let Purpose::Earlier(_) = of.purpose {
+        return Some(parent.of_earlier_stage(of.parent));
+    }
     let mut output = parent.of_stage(of.parent, !of.purpose.makes_rows());
-    let Work::Join(request) = &job.request.work else { return None };
-    let resolve = || ResolvedJoin::new(&stage.schemas, &request.spec);
-    if !output.is_hidden && resolve().is_ok_and(|it| it.stores_classes(true)) {
+    let resolve = || ResolvedJoin::new(&stage?.schemas, &catalog.spec_of(job)).ok();
+    if !output.is_hidden && resolve().is_some_and(|it| it.stores_classes(true)) {
         output.layout.schema = with_class_column(&parent.layout.schema).ok()?;
     }
     Some(output)

@@ -3,6 +3,7 @@
 //! stops short of that entry.
 
 mod analysis;
+mod earlier;
 mod forecast;
 mod planning;
 mod relisting;
@@ -10,7 +11,7 @@ mod resubmission;
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Denial, JobCommand};
+use lazyjoin_catalog::{Catalog, Denial, JobCommand, Sources};
 use lazyjoin_model::{
     Cuts, Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
 };
@@ -19,12 +20,13 @@ use lazyjoin_protocol::session::{Answer, Heartbeat};
 use rand::Rng;
 
 pub use self::analysis::{Analysis, Analyzed};
+use self::earlier::StagePlans;
 use self::forecast::forecast;
 use self::planning::{Planned, Planning};
 use self::relisting::Relistings;
 use crate::clients::status::job_reply;
 use crate::cluster::arrivals::ARRIVAL_TIME;
-use crate::cluster::outbox::{Inquiry, Outbox, Topic};
+use crate::cluster::outbox::{Inquiry, Outbox};
 use crate::cluster::views::{Asker, Decider, Observer};
 use crate::interface::Ticket;
 use crate::jobs::{Jobs, refresh};
@@ -42,6 +44,7 @@ pub(crate) struct Submissions {
     pending: Vec<Submission>,
     relistings: Relistings,
     searches: Searches,
+    stages: StagePlans,
 }
 
 /// A request that is not yet a job.
@@ -111,6 +114,9 @@ impl Submissions {
             self.searches.answer(ticket, worker, answer, &mut cluster.proposer());
             return self.review(jobs, cluster);
         }
+        if let (Inquiry::Plan(asked), Some(planning)) = (inquiry, self.stages.planning(ticket)) {
+            return planning.hear(asked, answer);
+        }
         let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == ticket) else {
             return;
         };
@@ -129,6 +135,11 @@ impl Submissions {
     /// Starts the analysis of the oldest request that waits for one: a dry run's if `mode` is that, and
     /// otherwise a real job's.
     pub fn next_analysis(&mut self, mode: Mode, catalog: &Catalog) -> Option<Analysis> {
+        if mode != Mode::Forecast
+            && let Some(analysis) = self.stages.next_analysis(catalog)
+        {
+            return Some(analysis);
+        }
         let is_alike = |other| (other == Mode::Forecast) == (mode == Mode::Forecast);
         let is_due = |it: &&mut Submission| is_alike(it.mode) && it.planning.awaits_analysis();
         self.pending.iter_mut().filter(is_due).find_map(
@@ -143,7 +154,14 @@ impl Submissions {
         if let Some(submission) = self.pending.iter_mut().find(|it| it.ticket == analyzed.ticket) {
             submission.planning.finish_analysis(analyzed);
             self.review(jobs, cluster);
+        } else if let Some(planning) = self.stages.planning(analyzed.ticket) {
+            planning.finish_analysis(analyzed);
         }
+    }
+
+    /// Call it after every input.
+    pub fn plan_stages(&mut self, jobs: &mut Jobs, cluster: &mut Decider) {
+        self.stages.review(jobs, cluster);
     }
 
     /// Answers each request that has nothing more to wait for.
@@ -156,7 +174,7 @@ impl Submissions {
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
                 cluster.log.reply(submission.ticket, reply);
-                cancel_questions(submission.ticket, cluster.outbox);
+                submission.planning.cancel_questions(cluster.outbox);
                 // This comes last, so that neither the reply nor the job waits for it to be logged.
                 if submission.mode != Mode::Forecast {
                     let at = cluster.settings.began_at + submission.submitted_at;
@@ -170,9 +188,9 @@ impl Submissions {
     /// Drops a dry run whose client has gone. A real job starts all the same.
     pub fn abandon(&mut self, ticket: Ticket, outbox: &mut Outbox) {
         let is_abandoned = |it: &mut Submission| it.ticket == ticket && it.mode == Mode::Forecast;
-        if self.pending.extract_if(.., is_abandoned).count() > 0 {
-            cancel_questions(ticket, outbox);
-        }
+        self.pending
+            .extract_if(.., is_abandoned)
+            .for_each(|it| it.planning.cancel_questions(outbox));
     }
 }
 
@@ -212,9 +230,13 @@ impl Submission {
             && self.mode == Mode::Forecast
             && request.destination().is_some()
             && is_new(request, cluster.catalog())
+            && let Work::Join(join) = &request.work
             && let Ok(Some(Planned { plan, .. })) = self.check(cluster.observer())
         {
-            self.preview = Some(Preview::new(request, plan, self.ticket, cluster));
+            let (listed, tables) = (with_listings(join, request), cluster.log.catalog().tables());
+            let others = listed.other_inputs().filter_map(|it| Some(&tables.named(it)?.table));
+            let others = Vec::from_iter(others);
+            self.preview = Some(Preview::new(request, plan, &others, self.ticket, cluster));
         }
         let is_previewed = self.preview.as_mut().is_none_or(|it| it.advance(cluster));
         is_ready && is_previewed
@@ -281,6 +303,9 @@ impl Submission {
         check_places(request)?;
         let Work::Join(join) = &request.work else { return Ok(None) };
         let mut planned = self.planning.plan(&with_listings(join, request), cluster)?;
+        if request.cuts != Cuts::Forgotten && !planned.resolved.views.is_empty() {
+            return Err(Failure::BadRequest("a job of several stages cannot keep its cuts".into()));
+        }
         if let Cuts::Like(version) = request.cuts {
             planned.plan = cluster.catalog().repeat_plan(version, &join.spec, &planned.plan)?;
         }
@@ -317,7 +342,9 @@ impl Submission {
 
     fn start_job(&self, jobs: &mut Jobs, cluster: &mut Decider) -> Result<(), Failure> {
         let request = &self.request;
-        let plan = self.check(cluster.observer())?.map(|planned| planned.plan);
+        let planned = self.check(cluster.observer())?;
+        let sources = planned.as_ref().map(|it| sources(request, it, cluster.catalog()));
+        let (plan, sources) = (planned.map(|planned| planned.plan), sources.unwrap_or_default());
         let redundancy = self.redundancy(cluster.observer())?;
         let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
         match cluster.log.apply(JobCommand::Submit {
@@ -325,6 +352,7 @@ impl Submission {
             request,
             redundancy,
             plan: plan.map(Box::new),
+            sources,
         }) {
             Ok(()) => {
                 jobs.add(job, cluster.catalog());
@@ -340,18 +368,28 @@ fn is_new(request: &JobRequest, catalog: &Catalog) -> bool {
     catalog.jobs().named(&request.name).is_none()
 }
 
-fn cancel_questions(ticket: Ticket, outbox: &mut Outbox) {
-    outbox.cancel_questions(|topic| {
-        matches!(topic, Topic::Submission(of, Inquiry::Plan(_) | Inquiry::Preview) if *of == ticket)
-    });
-}
-
 /// Replaces each input that is a folder in object storage by the temporary table that the client
 /// has attached for it.
 fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
-    let table =
-        |name: &String| Url::parse(name).map_or(name.clone(), |it| it.table_for(&request.name));
-    JoinRequest { tables: join.tables.map(table), ..join.clone() }
+    let mut join = join.clone();
+    for name in join.inputs_mut() {
+        if let Ok(folder) = Url::parse(name) {
+            *name = folder.table_for(&request.name);
+        }
+    }
+    join
+}
+
+fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Sources {
+    let views = &planned.resolved.views;
+    let (Work::Join(join), false) = (&request.work, views.is_empty()) else {
+        return Sources::default();
+    };
+    let listed = with_listings(join, request);
+    let table = |name: &String| &catalog.tables().named(name).expect("it is planned").table;
+    let tables = join.inputs().zip(listed.inputs().map(table)).chain(views);
+    let tables = tables.map(|(name, table)| (name.clone(), table.job)).collect();
+    Sources { tables, views: views.values().cloned().collect() }
 }
 
 /// Checks the name or URL of the job's destination. Only a join's temporary input may have a URL as

@@ -5,13 +5,14 @@
 //! few of its rows match, which may take one more round. All only improve the plan, so none is waited for long, and whatever is wrong with the request or a file is
 //! reported later.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
     Estimate, Failure, JobId, JobRequest, JoinRequest, JoinType, KeySample, PartitionField, Plan,
-    Side, Sides, Table, WorkerId,
+    Side, Sides, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
@@ -19,7 +20,7 @@ use lazyjoin_rows::SMALL_FILE_BYTES;
 use lazyjoin_scheduler::{Draft, Survey};
 
 use super::analysis::{Analysis, Analyzed, Resolution};
-use crate::cluster::outbox::{Inquiry, PlanQuestion, Topic};
+use crate::cluster::outbox::{Inquiry, Outbox, PlanQuestion, Topic};
 use crate::cluster::views::{Asker, Observer};
 use crate::interface::Ticket;
 
@@ -35,7 +36,10 @@ const ROUND_SCHEMA_BYTES_MAX: usize = 64 << 20;
 
 /// Collects the workers' answers for one join's plan.
 pub(crate) struct Planning {
-    ticket: Ticket,
+    /// That of its client's request. A stage has no client, and draws one at random.
+    pub ticket: Ticket,
+    /// The running query of which it is a stage. That says what its tables' names refer to.
+    parent: Option<JobId>,
     seed: u64,
     partition_by: Vec<PartitionField>,
     wants_samples: bool,
@@ -50,7 +54,7 @@ pub(crate) struct Planning {
 
 /// The analysis of the join against these versions of its tables.
 struct AnalysisState {
-    versions: Sides<JobId>,
+    versions: Vec<JobId>,
     stage: AnalysisStage,
 }
 
@@ -93,10 +97,13 @@ impl Planning {
         let (size_estimates, samples, bad_row, round) = Default::default();
         Planning {
             ticket,
+            parent: None,
             seed,
             partition_by: request.write.partitioning().to_vec(),
             // A refresh has use for popular keys only if it is full.
-            wants_samples: !request.is_refresh() || catalog.base_named(&request.into).is_err(),
+            wants_samples: !request.is_refresh()
+                || catalog.base_named(&request.into).is_err()
+                || matches!(&request.work, Work::Join(join) if !join.is_refreshable_in_part()),
             analysis: None,
             size_estimates,
             samples,
@@ -106,15 +113,29 @@ impl Planning {
         }
     }
 
+    pub fn within(self, parent: JobId) -> Planning {
+        Planning { parent: Some(parent), ..self }
+    }
+
+    pub fn cancel_questions(&self, outbox: &mut Outbox) {
+        outbox.cancel_questions(|topic| {
+            matches!(topic, Topic::Submission(of, Inquiry::Plan(_) | Inquiry::Preview) if *of == self.ticket)
+        });
+    }
+
     /// Starts the next round if it is due. Returns whether the plan can now be made.
     pub fn advance(&mut self, join: &JoinRequest, cluster: &mut Asker) -> bool {
-        let Ok(tables) = tables(join, cluster.catalog()) else { return true };
+        let Ok(inputs) = self.inputs(join, cluster.catalog()) else { return true };
         // A table may be replaced while the request waits.
-        let versions = tables.map(|table| table.job);
+        let versions = Vec::from_iter(inputs.values().map(|table| table.job));
         self.analysis.take_if(|it| it.versions != versions);
         let waiting = AnalysisState { versions, stage: AnalysisStage::Waiting };
         if !matches!(self.analysis.get_or_insert(waiting).stage, AnalysisStage::Done(_)) {
             return false;
+        }
+        // Each of its stages is planned when it is due.
+        if !join.query.earlier.is_empty() {
+            return true;
         }
         loop {
             let now = cluster.fleet.now();
@@ -140,7 +161,7 @@ impl Planning {
                 }
                 None => (false, self.ask_for_size_estimates(join, cluster)),
             };
-            let until = now + round_time(join, cluster.catalog());
+            let until = now + self.round_time(join, cluster.catalog());
             self.round = Some(Round { is_sampling, answers_wanted, until });
         }
     }
@@ -150,10 +171,10 @@ impl Planning {
     }
 
     pub fn start_analysis(&mut self, join: &JoinRequest, catalog: &Catalog) -> Option<Analysis> {
-        let (tables, waiter) = (tables(join, catalog).ok()?, Arc::default());
-        let analysis = Analysis::new(self.ticket, &join.spec, tables, &waiter);
+        let (inputs, waiter) = (self.inputs(join, catalog).ok()?, Arc::default());
+        let analysis = Analysis::new(self.ticket, self.seed, join, &inputs, &waiter);
         let stage = AnalysisStage::Running { _waiter: waiter };
-        self.analysis = Some(AnalysisState { versions: tables.map(|table| table.job), stage });
+        self.analysis = Some(AnalysisState { versions: analysis.versions.clone(), stage });
         Some(analysis)
     }
 
@@ -218,11 +239,12 @@ impl Planning {
     /// the workers that found nothing to read.
     fn ask_for_size_estimates(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
         let mut sides = Side::BOTH.to_vec();
-        sides.retain(|&side| join.spec.predicates[side].is_some() || !join.spec.select.is_empty());
+        let selects = !join.spec.select.is_empty() || join.spec.steps.columns.is_some();
+        sides.retain(|&side| join.spec.predicates[side].is_some() || selects);
         let drafted = (!sides.is_empty()).then(|| self.draft(join, cluster.observer()));
         let Some(Ok((draft, _))) = drafted else { return 0 };
         let scans = sides.into_iter().flat_map(|side| draft.size_estimates_wanted(side));
-        let questions = self.questions(join, &draft, scans);
+        let questions = self.questions(&draft, scans);
         let count = questions.len();
         for (worker, sample) in questions {
             let asked = PlanQuestion::SizeEstimate(sample.scan.split.side);
@@ -234,7 +256,7 @@ impl Planning {
 
     fn ask_for_samples(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
         let Ok((draft, _)) = self.draft(join, cluster.observer()) else { return 0 };
-        let questions = self.questions(join, &draft, draft.samples_wanted());
+        let questions = self.questions(&draft, draft.samples_wanted());
         let count = questions.len();
         for (worker, sample) in questions {
             let topic = Topic::Submission(self.ticket, Inquiry::Plan(PlanQuestion::Sample));
@@ -256,7 +278,7 @@ impl Planning {
             draft.survey_wanted(self.surveying.is_all_asked.then_some(&self.surveying.found));
         let (scans, ranges): (Vec<_>, Vec<_>) =
             wanted.into_iter().map(|(worker, scan, narrow)| ((worker, scan), Some(narrow))).unzip();
-        let questions = self.questions(join, &draft, scans);
+        let questions = self.questions(&draft, scans);
         self.surveying.unanswered += questions.len();
         self.surveying.spared = match self.surveying.is_all_asked {
             true => 0,
@@ -271,17 +293,14 @@ impl Planning {
 
     fn questions(
         &self,
-        join: &JoinRequest,
         draft: &Draft,
         scans: impl IntoIterator<Item = (WorkerId, Scan)>,
     ) -> Vec<(WorkerId, Sample)> {
+        let Ok(Resolution { spec, .. }) = self.resolution() else { return Vec::new() };
         let (seed, keys_max) = (self.seed, draft.popular_max() as u32);
         let question = |(worker, scan)| {
             let schemas = draft.tables.map(|table| table.schema.clone());
-            (
-                worker,
-                Sample { spec: join.spec.clone(), schemas, seed, scan, keys_max, narrow: None },
-            )
+            (worker, Sample { spec: spec.clone(), schemas, seed, scan, keys_max, narrow: None })
         };
         let schema_bytes = draft.tables.left.schema.0.len() + draft.tables.right.schema.0.len();
         scans.into_iter().take(ROUND_SCHEMA_BYTES_MAX / schema_bytes.max(1)).map(question).collect()
@@ -292,13 +311,12 @@ impl Planning {
         join: &JoinRequest,
         cluster: Observer<'a>,
     ) -> Result<(Draft<'a>, &'a Resolution), Failure> {
-        let tables = tables(join, cluster.log.catalog())?;
-        let resolved = match self.analysis.as_ref().map(|it| &it.stage) {
-            Some(AnalysisStage::Done(outcome)) => outcome.as_ref().map_err(Failure::clone)?,
-            _ => unreachable!("a join is analyzed before it is drafted"),
-        };
+        let (inputs, resolved) = (self.inputs(join, cluster.log.catalog())?, self.resolution()?);
+        let table = |name: &String| resolved.views.get(name).unwrap_or_else(|| inputs[name]);
+        let tables = join.tables.map(table);
         let racks = cluster.catalog().roster().racks();
         let mut draft = Draft::new(tables, join.spec.how, join.policy, cluster.fleet, racks);
+        draft.for_steps(&join.spec, join.query.lookups.iter().map(|it| table(it).job).collect());
         for side in Side::BOTH {
             draft.rule_out(side, &resolved.ruled_out[side]);
             draft.note_size_estimates(side, &self.size_estimates[side]);
@@ -306,19 +324,34 @@ impl Planning {
         draft.follow_partitions(&self.partition_by, SMALL_FILE_BYTES);
         Ok((draft, resolved))
     }
-}
 
-fn tables<'a>(join: &JoinRequest, catalog: &'a Catalog) -> Result<Sides<&'a Table>, Failure> {
-    Sides::try_from_fn(|side| {
-        let (name, tables) = (&join.tables[side], catalog.tables());
-        tables.named(name).map(|it| &it.table).ok_or_else(|| Failure::NoSuchTable(name.clone()))
-    })
-}
+    fn resolution(&self) -> Result<&Resolution, Failure> {
+        match self.analysis.as_ref().map(|it| &it.stage) {
+            Some(AnalysisStage::Done(outcome)) => outcome.as_ref().map_err(Failure::clone),
+            _ => unreachable!("a join is analyzed before it is drafted"),
+        }
+    }
 
-fn round_time(join: &JoinRequest, catalog: &Catalog) -> Duration {
-    let tables = Side::BOTH.map(|side| catalog.tables().named(&join.tables[side]));
-    let mean_bytes = |table: &Table| table.bytes() / table.files.len().max(1) as u64;
-    let file_bytes = tables.into_iter().flatten().map(|it| mean_bytes(&it.table)).max();
-    let seconds = file_bytes.unwrap_or(0) as f64 / READ_BYTES_PER_SECOND;
-    Duration::from_secs_f64(seconds).clamp(ROUND_TIME_MIN, ROUND_TIME_MAX)
+    /// The tables that exist already, by their names in the request.
+    fn inputs<'a, 'j>(
+        &self,
+        join: &'j JoinRequest,
+        catalog: &'a Catalog,
+    ) -> Result<BTreeMap<&'j String, &'a Table>, Failure> {
+        let find = |name: &String| match self.parent {
+            None => catalog.tables().named(name).map(|version| &version.table),
+            Some(parent) => catalog
+                .tables()
+                .table(catalog.jobs().running(parent)?.earlier.as_ref()?.tables[name]),
+        };
+        let missing = |name: &String| Failure::NoSuchTable(name.clone());
+        join.inputs().map(|name| Ok((name, find(name).ok_or_else(|| missing(name))?))).collect()
+    }
+
+    fn round_time(&self, join: &JoinRequest, catalog: &Catalog) -> Duration {
+        let mean_bytes = |table: &Table| table.bytes() / table.files.len().max(1) as u64;
+        let tables = self.inputs(join, catalog).unwrap_or_default().into_values();
+        let seconds = tables.map(mean_bytes).max().unwrap_or(0) as f64 / READ_BYTES_PER_SECOND;
+        Duration::from_secs_f64(seconds).clamp(ROUND_TIME_MIN, ROUND_TIME_MAX)
+    }
 }

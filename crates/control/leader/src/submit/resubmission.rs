@@ -57,14 +57,15 @@ pub(crate) fn warning(request: &JobRequest, catalog: &Catalog) -> Option<String>
     };
     // An input that was dropped, or that the join itself replaced, does not make the result out of
     // date.
-    let differs = |&side: &Side| {
-        let input = tables.named(&join.tables[side]).map(|version| &version.table);
-        input.is_some_and(|table| table.job != job.id && table.digest() != digests[side])
+    let differs = |&(name, &digest): &(&String, &_)| {
+        let input = tables.named(name).map(|version| &version.table);
+        input.is_some_and(|table| table.job != job.id && table.digest() != digest)
     };
-    let side = Side::BOTH.into_iter().find(differs)?;
+    let sides = Side::BOTH.into_iter().map(|side| (&join.tables[side], &digests[side]));
+    let (name, _) = sides.chain(join.other_inputs().zip(&job.other_digests)).find(differs)?;
     Some(format!(
         "job `{}` committed earlier and was not run again, so its result does not reflect the files \
-         that `{}` was given since; a join of those needs another --job-id",
-        request.name, join.tables[side]
+         that `{name}` was given since; a join of those needs another --job-id",
+        request.name
     ))
 }

@@ -141,3 +141,15 @@ fn no_segment_crosses_the_edge_of_a_group_even_after_a_redo() {
          accept 12 p0..2 r2..3 on 0 2",
     );
 }
+
+#[test]
+fn no_segment_divides_the_keys_of_an_uncut_side_even_after_a_redo() {
+    play(
+        "uncut
+         accept 1 p0..2 r0..2 on 0 2 -> p0..2 l0..3 r0..2 has only some of the rows of its keys
+         redo 10
+         accept 10 p0..2 r1..3 on 0 2 -> p0..2 l0..3 r1..3 has only some of the rows of its keys
+         accept 10 p0..1 on 0 2
+         accept 11 p1..2 l0..1 on 0 2",
+    );
+}

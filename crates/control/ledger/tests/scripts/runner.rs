@@ -49,6 +49,10 @@ impl Player {
                 self.ledger = self.ledger.clone().cut_by(Some(groups));
                 Vec::new()
             }
+            "uncut" => {
+                self.ledger = self.ledger.clone().leaving_uncut(Sides { left: false, right: true });
+                Vec::new()
+            }
             "confirm" | "restart" => {
                 workers().for_each(|worker| self.hear(worker, words[0] == "restart"));
                 Vec::new()

@@ -34,6 +34,8 @@ fn assigns_every_local_hot_set(
         splits: tables.map(|table| (0..table.files.len() as u32).map(split).collect()),
         estimates: tables.map(|table| Estimate::whole(&table.files)),
         earlier_cuts: Default::default(),
+        lookups: Vec::new(),
+        uncut: Default::default(),
         groups: None,
         local_hot_sets: Some(LocalHotPartitions { side: Side::Left, owners: owners.into() }),
         stage: None,

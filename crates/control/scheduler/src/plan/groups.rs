@@ -36,7 +36,7 @@ impl Draft<'_> {
     /// Cuts a partitioned result by the big table's folders of the same columns, if that pays. An uncut
     /// task has a piece of every partition, and those below `piece_bytes_min` are written a second time.
     pub fn follow_partitions(&mut self, fields: &[PartitionField], piece_bytes_min: u64) {
-        if fields.is_empty() || self.cut.is_some() {
+        if fields.is_empty() || self.cut.is_some() || self.needs.uncut[self.big_side()] {
             return;
         }
         let is_source = |name: &str| {

@@ -4,6 +4,7 @@ mod groups;
 mod sieve;
 mod size_estimate;
 mod stage;
+mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ use lazyjoin_protocol::session::{Capacity, Scan};
 use self::groups::Cut;
 pub(crate) use self::groups::TASK_PART_MIN;
 pub use self::sieve::Survey;
+use self::steps::StepNeeds;
 use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
 use crate::racks::is_worth_cutting;
 use crate::senders::split_bytes;
@@ -73,6 +75,7 @@ pub struct Draft<'a> {
     fleet: &'a Fleet,
     racks: Racks,
     cut: Option<Cut>,
+    needs: StepNeeds,
 }
 
 impl<'a> Draft<'a> {
@@ -85,7 +88,7 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
         let estimates = tables.map(|table| Estimate::whole(&table.files));
-        let (stage, only_dirty, cut) = Default::default();
+        let (stage, only_dirty, cut, needs) = Default::default();
         Draft {
             tables,
             files,
@@ -97,6 +100,7 @@ impl<'a> Draft<'a> {
             fleet,
             racks,
             cut,
+            needs,
             sieve: None,
         }
     }
@@ -195,12 +199,17 @@ impl<'a> Draft<'a> {
             stage: self.stage.clone(),
             local_hot_sets,
             earlier_cuts: Default::default(),
+            lookups: self.needs.lookups.clone(),
+            uncut: self.needs.uncut,
             groups,
             sieve: self.sieve.map(|(sieve, _)| sieve),
         }
     }
 
     fn partitions_wanted(&self) -> u64 {
+        if self.needs.is_one_task {
+            return 1;
+        }
         let join_memory_bytes = self.capacities().map(|it| it.join_memory_bytes).min();
         let fitting_bytes = join_memory_bytes.unwrap_or(JOIN_MEMORY_BYTES_DEFAULT).max(1);
         if let Some(partitions) = self.partitions_of_stage(fitting_bytes) {
@@ -331,6 +340,7 @@ impl<'a> Draft<'a> {
         !self.how.emits_alone(self.big_side().other())
             && self.cut.as_ref().is_none_or(|cut| cut.side == self.big_side())
             && !self.only_dirty[self.big_side()].contains(&true)
+            && !self.needs.uncut[self.big_side()]
             && self.policy == Policy::Lazy
             && self.workers() > 1
             && self.share_bytes() >= LOCAL_HOT_SHARE_BYTES_MIN

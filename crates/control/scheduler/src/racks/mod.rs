@@ -42,7 +42,7 @@ impl RackPlacement {
         let big_side = plan.estimates.big_side();
         RackPlacement {
             groups: Groups::new(plan, view),
-            can_cut_big_side: !how.emits_alone(big_side.other()),
+            can_cut_big_side: !how.emits_alone(big_side.other()) && !plan.uncut[big_side],
             full_since: None,
             are_uplinks_scarce: false,
             results: twins::Results::default(),

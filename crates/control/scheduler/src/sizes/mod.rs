@@ -30,6 +30,8 @@ const KEY_PART: f64 = 0.25;
 #[derive(Clone, Debug)]
 pub(crate) struct Sizes {
     extent: Extent,
+    /// No partition is cut along these sides, however hot.
+    uncut: Sides<bool>,
     /// The shuffled partitions and the local hot partitions, which differ in size.
     kinds: [Span; 2],
     sides: Sides<Axis>,
@@ -85,7 +87,17 @@ impl Sizes {
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
         let groups = GroupSizes::new(plan, &split_bytes[crate::local_hot::cut_side(plan)]);
-        Sizes { extent, kinds, sides, groups, hot, bytes_per_row, written_cost, written_bytes }
+        Sizes {
+            extent,
+            uncut: plan.uncut,
+            kinds,
+            sides,
+            groups,
+            hot,
+            bytes_per_row,
+            written_cost,
+            written_bytes,
+        }
     }
 
     pub fn note_result(&mut self, cost: f64, result_bytes: u64) {
@@ -329,7 +341,7 @@ impl Sizes {
 
     fn is_mostly_uncuttable(&self, cover: Cover) -> bool {
         Side::BOTH.into_iter().any(|side| {
-            self.extent.splits_read(cover, side).len() == 1
+            (self.extent.splits_read(cover, side).len() == 1 || self.uncut[side])
                 && self.side_bytes(cover, side) > 0.8 * self.cost(cover)
         })
     }
@@ -338,7 +350,7 @@ impl Sizes {
     /// task needs every key and so should start first.
     fn halve(&self, mut cover: Cover) -> Option<Cover> {
         let cuttable = |&side: &Side| self.extent.splits_read(cover, side).len() > 1;
-        let sides = Side::BOTH.into_iter().filter(cuttable);
+        let sides = Side::BOTH.into_iter().filter(cuttable).filter(|&side| !self.uncut[side]);
         let side = crate::cheapest(sides, |&side| -self.side_bytes(cover, side))?;
         cover.splits[side].start += self.extent.splits_read(cover, side).len() / 2;
         Some(cover)

@@ -27,6 +27,8 @@ fn planned(passing_part: f64) -> Sizes {
         splits: EXTENT.splits.map(|&count| vec![split; count as usize]),
         estimates,
         earlier_cuts: Default::default(),
+        lookups: Vec::new(),
+        uncut: Default::default(),
         groups: None,
         local_hot_sets: None,
         stage: None,
@@ -159,4 +161,12 @@ fn splits_that_a_predicate_empties_do_not_make_the_others_look_empty() {
         let splits = sizes.side_bytes(EXTENT.whole(), Side::Left) / SPLIT_BYTES as f64;
         assert!((4.0..=8.001).contains(&splits), "{splits} after split {index}");
     }
+}
+
+#[test]
+fn an_uncut_side_stays_whole_however_hot_and_however_little_room_there_is() {
+    let sizes = Sizes { uncut: Sides { left: false, right: true }, ..scanned(0.6, 0.3) };
+    let pieces = pieces_of_hot(&sizes);
+    assert!(is_cut_along(&pieces, Side::Left) && !is_cut_along(&pieces, Side::Right));
+    assert!(!is_cut_along(&[sizes.fit(EXTENT.whole(), 0.0)], Side::Right));
 }

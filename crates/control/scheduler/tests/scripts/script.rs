@@ -51,6 +51,8 @@ impl Script {
             inputs: tables.map(|table| table.job),
             result: Schema::default(),
             earlier_cuts: Default::default(),
+            lookups: Vec::new(),
+            uncut: Default::default(),
             groups: None,
             local_hot_sets: (partitioning.local_hot_partitions > 0)
                 .then_some(LocalHotPartitions { side: Side::Left, owners }),

@@ -94,18 +94,20 @@ impl fmt::Display for Matches {
 /// Tells a retry from another job of its name. `table` is the job's destination, if that exists. Its
 /// files do not count if it is an input too, since the job's own commit changes them.
 pub(crate) fn fingerprint(write: &TableWrite, table: Option<TableIdentity>) -> u64 {
-    let digests = write.inputs.map(|&(digest, origin)| {
+    let digest = |&(digest, origin): &(_, Option<Origin>)| {
         Some(digest).filter(|_| origin.is_none_or(|it| Some(it.table) != table))
-    });
+    };
     let mut hasher = Xxh3::new();
-    (write.arguments, digests).hash(&mut hasher);
+    (write.arguments, write.inputs.map(digest)).hash(&mut hasher);
+    write.other_inputs.iter().for_each(|it| digest(it).hash(&mut hasher));
     hasher.finish()
 }
 
 /// The version of its destination that a job reads, if it does. Should its sides be two versions,
 /// and one of them the `current`, then it has seen every commit.
 pub(crate) fn read_version(write: &TableWrite, table: TableIdentity, current: u64) -> Option<u64> {
-    let origins = Side::BOTH.into_iter().filter_map(|side| write.inputs[side].1);
+    let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
+    let origins = sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin);
     let versions = origins.filter(|it| it.table == table).map(|Origin { version, .. }| version);
     versions.min_by_key(|&version| (version != current, version))
 }

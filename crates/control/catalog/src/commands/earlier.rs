@@ -1,0 +1,103 @@
+//! What the commands for stages do to a query's [earlier ones](crate::earlier).
+
+use std::sync::Arc;
+
+use lazyjoin_model::{JobId, JobRequest, JoinSpec, Plan, Table, Work};
+use lazyjoin_refresh::Purpose;
+
+use crate::{Catalog, Denial, Earlier, Job, Join, Past};
+
+impl Job {
+    /// The request by which one of its stages runs. That of an earlier stage has only its own join.
+    pub fn request_for(&self, purpose: Purpose) -> Arc<JobRequest> {
+        let (Purpose::Earlier(at), Some(earlier), Work::Join(join)) =
+            (purpose, &self.earlier, &self.request.work)
+        else {
+            return self.request.clone();
+        };
+        let work = Work::Join(join.of_stage(&earlier.stages[at as usize]));
+        let request = JobRequest { work, ..JobRequest::clone(&self.request) };
+        Arc::new(match at == earlier.last() {
+            true => request,
+            false => JobRequest { refresh: false, write: Default::default(), ..request },
+        })
+    }
+}
+
+impl Catalog {
+    /// A running join's specification, with the columns of the tables that it looks rows up in.
+    pub fn spec_of(&self, job: &Job) -> JoinSpec {
+        // A refresh's stages all resolve its join, though only some read its lookups.
+        let planned = self.jobs.join(if job.request.refresh { job.owner() } else { job.id });
+        let (Work::Join(request), Some(join)) = (&job.request.work, planned) else {
+            unreachable!("the job is a running join")
+        };
+        let schema = |&id| &self.tables.table(id).expect("lookups are kept").schema;
+        let schemas = Vec::from_iter(join.plan.lookups.iter().map(schema));
+        request.spec.with_lookup_schemas(&schemas).expect("it has been analyzed")
+    }
+
+    /// The tables of a running join's [other inputs](lazyjoin_model::JoinRequest::other_inputs).
+    pub fn other_inputs(&self, job: &Job, plan: &Plan) -> Vec<&Table> {
+        let table = |id| self.tables.table(id).expect("inputs are kept");
+        match (&job.earlier, &job.request.work) {
+            (Some(earlier), Work::Join(join)) => {
+                join.other_inputs().map(|name| table(earlier.tables[name])).collect()
+            }
+            _ => plan.lookups.iter().copied().map(table).collect(),
+        }
+    }
+
+    pub(super) fn earlier_mut(&mut self, job: JobId) -> Result<&mut Earlier, Denial> {
+        self.jobs.revocable(job)?.earlier.as_deref_mut().ok_or(Denial::WrongStage)
+    }
+
+    pub(super) fn plan_last(&mut self, id: JobId, plan: Plan) -> Result<(), Denial> {
+        let earlier = self.earlier_mut(id)?;
+        if earlier.is_over || earlier.ready() != [earlier.last()] {
+            return Err(Denial::WrongStage);
+        }
+        earlier.is_over = true;
+        let job = self.jobs.revocable(id)?;
+        let writing = job.join.take().and_then(|join| join.writing);
+        job.join = Some(Join { writing, ..Join::new(plan, job.redundancy) });
+        Ok(())
+    }
+
+    pub(super) fn lose_result(&mut self, id: JobId, at: u32, new_id: JobId) -> Result<(), Denial> {
+        let job = self.jobs.revocable(id)?;
+        // The id names its folder in object storage, and a commit in a lost part of the log.
+        if job.earlier.is_none() || job.past != Past::Known || job.request.destination().is_some() {
+            return Err(Denial::WrongStage);
+        }
+        self.discard_stages(id);
+        self.tables.add_tombstone(id);
+        let job = self.jobs.revocable(id)?;
+        let plan = Arc::unwrap_or_clone(job.join.take().expect("a query is a join").plan);
+        (job.id, job.join) = (new_id, Some(Join::new(plan, job.redundancy)));
+        job.refresh.iter_mut().for_each(|refresh| refresh.course = None);
+        if let Some(history) = self.history_store.get(id) {
+            self.history_store.write(new_id, job.request.name.clone(), history.clone().into());
+        }
+        let earlier = self.earlier_mut(new_id)?;
+        (earlier.results[at as usize], earlier.is_over) = (None, false);
+        earlier.losses += 1;
+        self.fill_views(new_id);
+        Ok(())
+    }
+
+    /// Gives the view of each name the files of those results that are kept. It changes no view that
+    /// a running stage reads, since that stage has waited for all of them.
+    pub(super) fn fill_views(&mut self, job: JobId) {
+        let Some(earlier) = self.jobs.running(job).and_then(|it| it.earlier.as_ref()) else {
+            return;
+        };
+        let view_of = |at: u32| earlier.tables[&earlier.stages[at as usize].name];
+        (0..earlier.last()).for_each(|at| self.tables.view_mut(view_of(at)).files.clear());
+        for (at, result) in earlier.results() {
+            let mut files = self.tables.table(result).expect("it is pinned").files.clone();
+            files.retain(|file| file.stats.rows > 0);
+            self.tables.view_mut(view_of(at)).files.extend(files);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The stages that a query runs before its own join. They are [stages](crate::stages) as a refresh's are.
+//!
+//! Each name of a stage has a view, which is empty until the stages of that name have ended. The job is
+//! submitted with a plan over those views, which gives its result's columns and is never run. It gets
+//! its real plan once nothing that it reads is missing.
+//!
+//! A stage is *wanted* if the last join reads it, or a wanted stage that has no result. That one rule says
+//! what to run, what to delete, and what to run again after a loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lazyjoin_model::{JobId, JoinRequest, QueryStage, StageSummary, Summary, Table};
+use serde::{Deserialize, Serialize};
+
+/// What a query's names refer to for as long as it runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sources {
+    /// A version for each of the user's tables, and a view for each name of a stage.
+    pub tables: BTreeMap<String, JobId>,
+    /// They have no files.
+    pub views: Vec<Table>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Earlier {
+    /// The earlier stages, and then the job's own join.
+    pub stages: Arc<[QueryStage]>,
+    /// See [`Sources::tables`].
+    pub tables: BTreeMap<String, JobId>,
+    /// For each stage, its result while that is wanted.
+    pub(crate) results: Vec<Option<JobId>>,
+    /// Whether the job has its real plan.
+    pub is_over: bool,
+    /// How many results have been lost.
+    pub losses: u32,
+    /// That of all stages so far.
+    summary: Summary,
+}
+
+impl Earlier {
+    /// It is `None` for a join that need wait for nothing.
+    pub(crate) fn of(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Option<Earlier> {
+        let mut stages = Some(join.query.earlier.clone()).filter(|it| !it.is_empty())?;
+        stages.push(join.last_stage());
+        let (results, (is_over, losses, summary)) = (vec![None; stages.len()], Default::default());
+        Some(Earlier { stages: stages.into(), tables, results, is_over, losses, summary })
+    }
+
+    /// The position of the job's own join.
+    pub fn last(&self) -> u32 {
+        self.stages.len() as u32 - 1
+    }
+
+    /// The positions of the stages that have yet to end and wait for no other, whether they run or not.
+    pub fn ready(&self) -> Vec<u32> {
+        let missing = self.missing();
+        let names = BTreeSet::from_iter(missing.iter().map(|&at| &self.stages[at as usize].name));
+        let is_ready = |&at: &u32| match at == self.last() {
+            true => missing.len() == 1,
+            false => !self.stages[at as usize].reads().any(|name| names.contains(name)),
+        };
+        missing.iter().copied().filter(is_ready).collect()
+    }
+
+    /// How many stages have ended, and how many there are.
+    pub fn progress(&self) -> (u32, u32) {
+        ((self.stages.len() - self.missing().len()) as u32, self.stages.len() as u32)
+    }
+
+    /// Each result that is kept, with its stage's position.
+    pub fn results(&self) -> impl Iterator<Item = (u32, JobId)> {
+        (0..).zip(&self.results).filter_map(|(at, result)| Some((at, (*result)?)))
+    }
+
+    /// Adds the stages to the summary of the job's own join.
+    pub fn add_to(&self, summary: &mut Summary) {
+        summary.add_stage(&self.summary);
+        summary.stages = self.summary.stages.clone();
+    }
+
+    pub(crate) fn pins(&self) -> impl Iterator<Item = JobId> {
+        self.tables.values().chain(self.results.iter().flatten()).copied()
+    }
+
+    /// Notes a stage's result, and lets go of those that are then no longer wanted.
+    pub(crate) fn end(&mut self, at: u32, result: &Table, summary: &Summary) {
+        self.results[at as usize] = Some(result.job);
+        for (is_wanted, result) in self.wanted().into_iter().zip(&mut self.results) {
+            result.take_if(|_| !is_wanted);
+        }
+        self.summary.add_stage(summary);
+        self.summary.stages.push(StageSummary {
+            name: self.stages[at as usize].name.clone(),
+            rows: result.rows(),
+            bytes: result.bytes(),
+            end_millis: summary.phases.commit_millis,
+        });
+    }
+
+    fn missing(&self) -> Vec<u32> {
+        let stages = (0..).zip(self.wanted()).zip(&self.results);
+        stages
+            .filter_map(|((at, is_wanted), it)| (is_wanted && it.is_none()).then_some(at))
+            .collect()
+    }
+
+    fn wanted(&self) -> Vec<bool> {
+        let (mut wanted, mut read) = (vec![false; self.stages.len()], BTreeSet::new());
+        for (at, stage) in self.stages.iter().enumerate().rev() {
+            wanted[at] = at as u32 == self.last() || read.contains(&stage.name);
+            if wanted[at] && self.results[at].is_none() {
+                read.extend(stage.reads());
+            }
+        }
+        wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::{JoinSpec, JoinType, Policy, Schema, Sides};
+
+    use super::*;
+
+    /// `#1` is the union of two stages, `#2` reads it, and nothing reads `#4`.
+    fn query() -> Earlier {
+        let join = |left: &str, right: &str| {
+            let tables = Sides { left: left.into(), right: right.into() };
+            JoinRequest::new(tables, JoinSpec::new(Vec::new(), JoinType::Inner), Policy::Lazy)
+        };
+        let stages = [("#1", "t"), ("#1", "t"), ("#2", "#1"), ("#3", "t"), ("#4", "t")];
+        let stage = |(name, left): (&str, _)| QueryStage {
+            name: name.into(),
+            ..join(left, "t").last_stage()
+        };
+        let mut last = join("#2", "#3");
+        last.query.earlier = stages.map(stage).into();
+        Earlier::of(&last, BTreeMap::new()).unwrap()
+    }
+
+    /// Returns the stages that are then ready, and those whose results are kept.
+    fn end(earlier: &mut Earlier, at: u32) -> [Vec<u32>; 2] {
+        let result = Table::new(JobId(at.into()), Schema::default(), Vec::new());
+        earlier.end(at, &result, &Summary::default());
+        [earlier.ready(), earlier.results().map(|(at, _)| at).collect()]
+    }
+
+    #[test]
+    fn a_result_is_made_before_its_readers_kept_for_them_and_made_again_from_its_own_inputs() {
+        let mut earlier = query();
+        assert_eq!(earlier.ready(), [0, 1, 3]);
+        assert_eq!(end(&mut earlier, 0), [vec![1, 3], vec![0]]);
+        assert_eq!(end(&mut earlier, 1), [vec![2, 3], vec![0, 1]]);
+        assert_eq!(end(&mut earlier, 2), [vec![3], vec![2]]);
+        assert_eq!(end(&mut earlier, 3), [vec![5], vec![2, 3]]);
+        earlier.results[2] = None;
+        assert_eq!(earlier.ready(), [0, 1]);
+    }
+}
