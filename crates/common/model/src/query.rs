@@ -126,6 +126,12 @@ pub struct AggregateCall {
     pub arguments: Vec<String>,
     /// A column that must be true for a row to count.
     pub filter: Option<String>,
+    /// Whether it reads states, and whether it yields them, even if the mode does not say so. A call can
+    /// then pass through the two aggregates that `count(DISTINCT)` becomes.
+    #[serde(default)]
+    pub from_state: bool,
+    #[serde(default)]
+    pub to_state: bool,
 }
 
 /// Keeps the first rows of each group, as `row_number() OVER (...) <= rows` does.

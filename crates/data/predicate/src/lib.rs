@@ -19,10 +19,12 @@
 
 mod bind;
 mod cast;
+mod conjuncts;
 mod cost;
 mod dialect;
 mod evaluate;
 mod expression;
+mod fold;
 mod functions;
 mod key;
 mod like;
@@ -43,9 +45,11 @@ use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use arrow_schema::{ArrowError, DataType};
 
 use bind::Bound;
+pub use conjuncts::Inequality;
 pub use cost::TextNeed;
 pub use evaluate::rows_where;
 pub use expression::Expression;
+pub use fold::{Fold, Folding};
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use prune::Bounds;

@@ -43,6 +43,7 @@ mod column;
 mod filter;
 mod folders;
 mod footer;
+mod grouping;
 mod guard;
 mod indexed;
 mod input;
@@ -115,7 +116,7 @@ pub use schema::{
     self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
-pub use steps::{column_types, project_schema};
+pub use steps::{aggregate_types, column_types, is_aggregate, project_schema};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The smallest `memory_bytes` for which [`scan()`] and [`join()`] promise to stay within their budget.
@@ -140,5 +141,10 @@ impl ExecContext<'_> {
     fn is_cancelled(&self) -> bool {
         self.steps.fetch_add(1, Ordering::Relaxed);
         self.cancelled.load(Ordering::Relaxed)
+    }
+
+    /// [`ExecContext::is_cancelled`], as a join's error.
+    fn check(&self) -> Result<(), JoinError> {
+        if self.is_cancelled() { Err(JoinError::Cancelled) } else { Ok(()) }
     }
 }

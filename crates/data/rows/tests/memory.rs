@@ -7,16 +7,23 @@
 #[expect(dead_code, reason = "the other tests use the rest")]
 #[path = "rows/pipeline.rs"]
 mod pipeline;
+#[expect(dead_code, reason = "the other tests use the rest")]
+#[path = "rows/plain.rs"]
+mod plain;
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
-use lazyjoin_model::{BlockLevel, JoinType, Side};
+use lazyjoin_model::{
+    AggregateMode, BlockLevel, Firsts, JoinType, Nearest, Side, Sides, SortKey, Step, Steps,
+};
 use lazyjoin_rows::{
-    Content, Keep, MEMORY_BYTES_MIN, Merge, join, light_level, scan, scratch_in_memory,
+    Content, Keep, MEMORY_BYTES_MIN, Merge, Scratch, join, light_level, scan, scratch_in_memory,
 };
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -110,6 +117,82 @@ fn file(
     parquet_with(&batch, properties.build())
 }
 
+struct ScratchFile(std::fs::File);
+
+impl Write for ScratchFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Scratch for ScratchFile {
+    fn read_range(&self, range: std::ops::Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.0.read_exact_at(&mut bytes, range.start).map(|()| bytes)
+    }
+}
+
+/// Each step of a query that holds rows.
+fn queries() -> [(&'static str, Steps); 5] {
+    let order = vec![SortKey { column: "text".into(), is_descending: true, nulls_first: false }];
+    let firsts = |within, rows| Firsts {
+        within: plain::names(within),
+        order: order.clone(),
+        rows,
+        number: Some("n".into()),
+    };
+    let calls = "count() avg(low) max(text) covar_pop(low,id) arg_min(text,low)";
+    let aggregate = Step::Aggregate(plain::aggregate(AggregateMode::Whole, "id,text", calls));
+    let columns = Sides { left: "text".into(), right: "t".into() };
+    let ranges = Steps { condition: Some("low >= l AND low < h".into()), ..Steps::default() };
+    [
+        ("aggregate", Steps { after: vec![aggregate], ..ranges.clone() }),
+        ("numbers", Steps { after: vec![Step::Firsts(firsts("key", u64::MAX))], ..ranges.clone() }),
+        (
+            "firsts",
+            Steps {
+                firsts: Sides { left: Some(firsts("key,id", 1)), right: None },
+                ..ranges.clone()
+            },
+        ),
+        (
+            "asof",
+            Steps {
+                nearest: Some(Nearest { columns, is_below: true, may_equal: true }),
+                ..Steps::default()
+            },
+        ),
+        ("ranges", ranges),
+    ]
+}
+
+/// Half of each table has one key.
+fn excesses_of_queries() -> Vec<String> {
+    let scratch = || Box::new(ScratchFile(tempfile::tempfile().unwrap())) as Box<dyn Scratch>;
+    let mut excesses = Vec::new();
+    for (rows, text_bytes) in [(80_000, 10), (500, 40_000)] {
+        let tables =
+            [1, 2].map(|seed| plain::batch_of(&plain::table(seed, rows, rows, rows, text_bytes)));
+        for (name, steps) in queries() {
+            let columns = ["key;id;low;text", "l=low;h=high;t=text"];
+            let job = plain::job(tables.each_ref(), JoinType::Left, columns, steps).unwrap();
+            let input = job.input(job.extent().whole()).unwrap();
+            for allowed in [MEMORY_BYTES_MIN, 16 << 20] {
+                let join =
+                    || join(&job.resolved, input.clone(), context(allowed), io::sink(), &scratch);
+                let peak = peak_bytes(|| drop(join().unwrap()));
+                println!("{name} of {rows} rows took {} of {} KiB", peak >> 10, allowed >> 10);
+                excesses.extend((peak > allowed).then(|| format!("{name} of {rows} rows")));
+            }
+        }
+    }
+    excesses
+}
+
 #[test]
 fn every_stage_stays_within_its_memory_budget() {
     let narrow = Table { rows: 120_000, keys: 100_000, text_bytes: 10, list_len: 1 };
@@ -117,7 +200,7 @@ fn every_stage_stays_within_its_memory_budget() {
     let hot = Table { rows: 60, keys: 1, ..wide };
     let nested = Table { rows: 5000, keys: 5000, text_bytes: 0, list_len: 300 };
     let zstd = Compression::ZSTD(parquet::basic::ZstdLevel::try_new(3).unwrap());
-    let mut excesses = Vec::new();
+    let mut excesses = excesses_of_queries();
     for (table, codec) in
         [(narrow, zstd), (wide, zstd), (wide, Compression::SNAPPY), (hot, zstd), (nested, zstd)]
     {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lazyjoin_model::{RowChecksum, Side, Sides};
 
 use super::JoinError;
+use super::reduced::Reduced;
 use crate::block::{Decoder, Subject};
 use crate::column::Batch;
 use crate::column::hash::row_hashes;
@@ -19,6 +20,10 @@ pub struct Blocks<'a> {
     pub resolved: &'a ResolvedJoin,
     /// Sorted by partition, then side, then content.
     listed: Vec<Listed>,
+    /// So many of those were pulled. Any others were made for the present partition.
+    pulled: usize,
+    /// Where each side's made blocks begin in the list, and their rows.
+    made: Sides<Option<(usize, Reduced)>>,
     /// Fetches the bytes of the block with a given index.
     read: &'a mut dyn FnMut(usize) -> io::Result<Bytes>,
     decoder: Decoder,
@@ -63,9 +68,11 @@ impl<'a> Blocks<'a> {
             rows,
             checksummed: subject.content == Content::Keys,
         };
-        let (listed, decoder) = (sorted.map(list).collect(), Decoder::default());
+        let (listed, decoder) = (Vec::from_iter(sorted.map(list)), Decoder::default());
         Blocks {
             resolved,
+            pulled: listed.len(),
+            made: Sides::default(),
             listed,
             read,
             decoder,
@@ -77,6 +84,8 @@ impl<'a> Blocks<'a> {
 
     /// Begins the partition whose first block is at `start`.
     pub fn partition_at(&mut self, start: usize) -> Option<Partition> {
+        self.listed.truncate(self.pulled);
+        self.made = Sides::default();
         let partition = self.find_partition(start)?;
         let has_indexed =
             |&side: &Side| self.listed[partition.rows[side].clone()].iter().any(|it| it.is_indexed);
@@ -85,6 +94,21 @@ impl<'a> Blocks<'a> {
             Wanted { keys: WantedKeys::for_rows(self.rows(unseen.clone())), unseen }
         });
         Some(partition)
+    }
+
+    /// Lists new blocks of one side until the partition ends, and returns their indexes.
+    pub fn add(&mut self, side: Side, reduced: Reduced) -> Range<usize> {
+        let (start, subject) =
+            (self.listed.len(), Subject { side, content: Content::Rows, partition: 0 });
+        let list = |rows| Listed { subject, rows, is_indexed: false, checksummed: true };
+        self.listed.extend(reduced.rows().into_iter().map(list));
+        self.made[side] = Some((start, reduced));
+        start..self.listed.len()
+    }
+
+    /// The memory of the blocks that were added.
+    pub fn held_bytes(&self) -> usize {
+        Side::BOTH.into_iter().flat_map(|side| &self.made[side]).map(|it| it.1.memory_bytes()).sum()
     }
 
     fn find_partition(&self, start: usize) -> Option<Partition> {
@@ -108,7 +132,11 @@ impl<'a> Blocks<'a> {
     /// The rows of the larger side among the blocks from `start` on.
     pub fn rows_from(&self, start: usize) -> u64 {
         let mut rows = Sides::<u64>::default();
-        for block in self.listed[start..].iter().filter(|it| it.subject.content == Content::Rows) {
+        for block in self.listed[..self.pulled]
+            .iter()
+            .skip(start)
+            .filter(|it| it.subject.content == Content::Rows)
+        {
             rows[block.subject.side] += u64::from(block.rows);
         }
         rows.left.max(rows.right)
@@ -116,8 +144,12 @@ impl<'a> Blocks<'a> {
 
     /// Appends a block's rows to `out`, and returns their row numbers there.
     pub fn append(&mut self, block: usize, out: &mut Batch) -> Result<Range<usize>, JoinError> {
-        if self.context.is_cancelled() {
-            return Err(JoinError::Cancelled);
+        self.context.check()?;
+        if let Some((first, reduced)) = &self.made[self.listed[block].subject.side]
+            && block >= *first
+        {
+            let start = out.rows();
+            return reduced.append(block - first, out).map(|()| start..out.rows());
         }
         if self.listed[block].is_indexed {
             return self.gather(block, out);

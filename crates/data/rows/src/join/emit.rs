@@ -90,6 +90,13 @@ impl<'a, 'w> Emitter<'a, 'w> {
         Ok(())
     }
 
+    #[inline]
+    pub fn pair(&mut self, outer: u32, inner: u32) -> Result<(), JoinError> {
+        self.rows[self.outer].push(outer);
+        self.rows[self.outer.other()].push(inner);
+        if self.rows.left.len() == self.step_rows { self.flush() } else { Ok(()) }
+    }
+
     /// Returns the emitted rows' part of [`super::Joined::classes`].
     pub fn finish(mut self) -> Result<RowChecksum, JoinError> {
         self.flush().map(|()| self.classes.sum)
@@ -111,9 +118,7 @@ impl<'a, 'w> Emitter<'a, 'w> {
     }
 
     fn flush(&mut self) -> Result<(), JoinError> {
-        if self.context.is_cancelled() {
-            return Err(JoinError::Cancelled);
-        }
+        self.context.check()?;
         self.classes.note(&self.rows[self.outer]);
         let selections = self.resolved.result_leaves().iter().map(|&leaf| {
             let (side, at) = match leaf {

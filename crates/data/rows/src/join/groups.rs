@@ -40,8 +40,13 @@ impl Groups {
         &mut self.rows[range]
     }
 
+    pub fn all_rows(&self) -> &[u32] {
+        &self.rows
+    }
+
+    /// Where a group is in [`Groups::all_rows`].
     #[inline]
-    fn range(&self, group: u32) -> std::ops::Range<usize> {
+    pub fn range(&self, group: u32) -> std::ops::Range<usize> {
         let start = group.checked_sub(1).map_or(0, |previous| self.ends[previous as usize]);
         start as usize..self.ends[group as usize] as usize
     }

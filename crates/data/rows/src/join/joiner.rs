@@ -20,11 +20,13 @@ use super::blocks::{Blocks, Partition};
 use super::build_keys::{BuildKeys, NO_MATCH};
 use super::emit::Emitter;
 use super::groups::Groups;
+use super::reduced::Reduced;
 use super::reproducible::{self, Slices};
 use super::writer::ResultWriter;
 use super::{JoinError, Joined};
 use crate::column::{Batch, SLOT_BYTES, reserve};
-use crate::{Content, ResolvedJoin};
+use crate::grouping::FirstRows;
+use crate::{Content, NewScratch, ResolvedJoin};
 
 /// The memory for grouping one row: its group, and its entry in [`Groups`].
 const GROUPING_BYTES: usize = 12;
@@ -34,21 +36,24 @@ const KEY_BYTES_GUESS: usize = 96;
 /// one key in so many bytes of its share, and within the processor's cache.
 const TABLE_DIVISOR: usize = 512;
 const TABLE_KEYS_MAX: usize = 32 << 10;
+/// A side's first rows stay in memory if they take at most this part of the budget. The join copies them.
+const HELD_DIVISOR: usize = 4;
 
 /// Joins each partition of `blocks` in turn into `writer`.
 pub struct Joiner<'a, 'w> {
-    resolved: &'a ResolvedJoin,
-    blocks: Blocks<'a>,
-    writer: ResultWriter<'w>,
+    pub(super) resolved: &'a ResolvedJoin,
+    pub(super) blocks: Blocks<'a>,
+    pub(super) writer: ResultWriter<'w>,
+    pub(super) new_scratch: NewScratch<'w>,
     /// The budget for decoded rows. The build side may take two thirds of it.
     rows_bytes: usize,
     /// The seed of the hash table. It is random, so that no input can make keys collide on purpose.
     seed: u64,
     /// The pairs found so far. The join fails once they exceed `pairs_max`.
-    pairs: u64,
-    pairs_max: u64,
+    pub(super) pairs: u64,
+    pub(super) pairs_max: u64,
     /// See [`Joined::classes`].
-    classes: RowChecksum,
+    pub(super) classes: RowChecksum,
     /// See [`reproducible`].
     is_reproducible: bool,
 }
@@ -91,18 +96,19 @@ enum Probed {
 
 impl<'a, 'w> Joiner<'a, 'w> {
     pub fn new(
-        resolved: &'a ResolvedJoin,
         blocks: Blocks<'a>,
         writer: ResultWriter<'w>,
+        new_scratch: NewScratch<'w>,
         rows_bytes: usize,
         pairs_max: u64,
         is_reproducible: bool,
     ) -> Joiner<'a, 'w> {
         let seed = RandomState::new().hash_one(());
         Joiner {
-            resolved,
+            resolved: blocks.resolved,
             blocks,
             writer,
+            new_scratch,
             rows_bytes,
             seed,
             pairs: 0,
@@ -115,26 +121,29 @@ impl<'a, 'w> Joiner<'a, 'w> {
     pub fn run(mut self, owns: Sides<bool>) -> Result<Joined, JoinError> {
         let how = self.resolved.how();
         let alone = Sides::from_fn(|side| owns[side] && how.emits_alone(side));
-        let (mut start, mut matched_rows) = (0, Sides::from_fn(|_| Some(0)));
-        while let Some(partition) = self.blocks.partition_at(start) {
+        // Rows that are not among the first are neither matched nor unmatched.
+        let mut matched_rows = Sides::from_fn(|it| self.resolved.firsts(it).is_none().then_some(0));
+        let mut start = 0;
+        while let Some(mut partition) = self.blocks.partition_at(start) {
+            for side in Side::BOTH {
+                if let Some(kept) = self.resolved.firsts(side) {
+                    self.reduce(&mut partition, side, kept)?;
+                }
+            }
             let size = |side| {
                 let columns = self.resolved.kinds(side, Content::Rows).len() as u64;
                 self.blocks.rows(partition.rows[side].clone()) * columns
             };
             let pairs = self.resolved.emits_pairs();
             // Build on the smaller side. Semi and anti joins need only the right side's keys, so
-            // they always build on that.
-            let builds_left = pairs && size(Side::Left) < size(Side::Right);
+            // they always build on that, as does ASOF.
+            let is_nearest = self.resolved.matching().is_some_and(|it| it.nearest_first.is_some());
+            let builds_left = pairs && !is_nearest && size(Side::Left) < size(Side::Right);
             let build = if builds_left { Side::Left } else { Side::Right };
-            let plan = EmitPlan { build, pairs, alone };
-            let pass = self.join_partition(&partition, plan)?;
-            let mut matched = pass.matched_rows;
-            if alone[build.other()] && !pass.is_probe_done {
-                let alone = Sides::from_fn(|side| side != build);
-                let exchanged = EmitPlan { build: build.other(), pairs: false, alone };
-                let second = self.join_partition(&partition, exchanged)?.matched_rows;
-                matched = Sides::from_fn(|side| matched[side].or(second[side]));
-            }
+            let matched = match self.resolved.matching() {
+                Some(matching) => self.join_matching(matching, &mut partition, (build, alone))?,
+                None => self.join_on_keys(&partition, EmitPlan { build, pairs, alone })?,
+            };
             matched_rows = Sides::from_fn(|side| Some(matched_rows[side]? + matched[side]?));
             self.blocks.checksum_unread(start..partition.keys.right.end)?;
             self.writer.end_partition()?;
@@ -152,19 +161,64 @@ impl<'a, 'w> Joiner<'a, 'w> {
         })
     }
 
+    /// The budget for decoded rows, less what [`Joiner::reduce`] holds.
+    pub(super) fn rows_bytes(&self) -> usize {
+        self.rows_bytes - self.blocks.held_bytes()
+    }
+
+    /// Replaces a side's blocks by ones that have only the rows that are `kept`, in that order.
+    pub(super) fn reduce(
+        &mut self,
+        partition: &mut Partition,
+        side: Side,
+        kept: &FirstRows,
+    ) -> Result<(), JoinError> {
+        let (unread, memory) =
+            (partition.rows[side].clone(), (self.rows_bytes(), self.rows_bytes / HELD_DIVISOR));
+        let reduced = Reduced::of((&mut self.blocks, unread), kept, memory, self.new_scratch)?;
+        partition.rows[side] = self.blocks.add(side, reduced);
+        Ok(())
+    }
+
+    /// Returns how many rows of each side have a match, where it can tell.
+    fn join_on_keys(
+        &mut self,
+        partition: &Partition,
+        plan: EmitPlan,
+    ) -> Result<Sides<Option<u64>>, JoinError> {
+        let Pass { is_probe_done, matched_rows } = self.join_partition(partition, plan)?;
+        if is_probe_done || !plan.alone[plan.build.other()] {
+            return Ok(matched_rows);
+        }
+        let alone = Sides::from_fn(|side| side != plan.build);
+        let exchanged = EmitPlan { build: plan.build.other(), pairs: false, alone };
+        let second = self.join_partition(partition, exchanged)?.matched_rows;
+        Ok(Sides::from_fn(|side| matched_rows[side].or(second[side])))
+    }
+
+    /// An empty table for the keys of `blocks`. One that is less full has fewer collisions, each of which
+    /// is a mispredicted branch.
+    pub(super) fn build_keys(
+        &self,
+        side: Side,
+        blocks: Range<usize>,
+        bytes_max: usize,
+    ) -> BuildKeys {
+        let capacity = (self.blocks.rows(blocks) as usize * 3 / 2)
+            .min(bytes_max / TABLE_DIVISOR)
+            .min(TABLE_KEYS_MAX);
+        BuildKeys::new(self.resolved, side, self.seed, capacity)
+    }
+
     fn join_partition(&mut self, partition: &Partition, plan: EmitPlan) -> Result<Pass, JoinError> {
         let (side, probe) = (plan.build, plan.build.other());
         let needs_rows = plan.pairs || plan.alone[side];
-        let build_bytes_max = self.rows_bytes * 2 / 3;
+        let build_bytes_max = self.rows_bytes() * 2 / 3;
         let mut unbuilt = partition.rows[side].clone();
         let (earlier_pairs, mut matched_build_rows) = (self.pairs, 0);
         loop {
             let is_first = unbuilt.start == partition.rows[side].start;
-            // A table that is less full has fewer collisions, each of which is a mispredicted branch.
-            let capacity = (self.blocks.rows(unbuilt.clone()) as usize * 3 / 2)
-                .min(build_bytes_max / TABLE_DIVISOR)
-                .min(TABLE_KEYS_MAX);
-            let mut keys = BuildKeys::new(self.resolved, side, self.seed, capacity);
+            let mut keys = self.build_keys(side, unbuilt.clone(), build_bytes_max);
             let expected = if needs_rows { unbuilt.clone() } else { 0..0 };
             let (mut batch, mut groups) = self.allocate(side, expected, build_bytes_max / 2);
             // The number of rows in each group, if the rows themselves are not kept.
@@ -210,19 +264,15 @@ impl<'a, 'w> Joiner<'a, 'w> {
             build_bytes += build.batch.memory_bytes().saturating_sub(loaded_bytes);
             let alone =
                 Sides::from_fn(|it| if it == side { plan.alone[it] } else { emits_probe_alone });
-            let probe_bytes = self.rows_bytes - build_bytes.min(build_bytes_max);
+            let probe_bytes = self.rows_bytes() - build_bytes.min(build_bytes_max);
             let portion_plan = EmitPlan { alone, ..plan };
             let probed =
                 self.probe(partition, portion_plan, (&keys, &order), &build, probe_bytes)?;
             let (matched, matched_probe_rows) = match probed {
                 Probed::Done { matched, matched_probe_rows } => (matched, matched_probe_rows),
                 Probed::Stopped(unread) => {
-                    let unseen =
-                        Sides::from_fn(
-                            |it| if it == side { unbuilt.clone() } else { unread.clone() },
-                        );
-                    let rows_estimate = self.estimate(partition, &build, unseen, earlier_pairs);
-                    return Err(JoinError::TooLarge { rows_estimate });
+                    let (build, unseen) = ((side, &build.batch), [unbuilt, unread]);
+                    return Err(self.too_large(partition, build, unseen, earlier_pairs));
                 }
             };
             for group in (NO_MATCH + 1..keys.groups() as u32).filter(|&it| matched[it as usize]) {
@@ -327,35 +377,35 @@ impl<'a, 'w> Joiner<'a, 'w> {
             return Ok(None);
         }
         let build_bytes = build.batch.bytes() * 3 / 2 + KEY_BYTES_GUESS * keys.groups();
-        let room_bytes = self.rows_bytes - build_bytes.min(self.rows_bytes * 2 / 3);
+        let room_bytes = self.rows_bytes() - build_bytes.min(self.rows_bytes() * 2 / 3);
         Slices::measure(&mut self.blocks, probe, (keys, order), room_bytes)
     }
 
-    /// Estimates how many pairs the whole segment would have, for the error that says it is too
-    /// large.
+    /// The error for too many pairs, with an estimate of how many the whole segment would have.
     ///
     /// It assumes that the rest of this partition matches at the same rate as the part that was
     /// joined, and that each row of a later partition has as many matches as rows of earlier ones
     /// had, but at least one.
-    fn estimate(
+    pub(super) fn too_large(
         &self,
         partition: &Partition,
-        build: &Portion,
-        unseen: Sides<Range<usize>>,
+        (side, build): (Side, &Batch),
+        [unbuilt, unread]: [Range<usize>; 2],
         earlier_pairs: u64,
-    ) -> u64 {
-        let side = build.side;
+    ) -> JoinError {
+        let unseen = Sides::from_fn(|it| if it == side { &unbuilt } else { &unread });
         let all = partition.rows.map(|blocks| self.blocks.rows(blocks.clone()) as f64);
         let seen = Sides::from_fn(|it| all[it] - self.blocks.rows(unseen[it].clone()) as f64);
         let unread = all[side.other()] - seen[side.other()];
-        let met = seen[side] * all[side.other()] - build.batch.rows() as f64 * unread;
+        let met = seen[side] * all[side.other()] - build.rows() as f64 * unread;
         let here = (self.pairs - earlier_pairs) as f64 * all.left * all.right / met;
 
         let rows_from = |block| self.blocks.rows_from(block) as f64;
         let earlier_rows = rows_from(0) - rows_from(partition.rows.left.start);
         let matches = (earlier_pairs as f64 / earlier_rows.max(1.0)).max(1.0);
         let later = rows_from(partition.keys.right.end) * matches;
-        self.pairs.max(earlier_pairs.saturating_add((here + later).round() as u64))
+        let rows_estimate = earlier_pairs.saturating_add((here + later).round() as u64);
+        JoinError::TooLarge { rows_estimate: rows_estimate.max(self.pairs) }
     }
 
     fn emit_pairs(
@@ -403,7 +453,12 @@ impl<'a, 'w> Joiner<'a, 'w> {
 
     /// An empty batch and an empty list of groups, with capacity for the rows of `blocks` if those
     /// seem to fit in `bytes_max`.
-    fn allocate(&self, side: Side, blocks: Range<usize>, bytes_max: usize) -> (Batch, Vec<u32>) {
+    pub(super) fn allocate(
+        &self,
+        side: Side,
+        blocks: Range<usize>,
+        bytes_max: usize,
+    ) -> (Batch, Vec<u32>) {
         let mut batch = Batch::new(self.resolved.kinds(side, Content::Rows));
         let row_bytes = SLOT_BYTES * batch.columns.len() + GROUPING_BYTES;
         let rows = self.blocks.rows(blocks) as usize;

@@ -9,9 +9,12 @@
 
 mod blocks;
 mod build_keys;
+mod candidates;
+mod conditional;
 mod emit;
 mod groups;
 mod joiner;
+mod reduced;
 mod reproducible;
 mod writer;
 
@@ -28,6 +31,7 @@ use crate::refresh::{write_tally, write_vectors};
 use crate::steps::{self, Pipeline};
 use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
 pub(crate) use blocks::Blocks;
+pub(crate) use groups::Groups;
 use joiner::Joiner;
 pub(crate) use writer::ResultWriter;
 
@@ -173,7 +177,8 @@ pub fn join<H: BlockHandle>(
     }
     writer.set_keys(resolved.result_keys());
     let writer = ResultWriter::Segment(writer.into());
-    join_into(resolved, input, context, Pipeline::before(writer, resolved, task, new_scratch)?)
+    let writer = Pipeline::before(writer, resolved, task, new_scratch)?;
+    join_into(resolved, input, context, writer, new_scratch)
 }
 
 /// As [`join`], but writes one piece for each partition of `layout` to `out`, one after another.
@@ -190,7 +195,8 @@ pub fn join_in_layout<H: BlockHandle>(
     let writer_bytes = shares(context.memory_bytes).0;
     let writer = LayoutWriter::new(layout, resolved, writer_bytes, context, out, new_scratch)?;
     let writer = ResultWriter::Layout(writer.into());
-    join_into(resolved, input, context, Pipeline::before(writer, resolved, task, new_scratch)?)
+    let writer = Pipeline::before(writer, resolved, task, new_scratch)?;
+    join_into(resolved, input, context, writer, new_scratch)
 }
 
 /// What is left of a task's memory for the join itself.
@@ -205,11 +211,12 @@ fn open_scope(resolved: &ResolvedJoin, context: ExecContext<'_>) -> OversizedSco
     scope
 }
 
-fn join_into<H: BlockHandle>(
+fn join_into<'w, H: BlockHandle>(
     resolved: &ResolvedJoin,
     input: JoinInput<H>,
     context: ExecContext<'_>,
-    mut writer: ResultWriter<'_>,
+    mut writer: ResultWriter<'w>,
+    new_scratch: NewScratch<'w>,
 ) -> Result<Joined, JoinError> {
     let JoinInput { blocks, owns, result_rows_max, is_reproducible, is_link_fast } = input;
     if is_link_fast && !is_reproducible {
@@ -217,7 +224,7 @@ fn join_into<H: BlockHandle>(
     }
     let (_, rows_bytes) = shares(context.memory_bytes);
     with_blocks(resolved, blocks, context, |blocks| {
-        Joiner::new(blocks.resolved, blocks, writer, rows_bytes, result_rows_max, is_reproducible)
+        Joiner::new(blocks, writer, new_scratch, rows_bytes, result_rows_max, is_reproducible)
             .run(owns)
     })
 }

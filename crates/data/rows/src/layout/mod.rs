@@ -31,6 +31,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use self::conform::Conformer;
 pub use self::merge::{MergeSource, Merged, encodings_of, is_mergeable, merge_files};
 use self::partitioner::PartitionColumn;
+pub(crate) use self::pieces::damaged;
 pub use self::pieces::{
     NewScratch, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, scratch_in_memory,
 };

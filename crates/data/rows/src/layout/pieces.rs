@@ -111,6 +111,6 @@ pub(super) fn decode_block(
     decoder.decode(SUBJECT, bytes, &mut batch).map(|_| batch).ok_or_else(damaged)
 }
 
-pub(super) fn damaged() -> JoinError {
+pub(crate) fn damaged() -> JoinError {
     JoinError::Read(io::Error::new(io::ErrorKind::InvalidData, "scratch is corrupt"))
 }

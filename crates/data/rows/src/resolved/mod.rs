@@ -7,6 +7,7 @@ mod joined;
 mod key_text;
 mod keys;
 mod layout;
+mod matching;
 mod select;
 mod spaces;
 mod stage;
@@ -21,6 +22,7 @@ use lazyjoin_predicate::{Bounds, Columns, Names, Predicate, PredicateError, Synt
 
 use crate::block::Content;
 use crate::column::{Batch, Column, Kind};
+use crate::grouping::FirstRows;
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::Habits;
@@ -30,6 +32,7 @@ pub(crate) use computed::Computed;
 pub use file_filter::{FileFilter, FilterColumn};
 use joined::JoinedRow;
 pub use key_text::split_keys;
+pub(crate) use matching::{Limit, Matching};
 pub use stage::{CLASS_COLUMN, with_class_column};
 pub(crate) use stage::{Digests, ResolvedStage, index_columns};
 pub(crate) use steps::{Selected, unusable};
@@ -64,6 +67,9 @@ struct Parts {
     /// The in-memory kind of each leaf of those columns.
     kinds: Sides<Vec<Kind>>,
     conditions: Sides<Option<Condition>>,
+    firsts: Sides<Option<FirstRows>>,
+    matching: Option<Matching>,
+    keeps_keys_whole: bool,
     /// The columns of the joined row, and where each of their leaves comes from.
     joined: Vec<Field>,
     result_leaves: Vec<ResultLeaf>,
@@ -211,7 +217,10 @@ impl ResolvedJoin {
             Some(_) if !spec.select.is_empty() => {
                 return Err(AnalysisError::Unsupported("--select in a query"));
             }
-            Some(columns) => (JoinedRow::of_columns(columns, &scopes, &keys, how)?, None),
+            Some(columns) => {
+                let columns = matching::with_numbers(columns, &spec.steps);
+                (JoinedRow::of_columns(&columns, &scopes, &keys, how)?, None)
+            }
             None => {
                 let (outputs, selecting) = layout::outputs(&tables, &keys, spec)?;
                 (JoinedRow::merged(&outputs, &keys, how), selecting)
@@ -238,6 +247,9 @@ impl ResolvedJoin {
             how,
             encodings: spec.encodings,
             null_safe: keys.iter().map(|key| key.is_null_safe).collect(),
+            firsts: matching::side_firsts(&spec.steps, &row.sides, &kinds)?,
+            matching: Matching::resolve(&spec.steps, how, &row.sides, &kinds)?,
+            keeps_keys_whole: spec.steps.keeps_keys_whole,
             shipped,
             kinds,
             conditions,

@@ -19,12 +19,7 @@ pub(crate) enum Selected {
 pub fn refuse_unbuilt(steps: &Steps) -> Result<(), AnalysisError> {
     let refuse =
         |is_used, what| if is_used { Err(AnalysisError::Unsupported(what)) } else { Ok(()) };
-    refuse(steps.has_one_table, "a stage with one table")?;
-    refuse(steps.keeps_keys_whole, "keeping the rows of a key together")?;
-
-    refuse(steps.condition.is_some(), "a further condition of a join")?;
-    refuse(steps.nearest.is_some(), "ASOF JOIN")?;
-    refuse(steps.firsts.left.is_some() || steps.firsts.right.is_some(), "row_number()")
+    refuse(steps.has_one_table, "a stage with one table")
 }
 
 /// Resolves each step against what the one before it yields.

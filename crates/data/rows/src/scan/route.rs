@@ -74,11 +74,13 @@ impl Router {
         let (mut hashes, mut dropped) = (row_hashes(&batch.columns, 0..rows), 0);
         for key in self.resolved.strict_keys(batch).iter().filter(|key| key.has_nulls()) {
             for (row, _) in key.nulls[..rows].iter().enumerate().filter(|(_, null)| **null) {
-                // Such rows match nothing, so they are spread evenly by their position.
+                // Such rows match nothing, so unless a step groups them, they are spread by their position.
                 let hash =
                     xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
                 if self.keeps_null_keys {
+                    if !self.resolved.keeps_keys_whole() {
                     routes[row] = Some(within(self.local_hot, hash));
+                    }
                 } else if routes[row].take().is_some() {
                     (hashes[row], dropped) = (0, dropped + 1);
                 }

@@ -25,7 +25,7 @@ const PACK_ENTRIES: usize = 1024;
 const PACKED_ENTRY_BYTES_MAX: usize = 256;
 
 /// What it takes to tell one entry of a leaf from the next.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct EntryFormat {
     physical: Physical,
     /// The levels from which on an entry has a value.

@@ -65,28 +65,34 @@ impl<'a> RowScope<'a> {
     }
 
     /// The column of this name, and its leaves.
-    #[allow(dead_code, reason = "only the steps that name columns use it")]
     pub fn column(&self, name: &str) -> Result<(&'a Field, Range<usize>), AnalysisError> {
         let at = self.scope.position(name)?;
         Ok((&self.scope.fields[at], self.leaves_of(at..at + 1)))
     }
 
-    #[allow(dead_code, reason = "only the steps that name columns use it")]
     pub fn operand(&self, name: &str) -> Result<RowOperand, AnalysisError> {
         let (field, leaves) = self.column(name)?;
         Ok(RowOperand { operand: Operand::of(field), leaf: leaves.start })
     }
 
     pub fn condition(&self, text: &str) -> Result<RowCondition, AnalysisError> {
+        Ok(self.bound_condition(text, self.predicate(text)?))
+    }
+
+    pub fn predicate(&self, text: &str) -> Result<Predicate, AnalysisError> {
         let bound = Syntax::parse(text).and_then(|it| Predicate::bind(&it, self.scope.types()));
-        Ok(RowCondition(self.expression(text, bound.map_err(unusable(text))?.into())))
+        bound.map_err(unusable(text))
+    }
+
+    pub fn bound_condition(&self, text: &str, predicate: Predicate) -> RowCondition {
+        RowCondition(self.expression(text, predicate.into()))
     }
 
     pub(super) fn leaves_of(&self, columns: Range<usize>) -> Range<usize> {
         self.starts[columns.start]..self.starts[columns.end]
     }
 
-    pub(super) fn expression(&self, text: &str, expression: Expression) -> RowExpression {
+    pub fn expression(&self, text: &str, expression: Expression) -> RowExpression {
         let placed = |(operand, (column, _)): (Operand, (usize, _))| RowOperand {
             leaf: self.starts[column] + operand.leaf,
             operand,
@@ -97,7 +103,6 @@ impl<'a> RowScope<'a> {
     }
 }
 
-#[allow(dead_code, reason = "only the steps that name columns use all of it")]
 impl RowOperand {
     pub fn data_type(&self) -> &DataType {
         &self.operand.data_type
@@ -118,6 +123,16 @@ impl RowOperand {
 }
 
 impl RowExpression {
+    /// The leaves that it reads.
+    pub fn leaves(&self) -> impl Iterator<Item = usize> {
+        self.operands.iter().map(|it| it.leaf)
+    }
+
+    /// As [`Expression::bytes_and_copies`].
+    pub fn bytes_and_copies(&self) -> (usize, usize) {
+        self.expression.bytes_and_copies()
+    }
+
     /// The same rows, with one leaf for each operand. The other methods take these.
     pub fn operands<'a>(&self, rows: &Rows<'a>) -> Rows<'a> {
         let leaves = self.operands.iter().map(|it| rows.leaves[it.leaf]).collect();
@@ -175,12 +190,6 @@ impl RowExpression {
 }
 
 impl RowCondition {
-    /// The leaves that it reads. [`RowCondition::holds`] looks at no others.
-    #[allow(dead_code, reason = "only a join's condition uses it")]
-    pub fn leaves(&self) -> impl Iterator<Item = usize> {
-        self.0.operands.iter().map(|it| it.leaf)
-    }
-
     /// A bit for each row, which is set if the condition is true.
     pub fn holds(
         &self,

@@ -7,8 +7,10 @@
 //! [`Rows`] are row numbers into columns that someone else holds. So a column that only passes through
 //! is never copied or converted, and only the operands of expressions become Arrow arrays.
 
+mod aggregate;
 mod bridge;
 mod filter;
+mod firsts;
 mod pipeline;
 mod project;
 mod repeats;
@@ -21,9 +23,13 @@ use lazyjoin_model::Step;
 use crate::schema::Field;
 pub(crate) use crate::schema::{append_array, computed_field};
 use crate::{AnalysisError, ExecContext, JoinError};
-pub(crate) use bridge::{RowCondition, RowScope};
+use aggregate::Aggregate;
+pub use aggregate::{aggregate_types, is_aggregate};
+pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
 pub use bridge::{column_types, project_schema};
 use filter::Filter;
+use firsts::FirstsStep;
+pub(crate) use firsts::{ordering, resolve_firsts};
 pub(crate) use pipeline::{Pipeline, memory_bytes};
 use project::Project;
 pub(crate) use rows::Rows;
@@ -44,6 +50,11 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
     /// Where a leaf of its input comes out unchanged, if it does.
     fn passes_on(&self, _leaf: usize) -> Option<usize> {
         None
+    }
+
+    /// Whether it works on groups of rows that are equal in this leaf of its input.
+    fn groups_by(&self, _leaf: usize) -> bool {
+        false
     }
 
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError>;
@@ -67,8 +78,10 @@ pub(crate) trait Operator {
 pub(crate) struct StepContext<'a> {
     /// Its `memory_bytes` are this step's share.
     pub exec: ExecContext<'a>,
-    #[allow(dead_code, reason = "only a step that holds rows spills")]
     pub new_scratch: crate::NewScratch<'a>,
+    /// Whether the step's groups are complete at the end of each partition. It can then yield them, and
+    /// its hash table stays in the processor's cache.
+    pub has_groups_within_partitions: bool,
 }
 
 pub(crate) fn resolve(
@@ -79,7 +92,7 @@ pub(crate) fn resolve(
         Step::Lookup(_) => return Err(AnalysisError::Unsupported("a lookup")),
         Step::Filter(text) => Box::new(Filter::resolve(text, input)?),
         Step::Project(columns) => Box::new(Project::resolve(columns, input)?),
-        Step::Aggregate(_) => return Err(AnalysisError::Unsupported("an aggregate")),
-        Step::Firsts(_) => return Err(AnalysisError::Unsupported("row_number()")),
+        Step::Aggregate(aggregate) => Box::new(Aggregate::resolve(aggregate, input)?),
+        Step::Firsts(firsts) => Box::new(FirstsStep::resolve(firsts, input)?),
     })
 }

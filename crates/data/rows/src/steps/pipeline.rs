@@ -4,6 +4,7 @@ use lazyjoin_model::{FileStats, RowChecksum};
 
 use super::{Next, Operator, ResolvedStep, Rows, StepContext};
 use crate::join::ResultWriter;
+use crate::resolved::ResultLeaf;
 use crate::{ChunkSums, ExecContext, JoinError, NewScratch, Piece, ResolvedJoin};
 
 /// The steps that work row by row share this part of a task's memory, up to a limit for each beyond which
@@ -48,9 +49,21 @@ impl<'a> Pipeline<'a> {
         if resolved.steps().is_empty() {
             return Ok(writer);
         }
+        // The leaves of each step's input that hold a key, and which key that is.
+        let joined = resolved.result_leaves().iter().enumerate();
+        let key = |(leaf, it): (_, &_)| {
+            if let ResultLeaf::Key(key) = *it { Some((leaf, key)) } else { None }
+        };
+        let mut keys = Vec::from_iter(joined.filter_map(key));
         let operators = resolved.steps().iter().map(|step| {
+            let is_grouped = |key| keys.iter().any(|it| it.1 == key && step.groups_by(it.0));
+            let has_groups_within_partitions =
+                resolved.keeps_keys_whole() && (0..resolved.keys()).all(is_grouped);
+            keys =
+                keys.iter().filter_map(|&(leaf, key)| Some((step.passes_on(leaf)?, key))).collect();
             let memory_bytes = share(resolved, &**step, context.memory_bytes);
-            step.start(StepContext { exec: ExecContext { memory_bytes, ..context }, new_scratch })
+            let exec = ExecContext { memory_bytes, ..context };
+            step.start(StepContext { exec, new_scratch, has_groups_within_partitions })
         });
         let operators = operators.collect::<Result<_, _>>()?;
         let written_leaves = resolved.result().iter().map(|it| it.leaves().len()).sum();

@@ -23,7 +23,6 @@ pub(crate) struct TakenRows<'a> {
 }
 
 impl<'a> Rows<'a> {
-    #[allow(dead_code, reason = "only a step that holds rows has columns of its own")]
     pub fn of(columns: &'a [Column], rows: &'a [u32]) -> Rows<'a> {
         let select =
             |column: &'a Column| Some(Selection { column, has_nulls: column.has_nulls(), rows });

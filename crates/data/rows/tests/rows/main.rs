@@ -1,6 +1,9 @@
 //! Drives the crate as a worker does, and checks it against Arrow's reader and a naive join.
 
+mod aggregates;
+mod conditions;
 mod faults;
+mod firsts;
 mod indexes;
 mod joins;
 mod keys;
@@ -8,6 +11,7 @@ mod levels;
 mod meanings;
 mod null_safe;
 mod pipeline;
+mod plain;
 mod refresh;
 mod remote;
 mod reproducible;

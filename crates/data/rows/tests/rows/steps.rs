@@ -3,16 +3,11 @@
 use std::sync::Arc;
 
 use arrow_array::{Int32Array, Int64Array, StringArray, UInt32Array};
-use lazyjoin_model::{JoinSpec, JoinType, Named, Side, Sides, Step, Steps};
+use lazyjoin_model::{JoinSpec, JoinType, Side, Sides, Step, Steps};
 use lazyjoin_rows::ResolvedJoin;
 
 use crate::pipeline::{Job, batch, lines, parquet, read};
-
-/// Each item is `NAME=EXPRESSION`.
-fn named(items: &str) -> Vec<Named> {
-    let pairs = items.split(';').filter_map(|it| it.split_once('='));
-    pairs.map(|(name, text)| Named { name: name.into(), expression: text.into() }).collect()
-}
+use crate::plain::named;
 
 fn job(on: &str, how: JoinType, [left, right]: [&str; 2], after: Vec<Step>) -> anyhow::Result<Job> {
     let scans = batch([

@@ -1,0 +1,189 @@
+//! Finds the rows of a key that satisfy a condition's inequalities, without trying each.
+//!
+//! Of two build values, the *stronger* is the one that satisfies an inequality with more probe values.
+//! Each key's build rows are sorted from weak to strong in the first inequality, so a binary search finds
+//! those that satisfy it, nearest first. For the second, a tree has the strongest value of each stretch
+//! of them, so stretches without a match are skipped.
+
+use std::ops::Range;
+
+use lazyjoin_model::{Side, Sides};
+
+use super::JoinError;
+use super::build_keys::NO_MATCH;
+use super::groups::Groups;
+use crate::ExecContext;
+use crate::column::{Batch, Column, Values};
+use crate::grouping::Value;
+use crate::output::Selection;
+use crate::resolved::{Limit, Matching};
+use crate::steps::{RowCondition, Rows, append_array};
+
+/// Each value in the tree stands for two to this power of those below it.
+const FAN_OUT_BITS: usize = 3;
+
+/// The rows of one side's batch that nothing in themselves keeps from matching. They are named by their
+/// position in `rows`, which is sorted by group.
+pub struct Candidates<'a> {
+    limits: &'a [Limit],
+    side: Side,
+    pub rows: Vec<u32>,
+    groups: Groups,
+    /// For each limit, the value at each position.
+    values: Vec<Values>,
+    /// The levels of the tree, from the lowest.
+    strongest: Vec<Vec<u64>>,
+}
+
+impl<'a> Candidates<'a> {
+    /// `groups` has the group of each row, of `group_count`. Only a build side can be searched.
+    pub fn of(
+        matching: &'a Matching,
+        (side, is_build): (Side, bool),
+        batch: &Batch,
+        (groups, group_count): (&[u32], usize),
+        context: ExecContext<'_>,
+    ) -> Result<Candidates<'a>, JoinError> {
+        let reader = PairReader::new(matching, Sides::from_fn(|it| (it == side).then_some(batch)));
+        let mut both = Sides::<Vec<u32>>::default();
+        both[side].extend((0..groups.len() as u32).filter(|&row| groups[row as usize] != NO_MATCH));
+        reader.retain(&matching.own[side], &mut both, context)?;
+
+        let mut groups = Vec::from_iter(both[side].iter().map(|&row| groups[row as usize]));
+        let mut values = Vec::new();
+        for limit in &matching.limits {
+            let (expression, mut column) = (&limit.values[side], Column::new(limit.leaf.kind()));
+            let operands = expression.operands(&reader.rows(&both));
+            expression
+                .evaluate(&operands, context, |it| append_array(&it, &limit.leaf, &mut column))?;
+            groups.iter_mut().zip(&column.nulls).filter(|it| *it.1).for_each(|it| *it.0 = NO_MATCH);
+            values.push(column.values);
+        }
+
+        let (limits, mut groups) = (&matching.limits[..], Groups::of(groups, group_count));
+        if let (Some(limit), Some(values), true) = (limits.first(), values.first(), is_build) {
+            let value = |at: &u32| value_of(values, values.words[*at as usize]);
+            for group in NO_MATCH + 1..group_count as u32 {
+                let rows = groups.rows_mut(group);
+                rows.sort_unstable_by(|ours, theirs| {
+                    limit.strength(side, value(ours), value(theirs))
+                });
+            }
+        }
+        for Values { words, .. } in &mut values {
+            *words = groups.all_rows().iter().map(|&at| words[at as usize]).collect();
+        }
+        let rows = groups.all_rows().iter().map(|&at| both[side][at as usize]).collect();
+        let mut candidates =
+            Candidates { limits, side, rows, groups, values, strongest: Vec::new() };
+        if is_build && limits.len() > 1 {
+            candidates.grow_tree();
+        }
+        Ok(candidates)
+    }
+
+    pub fn positions(&self, group: u32) -> Range<usize> {
+        self.groups.range(group)
+    }
+
+    /// The first of `among`, which are of one group, from which on all satisfy the first limit with the
+    /// probe side's row at `theirs`.
+    #[inline]
+    pub fn start(&self, among: Range<usize>, probe: &Candidates<'_>, theirs: usize) -> usize {
+        let Some(ours) = self.values.first() else { return among.start };
+        among.start + ours.words[among].partition_point(|&it| !self.holds(0, it, probe, theirs))
+    }
+
+    /// The first of `among` that satisfies the second limit.
+    #[inline]
+    pub fn find(
+        &self,
+        among: Range<usize>,
+        probe: &Candidates<'_>,
+        theirs: usize,
+    ) -> Option<usize> {
+        let Some(ours) = self.values.get(1) else { return { among }.next() };
+        let (holds, mut at) = (|word| self.holds(1, word, probe, theirs), among.start);
+        while at < among.end {
+            if holds(ours.words[at]) {
+                return Some(at);
+            }
+            let levels = self.strongest.iter().zip(1..).take_while(|&(level, height)| {
+                let bits = FAN_OUT_BITS * height;
+                at.trailing_zeros() as usize >= bits && !holds(level[at >> bits])
+            });
+            at += 1 << (FAN_OUT_BITS * levels.count());
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn holds(&self, limit: usize, word: u64, probe: &Candidates<'_>, theirs: usize) -> bool {
+        let (ours, their_values) = (value_of(&self.values[limit], word), &probe.values[limit]);
+        let (limit, theirs) =
+            (&self.limits[limit], value_of(their_values, their_values.words[theirs]));
+        let order = limit.strength(self.side, ours, theirs);
+        order.is_gt() || (order.is_eq() && limit.may_equal)
+    }
+
+    /// A null counts as zero here, which at worst keeps a stretch from being skipped.
+    fn grow_tree(&mut self) {
+        let (limit, values) = (&self.limits[1], &self.values[1]);
+        let stronger = |ours: &u64, theirs: &u64| {
+            limit.strength(self.side, value_of(values, *ours), value_of(values, *theirs))
+        };
+        while let below @ [_, _, ..] = &self.strongest.last().unwrap_or(&values.words)[..] {
+            let stretches = below.chunks(1 << FAN_OUT_BITS);
+            let level = stretches.flat_map(|it| it.iter().copied().max_by(stronger)).collect();
+            self.strongest.push(level);
+        }
+    }
+}
+
+impl Limit {
+    /// Compares two values as if both were of `side`.
+    #[inline(always)]
+    fn strength(&self, side: Side, ours: Value<'_>, theirs: Value<'_>) -> std::cmp::Ordering {
+        let order = self.collation.compare(ours, theirs);
+        if side == self.lesser { order.reverse() } else { order }
+    }
+}
+
+fn value_of(values: &Values, word: u64) -> Value<'_> {
+    Value { word, is_null: false, data: &values.data }
+}
+
+/// Presents pairs of rows of two batches, or rows of only one, to a condition's expressions.
+pub struct PairReader<'a>(Vec<Option<(Side, &'a Column, bool)>>);
+
+impl<'a> PairReader<'a> {
+    pub fn new(matching: &Matching, batches: Sides<Option<&'a Batch>>) -> PairReader<'a> {
+        let leaves = matching.leaves.iter().map(|&(side, at)| {
+            let column = &batches[side]?.columns[at];
+            Some((side, column, column.has_nulls()))
+        });
+        PairReader(leaves.collect())
+    }
+
+    /// Keeps the pairs for which all `conditions` hold. Each sees only what those before it have left.
+    pub fn retain(
+        &self,
+        conditions: &[RowCondition],
+        pairs: &mut Sides<Vec<u32>>,
+        context: ExecContext<'_>,
+    ) -> Result<(), JoinError> {
+        for condition in conditions {
+            let holds = condition.holds(&self.rows(pairs), context)?;
+            *pairs = pairs
+                .map(|rows| holds.set_indices().map_while(|at| rows.get(at)).copied().collect());
+        }
+        Ok(())
+    }
+
+    fn rows<'r>(&'r self, pairs: &'r Sides<Vec<u32>>) -> Rows<'r> {
+        let select =
+            |(side, column, has_nulls)| Selection { column, has_nulls, rows: &pairs[side] };
+        let leaves = self.0.iter().map(|leaf| leaf.map(select)).collect();
+        Rows { count: pairs.left.len().max(pairs.right.len()), leaves }
+    }
+}
