@@ -6,16 +6,16 @@ use crate::column::distinct::Numbering;
 use crate::column::{Batch, Kind};
 
 /// Numbers groups from zero, in order of first appearance.
-pub struct GroupTable<'a> {
+pub struct GroupTable {
     /// Over all columns of `keys`.
-    within: &'a Order,
+    pub within: Order,
     numbering: Numbering,
     /// One row for each group.
     pub keys: Batch,
 }
 
-impl<'a> GroupTable<'a> {
-    pub fn new(within: &'a Order, kinds: &[Kind]) -> GroupTable<'a> {
+impl GroupTable {
+    pub fn new(within: Order, kinds: &[Kind]) -> GroupTable {
         GroupTable { within, numbering: Numbering::with_capacity(0), keys: Batch::new(kinds) }
     }
 
@@ -38,6 +38,12 @@ impl<'a> GroupTable<'a> {
             keys.iter().zip(ours).for_each(|(key, ours)| key.value(row).push_to(ours));
         }
         group as usize
+    }
+
+    #[inline(always)]
+    pub fn find(&self, keys: &[View<'_>], row: usize, hash: u64) -> Option<usize> {
+        let equal = |group| self.within.equal((&self.keys.columns, group), (keys, row));
+        self.numbering.find(hash, equal).map(|group| group as usize)
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -3,6 +3,7 @@
 //! Rows are picked, then routed, then packed. Memory decides only where one run ends and the next
 //! begins.
 
+mod combiner;
 mod delete_files;
 mod long_texts;
 mod popular_keys;
@@ -22,6 +23,7 @@ use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::refresh::{KeyTest, StageReader};
 use crate::run::{Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
+use combiner::Combiner;
 pub use delete_files::{DeleteError, DeleteSearch, DeleteSet};
 pub use rewrite::{check_values_fit, rewrite_file};
 use route::Router;
@@ -148,6 +150,7 @@ pub fn scan(
         sink(run, bytes).map_err(ScanError::Sink)
     };
 
+    let mut combiner = Combiner::of(resolved, split.id.side);
     while let Some((batch, rows)) = reader.next()? {
         if context.is_cancelled() {
             return Err(ScanError::Cancelled);
@@ -156,11 +159,19 @@ pub fn scan(
             admit_merges();
             continue;
         }
-        let note = |partition, bytes| sizes.add(partition, bytes);
-        builder.push(batch, &router.route(batch, rows), note);
+        let (mut note, mut due) = (|partition, bytes| sizes.add(partition, bytes), Vec::new());
+        let combine = |routes: &[_]| {
+            combiner.as_mut().map_or(Vec::new(), |it| it.take(batch, routes, &mut due))
+        };
+        builder.push(batch, &router.route(batch, rows, combine), &mut note);
         reader.release();
+        for held in due {
+            builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), &mut note);
+        }
 
-        let others_bytes = reader.memory_bytes() + sizes.memory_bytes() + 2 * batch_bytes;
+        let held_bytes = combiner.as_ref().map_or(0, Combiner::memory_bytes);
+        let others_bytes =
+            reader.memory_bytes() + held_bytes + sizes.memory_bytes() + 2 * batch_bytes;
         // The next batch may load a page.
         let is_over = |builder: &RunBuilder| {
             let transient_bytes = builder.finishing_bytes().max(reader.transient_bytes());
@@ -176,6 +187,11 @@ pub fn scan(
             }
         }
         admit_merges();
+    }
+    if let Some(mut combiner) = combiner {
+        let (held, note) = (combiner.empty(), |partition, bytes| sizes.add(partition, bytes));
+        builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), note);
+        router.totals.dropped_rows += combiner.removed_rows;
     }
     reader.finish(&mut router.totals);
     store(&mut builder, router.salt())?;

@@ -58,8 +58,13 @@ impl Router {
     }
 
     /// Returns the partition of each of the batch's first `rows` rows, or `None` for a row that is
-    /// dropped.
-    pub fn route(&mut self, batch: &Batch, rows: usize) -> Vec<Option<u32>> {
+    /// dropped. `withhold` sees those first, and names further rows that are not to be shipped now.
+    pub fn route(
+        &mut self,
+        batch: &Batch,
+        rows: usize,
+        withhold: impl FnOnce(&[Option<u32>]) -> Vec<usize>,
+    ) -> Vec<Option<u32>> {
         let within = |span: Span, hash| span.start + reduce(hash, span.len());
         let (popular, spans) = (&self.popular, [self.shuffled, self.local_hot]);
         let route = |&hash: &u64| {
@@ -79,15 +84,18 @@ impl Router {
                     xxh3_64_with_seed(&(self.position + row as u64).to_le_bytes(), self.split_seed);
                 if self.keeps_null_keys {
                     if !self.resolved.keeps_keys_whole() {
-                    routes[row] = Some(within(self.local_hot, hash));
+                        routes[row] = Some(within(self.local_hot, hash));
                     }
                 } else if routes[row].take().is_some() {
                     (hashes[row], dropped) = (0, dropped + 1);
                 }
             }
         }
+        let withheld = withhold(&routes);
+        withheld.iter().for_each(|&row| (routes[row], hashes[row]) = (None, 0));
         let hash_sum = hashes.into_iter().fold(0, u64::wrapping_add);
-        self.totals.shipped += RowChecksum { rows: rows as u64 - dropped, hash_sum };
+        self.totals.shipped +=
+            RowChecksum { rows: (rows - withheld.len()) as u64 - dropped, hash_sum };
         self.totals.dropped_rows += dropped;
         self.totals.dropped_null_keys += dropped;
         self.position += rows as u64;

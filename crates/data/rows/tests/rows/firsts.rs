@@ -106,3 +106,20 @@ fn a_list_is_carried_along_but_cannot_give_the_order() {
     check(&first_by("float").unwrap(), ["-4.0,[-4.0]"], "");
     assert!(first_by("list").err().unwrap().to_string().contains("cannot be put in order"));
 }
+
+#[test]
+fn a_scan_ships_few_rows_of_a_hot_key_and_the_same_ones_in_any_memory() {
+    // The hot key pauses for so long that the table rests, and some of its rows are too long for the table.
+    let mut rows = table(5, 150_000, 1 << 40, 9000, 4);
+    rows[30_000..60_000].iter_mut().for_each(|row| row.key = Some(row.id));
+    rows.iter_mut().step_by(997).for_each(|row| row.text = Some("0".repeat(99)));
+    let firsts = Sides { left: Some(firsts("key", 1, "n")), right: None };
+    let steps = Steps { firsts, keeps_keys_whole: true, ..Steps::default() };
+    let mut job = job_of_one(&batch_of(&rows), COLUMNS, steps).unwrap();
+    let (shipped, expected) = (job.shipped().unwrap(), numbered(&rows, "key", 1));
+    let needless = |count: usize| count - expected.len();
+    assert!(needless(shipped.left.rows as usize) < needless(rows.len()) / 5, "{shipped:?}");
+    job.memory_bytes *= 20;
+    assert_eq!(job.shipped().unwrap(), shipped);
+    check(&job, expected.into_iter().map(line), "");
+}

@@ -48,7 +48,7 @@ struct Aggregating<'a> {
 
 struct Table<'a> {
     step: &'a Aggregate,
-    groups: GroupTable<'a>,
+    groups: GroupTable,
     accumulators: Vec<Accumulator<'a>>,
 }
 
@@ -173,7 +173,7 @@ impl<'a> Table<'a> {
         let accumulators = step.calls.iter().map(Call::start).collect::<Result<_, _>>()?;
         Ok(Table {
             step,
-            groups: GroupTable::new(within, &kinds[step.spilled_groups()]),
+            groups: GroupTable::new(within.clone(), &kinds[step.spilled_groups()]),
             accumulators,
         })
     }
