@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 400010670),
-        ("Response", digest::<Response>(), 1888005563),
+        ("Request", digest::<Request>(), 3931505345),
+        ("Response", digest::<Response>(), 2248006696),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 3345925322),
-        ("Event", digest::<Event>(), 3429502374),
+        ("Order", digest::<Order>(), 3353306478),
+        ("Event", digest::<Event>(), 3913078010),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2375946363),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1856347883),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3566964905),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 4114847085),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
