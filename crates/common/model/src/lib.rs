@@ -87,7 +87,7 @@ pub use output::{
     ColumnStats, DataFile, Layout, PartitionField, PartitionTuple, Scalar, Transform,
 };
 pub use partition_values::PartitionValues;
-pub use partitioning::{Fingerprint, KeySample, Partitioning};
+pub use partitioning::{Fingerprint, KeySample, Partitioning, SpreadKeys};
 pub use partners::Partners;
 pub use plan::{LocalHotPartitions, Plan, Split};
 pub use priority::Priority;

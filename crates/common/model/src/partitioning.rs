@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Span;
+use crate::{Side, Span};
 
 /// Fixes each row's partition for the whole life of a job.
 ///
@@ -19,6 +19,17 @@ pub struct Partitioning {
     /// If all partitions are local hot partitions, every key counts as popular.
     pub local_hot_partitions: u32,
     pub popular: Arc<[Fingerprint]>,
+    #[serde(default)]
+    pub spread: Option<SpreadKeys>,
+}
+
+/// The hot keys of a query whose steps group by more than the key. It has no local hot partitions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SpreadKeys {
+    /// Its rows of a key are divided by their groups. The other side ships its own to every part.
+    pub side: Side,
+    /// Each key, and the number of partitions that it is divided among.
+    pub ways: Arc<[(Fingerprint, u32)]>,
 }
 
 /// Part of a key's hash. A key that collides with a popular key is treated as popular too, which
@@ -40,7 +51,13 @@ pub struct KeySample {
 impl Partitioning {
     /// With no local hot partitions.
     pub fn plain(seed: u64, partitions: u32) -> Partitioning {
-        Partitioning { seed, partitions, local_hot_partitions: 0, popular: Arc::default() }
+        Partitioning {
+            seed,
+            partitions,
+            local_hot_partitions: 0,
+            popular: Arc::default(),
+            spread: None,
+        }
     }
 
     pub fn shuffled(&self) -> Span {

@@ -41,7 +41,7 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         uncut: Default::default(),
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
-        partitioning: Partitioning { seed: 0, partitions: 1, local_hot_partitions: 0, popular },
+        partitioning: Partitioning { popular, ..Partitioning::plain(0, 1) },
         splits: found.map(|it| vec![Split { file: 0, part, only_dirty: it.set != 0 }]),
         estimates: Sides::default(),
         local_hot_sets: None,

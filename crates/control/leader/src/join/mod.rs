@@ -368,6 +368,11 @@ impl Join {
             && !join.spec.steps.has_one_table
         {
             summary.matches = Sides::from_fn(|side| view.ledger.match_counts(side, join.spec.how));
+            // That side has shipped some rows several times.
+            let plan = cluster.catalog().jobs().join(self.job).map(|it| &it.plan);
+            if let Some(spread) = plan.and_then(|it| it.partitioning.spread.as_ref()) {
+                summary.matches[spread.side.other()] = None;
+            }
         }
         summary.note_time(self.history.millis(cluster), cluster.timestamp(), request.deadline);
         summary

@@ -47,6 +47,8 @@ pub(crate) struct Resolution {
     pub columns_read: Sides<Vec<String>>,
     /// For each of the table's first files, whether no row of it can pass the predicate.
     pub ruled_out: Sides<Vec<bool>>,
+    /// The sides whose hot keys the plan may divide among partitions.
+    pub spreadable: Sides<bool>,
 }
 
 impl Analysis {
@@ -91,7 +93,15 @@ impl Analysis {
             awaited.map(resolved.rules_out(side)).collect()
         });
         let columns_read = Sides::from_fn(|side| resolved.columns_read(side));
-        Ok(Resolution { spec, result: resolved.result_schema(), views, columns_read, ruled_out })
+        let spreadable = Sides::from_fn(|side| resolved.can_spread(side));
+        Ok(Resolution {
+            spec,
+            result: resolved.result_schema(),
+            views,
+            columns_read,
+            ruled_out,
+            spreadable,
+        })
     }
 
     /// So a query is refused at once, whichever of its stages is at fault.

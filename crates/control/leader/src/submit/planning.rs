@@ -64,7 +64,7 @@ enum AnalysisStage {
     Running {
         _waiter: Arc<()>,
     },
-    Done(Result<Resolution, Failure>),
+    Done(Result<Box<Resolution>, Failure>),
 }
 
 /// The questions that are out now: first those for size estimates, and then those for samples.
@@ -180,7 +180,7 @@ impl Planning {
 
     pub fn finish_analysis(&mut self, analyzed: Analyzed) {
         if let Some(state) = self.analysis.as_mut().filter(|it| it.versions == analyzed.versions) {
-            state.stage = AnalysisStage::Done(analyzed.outcome);
+            state.stage = AnalysisStage::Done(analyzed.outcome.map(Box::new));
         }
     }
 
@@ -317,6 +317,7 @@ impl Planning {
         let racks = cluster.catalog().roster().racks();
         let mut draft = Draft::new(tables, join.spec.how, join.policy, cluster.fleet, racks);
         draft.for_steps(&join.spec, join.query.lookups.iter().map(|it| table(it).job).collect());
+        draft.allow_spreading(resolved.spreadable);
         for side in Side::BOTH {
             draft.rule_out(side, &resolved.ruled_out[side]);
             draft.note_size_estimates(side, &self.size_estimates[side]);
@@ -327,7 +328,7 @@ impl Planning {
 
     fn resolution(&self) -> Result<&Resolution, Failure> {
         match self.analysis.as_ref().map(|it| &it.stage) {
-            Some(AnalysisStage::Done(outcome)) => outcome.as_ref().map_err(Failure::clone),
+            Some(AnalysisStage::Done(outcome)) => outcome.as_deref().map_err(Failure::clone),
             _ => unreachable!("a join is analyzed before it is drafted"),
         }
     }

@@ -107,7 +107,7 @@ impl<'a> Draft<'a> {
 
     /// The splits whose keys should be sampled first, each by a different worker.
     pub fn samples_wanted(&self) -> Vec<(WorkerId, Scan)> {
-        if !self.allows_local_hot_sets() || self.is_small_side_tiny() {
+        if (!self.allows_local_hot_sets() || self.is_small_side_tiny()) && !self.may_spread() {
             return Vec::new();
         }
         let (side, mut splits) = (self.big_side(), self.splits(self.big_side()));
@@ -136,7 +136,9 @@ impl<'a> Draft<'a> {
     }
 
     pub fn plan(&self, result: Schema, seed: u64, samples: &[KeySample]) -> Plan {
-        self.plan_with(result, seed, || self.popular_keys(samples))
+        let mut plan = self.plan_with(result, seed, || self.popular_keys(samples));
+        plan.partitioning.spread = self.spread_keys(samples, plan.partitioning.partitions);
+        plan
     }
 
     /// With the popular keys that were found for another plan of the same join.
@@ -193,7 +195,13 @@ impl<'a> Draft<'a> {
         Plan {
             inputs: self.tables.map(|table| table.job),
             result,
-            partitioning: Partitioning { seed, partitions, local_hot_partitions, popular },
+            partitioning: Partitioning {
+                seed,
+                partitions,
+                local_hot_partitions,
+                popular,
+                spread: None,
+            },
             splits,
             estimates: self.estimates,
             stage: self.stage.clone(),

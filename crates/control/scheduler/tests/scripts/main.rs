@@ -2,6 +2,7 @@
 
 mod script;
 mod sieve;
+mod spread;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;

@@ -81,6 +81,15 @@ impl Order {
         hashes
     }
 
+    pub fn has(&self, leaf: usize) -> bool {
+        self.terms.iter().any(|term| term.leaf == leaf)
+    }
+
+    /// With the same seed, every worker computes the same hashes.
+    pub fn seeded(self, seed: u64) -> Order {
+        Order { seed, ..self }
+    }
+
     /// The same order, for rows that have only its columns.
     pub fn packed(&self) -> Order {
         self.terms.iter().enumerate().map(|(leaf, &term)| Term { leaf, ..term }).collect()

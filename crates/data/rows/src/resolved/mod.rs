@@ -10,6 +10,7 @@ mod layout;
 mod matching;
 mod select;
 mod spaces;
+mod spread;
 mod stage;
 mod steps;
 

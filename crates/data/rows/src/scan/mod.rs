@@ -12,12 +12,14 @@ mod route;
 mod sample;
 mod sizes;
 mod split_reader;
+mod spread;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{Deletes, Part, PartitionValues, Partitioning, Span, SplitId, SplitTotals};
 
+use crate::column::Batch;
 use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::refresh::{KeyTest, StageReader};
@@ -150,26 +152,37 @@ pub fn scan(
         sink(run, bytes).map_err(ScanError::Sink)
     };
 
-    let mut combiner = Combiner::of(resolved, split.id.side);
-    while let Some((batch, rows)) = reader.next()? {
-        if context.is_cancelled() {
-            return Err(ScanError::Cancelled);
-        }
-        if rows == 0 {
-            admit_merges();
+    let (mut combiner, mut due, mut is_read) =
+        (Combiner::of(resolved, split.id.side), Vec::<Batch>::new(), false);
+    loop {
+        let note = |partition, bytes| sizes.add(partition, bytes);
+        if let Some((copies, routes)) = router.next_copies() {
+            builder.push(copies, &routes, note);
+        } else if let Some(held) = due.pop() {
+            builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), note);
+        } else if is_read {
+            break;
+        } else if let Some((batch, rows)) = reader.next()? {
+            if context.is_cancelled() {
+                return Err(ScanError::Cancelled);
+            }
+            if rows == 0 {
+                admit_merges();
+                continue;
+            }
+            let combine = |routes: &[_]| {
+                combiner.as_mut().map_or(Vec::new(), |it| it.take(batch, routes, &mut due))
+            };
+            builder.push(batch, &router.route(batch, rows, combine), note);
+            reader.release();
+        } else {
+            due.extend(combiner.as_mut().map(Combiner::empty));
+            is_read = true;
             continue;
         }
-        let (mut note, mut due) = (|partition, bytes| sizes.add(partition, bytes), Vec::new());
-        let combine = |routes: &[_]| {
-            combiner.as_mut().map_or(Vec::new(), |it| it.take(batch, routes, &mut due))
-        };
-        builder.push(batch, &router.route(batch, rows, combine), &mut note);
-        reader.release();
-        for held in due {
-            builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), &mut note);
-        }
 
-        let held_bytes = combiner.as_ref().map_or(0, Combiner::memory_bytes);
+        let held_bytes =
+            combiner.as_ref().map_or(0, Combiner::memory_bytes) + router.memory_bytes();
         let others_bytes =
             reader.memory_bytes() + held_bytes + sizes.memory_bytes() + 2 * batch_bytes;
         // The next batch may load a page.
@@ -188,11 +201,7 @@ pub fn scan(
         }
         admit_merges();
     }
-    if let Some(mut combiner) = combiner {
-        let (held, note) = (combiner.empty(), |partition, bytes| sizes.add(partition, bytes));
-        builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), note);
-        router.totals.dropped_rows += combiner.removed_rows;
-    }
+    router.totals.dropped_rows += combiner.map_or(0, |it| it.removed_rows);
     reader.finish(&mut router.totals);
     store(&mut builder, router.salt())?;
 

@@ -11,6 +11,7 @@ use lazyjoin_model::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::popular_keys::PopularKeys;
+use super::spread::Spreader;
 use crate::ResolvedJoin;
 use crate::column::Batch;
 use crate::column::hash::{key_hashes, mix, reduce, row_hashes};
@@ -24,6 +25,7 @@ pub struct Router {
     /// can.
     local_hot: Span,
     popular: PopularKeys,
+    spreader: Option<Spreader>,
     /// Whether the join emits this side's unmatched rows. If not, rows that a null key keeps from
     /// matching are dropped here.
     keeps_null_keys: bool,
@@ -50,6 +52,7 @@ impl Router {
             },
             local_hot: or_all(partitioning.local_hot()),
             popular: PopularKeys::of(&partitioning.popular),
+            spreader: Spreader::new(resolved, partitioning, split.side),
             keeps_null_keys: resolved.how().keeps_unmatched(split.side),
             split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
             position: 0,
@@ -72,7 +75,8 @@ impl Router {
         };
         let keys = &batch.columns[..self.resolved.keys()];
         let mut routes = Vec::with_capacity(rows);
-        for hashes in key_hashes(keys, 0..rows, self.seed).chunks(256) {
+        let key_hashes = key_hashes(keys, 0..rows, self.seed);
+        for hashes in key_hashes.chunks(256) {
             hashes.iter().for_each(|&hash| popular.prefetch(Fingerprint::of(hash)));
             routes.extend(hashes.iter().map(route));
         }
@@ -93,6 +97,9 @@ impl Router {
         }
         let withheld = withhold(&routes);
         withheld.iter().for_each(|&row| (routes[row], hashes[row]) = (None, 0));
+        if let Some(spreader) = &mut self.spreader {
+            spreader.reroute(&self.resolved, batch, (&key_hashes, &hashes), &mut routes);
+        }
         let hash_sum = hashes.into_iter().fold(0, u64::wrapping_add);
         self.totals.shipped +=
             RowChecksum { rows: (rows - withheld.len()) as u64 - dropped, hash_sum };
@@ -100,6 +107,18 @@ impl Router {
         self.totals.dropped_null_keys += dropped;
         self.position += rows as u64;
         routes
+    }
+
+    /// Rows that have been routed, and are due in further partitions.
+    pub fn next_copies(&mut self) -> Option<(&Batch, Vec<Option<u32>>)> {
+        self.spreader
+            .as_mut()?
+            .next_copies(&mut self.totals.shipped)
+            .inspect(|_| self.position += 1)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.spreader.as_ref().map_or(0, Spreader::memory_bytes)
     }
 
     /// A seed for a run's checksums, which differs for each run of each split.

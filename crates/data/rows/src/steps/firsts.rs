@@ -98,7 +98,7 @@ impl ResolvedStep for FirstsStep {
     }
 
     fn groups_by(&self, leaf: usize) -> bool {
-        self.kept.within.terms.iter().any(|term| term.leaf == leaf)
+        self.kept.within.has(leaf)
     }
 
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError> {

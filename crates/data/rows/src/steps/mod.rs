@@ -52,6 +52,11 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
         None
     }
 
+    /// Whether its result is right only if one task has all rows of each group.
+    fn needs_whole_groups(&self) -> bool {
+        self.holds_rows()
+    }
+
     /// Whether it works on groups of rows that are equal in this leaf of its input.
     fn groups_by(&self, _leaf: usize) -> bool {
         false

@@ -16,6 +16,7 @@ mod refresh;
 mod remote;
 mod reproducible;
 mod sieve;
+mod spread;
 mod steps;
 mod types;
 mod variants;

@@ -104,6 +104,10 @@ impl ResolvedStep for Aggregate {
         self.group_leaves.iter().position(|&it| it == leaf)
     }
 
+    fn needs_whole_groups(&self) -> bool {
+        !self.is_partial
+    }
+
     fn groups_by(&self, leaf: usize) -> bool {
         self.group_leaves.contains(&leaf)
     }
