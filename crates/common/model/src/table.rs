@@ -124,9 +124,7 @@ impl Table {
 
     /// A cautious guess at what a worker holds to look rows up in it, with all its rows and columns.
     pub fn lookup_bytes(&self) -> u64 {
-        const INDEX_BYTES_PER_ROW: u64 = 80;
-        let decoded_bytes: u64 = self.files.iter().map(|file| file.stats.decoded_bytes).sum();
-        2 * decoded_bytes + INDEX_BYTES_PER_ROW * self.rows()
+        self.files.iter().map(|file| file.stats.lookup_bytes()).sum()
     }
 
     pub fn is_in_object_storage(&self) -> bool {
@@ -253,6 +251,12 @@ pub struct FileStats {
 }
 
 impl FileStats {
+    /// See [`Table::lookup_bytes`].
+    pub fn lookup_bytes(self) -> u64 {
+        const INDEX_BYTES_PER_ROW: u64 = 80;
+        2 * self.decoded_bytes + INDEX_BYTES_PER_ROW * self.rows
+    }
+
     /// The most rows, or values over all columns, that a file of this size can plausibly have. A
     /// footer that claims more is corrupt. Even a constant column from a common writer has only a
     /// tenth as many.

@@ -17,7 +17,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2793101106),
+        ("Order", digest::<Order>(), 2843213898),
         ("Event", digest::<Event>(), 3913078010),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),

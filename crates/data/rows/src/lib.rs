@@ -116,7 +116,9 @@ pub use schema::{
     self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
-pub use steps::{aggregate_types, column_types, is_aggregate, project_schema};
+pub use steps::{
+    LookupRows, ResolvedLookup, aggregate_types, column_types, is_aggregate, project_schema,
+};
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 
 /// The smallest `memory_bytes` for which [`scan()`] and [`join()`] promise to stay within their budget.

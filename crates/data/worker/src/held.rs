@@ -5,8 +5,11 @@
 //! Every failure is a [`Fault::Transfer`], since the leader would take any other to be about the file
 //! that is scanned.
 
+use std::cell::RefCell;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
@@ -15,13 +18,15 @@ use futures::{FutureExt, StreamExt};
 use lazyjoin_model::{TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX};
-use lazyjoin_rows::Checksummer;
+use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, FileError, ReadAt, Remote};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::compute::{Steps, page_spiller};
 use crate::node::Node;
 use crate::reader::{CheckedReader, cancellation};
 use crate::store::StoredCopy;
 use crate::transfer::{TransferError, read_range};
+use crate::waits::wait;
 
 /// Each further holder is asked this much later, so that a paused or slow one costs little.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
@@ -62,20 +67,81 @@ pub fn read<T: Send + 'static>(
         }
     }
     let (shared, file) = (node.clone(), file.clone());
-    begin(node, async move { fetch(&shared, &file, range, check).await })
+    let request = |start| {
+        let (location, stats) = (file.location.clone(), file.stats);
+        let bytes = u64::min(range.end - start, PIECE_BYTES_MAX as u64) as u32;
+        DataRequest::ReadRange { location, stats, start, bytes }
+    };
+    let requests = Vec::from_iter(range.clone().step_by(PIECE_BYTES_MAX).map(request));
+    begin(node, async move { fetch(&shared, &file, &requests, check).await })
+}
+
+/// A file of any size that other workers hold. Only the chunks that are wanted are fetched, and each is verified.
+pub struct HeldFile {
+    node: Arc<Node>,
+    file: TableFile,
+    sums: Arc<ChunkSums>,
+    steps: Steps,
+    last_chunk: RefCell<Option<(u64, Vec<u8>)>>,
+}
+
+impl HeldFile {
+    pub fn open(node: &Arc<Node>, file: TableFile, steps: &Steps) -> Result<HeldFile, Fault> {
+        let (shared, asked) = (node.clone(), file.clone());
+        let sums = wait(begin(node, async move {
+            let (location, stats) = (asked.location.clone(), asked.stats);
+            let request = DataRequest::ChunkChecksums { location, stats };
+            fetch(&shared, &asked, &[request], |sums| ChunkSums::decode(&sums, &stats)).await
+        }))?;
+        let (node, steps) = (node.clone(), steps.clone());
+        Ok(HeldFile { node, file, sums: sums.into(), steps, last_chunk: RefCell::default() })
+    }
+}
+
+impl Remote for HeldFile {
+    fn bytes(&self) -> u64 {
+        self.file.stats.bytes
+    }
+
+    fn fetch(
+        &self,
+        range: Range<u64>,
+        sink: &mut dyn FnMut(&[u8]) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        for chunk in range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) {
+            let (start, sums) = (chunk * CHUNK_BYTES, self.sums.clone());
+            let end = self.bytes().min(start + CHUNK_BYTES);
+            let check = move |bytes: Vec<u8>| sums.matches_chunk(chunk, &bytes).then_some(bytes);
+            let bytes = match self.last_chunk.take() {
+                Some((last, bytes)) if last == chunk => bytes,
+                _ => wait(read(&self.node, &self.file, start..end, check))
+                    .map_err(io::Error::other)?,
+            };
+            self.steps.fetch_add(1, Ordering::Relaxed);
+            let [from, to] =
+                [range.start, range.end].map(|it| (it.clamp(start, end) - start) as usize);
+            sink(&bytes[from..to])?;
+            self.last_chunk.replace(Some((chunk, bytes)));
+        }
+        Ok(())
+    }
+
+    fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
+        Ok(page_spiller(&self.node, Default::default())(bytes.to_vec()))
+    }
 }
 
 async fn fetch<T>(
     node: &Node,
     file: &TableFile,
-    range: Range<u64>,
+    requests: &[DataRequest],
     check: impl Fn(Vec<u8>) -> Option<T>,
 ) -> Result<T, Fault> {
     let (mut untried, mut asked) = (file.holders.clone(), FuturesUnordered::new());
     rand::seq::SliceRandom::shuffle(&mut untried[..], &mut rand::rng());
     let mut reason = "no worker has it".to_owned();
     loop {
-        asked.extend(untried.pop().map(|holder| fetch_from(node, holder, file, range.clone())));
+        asked.extend(untried.pop().map(|holder| fetch_from(node, holder, requests)));
         reason = match tokio::time::timeout(HEDGE_AFTER, asked.next()).await {
             Err(_) => continue,
             Ok(None) => return Err(Fault::Transfer(format!("{}: {reason}", file.location))),
@@ -91,15 +157,11 @@ async fn fetch<T>(
 async fn fetch_from(
     node: &Node,
     holder: WorkerId,
-    file: &TableFile,
-    range: Range<u64>,
+    requests: &[DataRequest],
 ) -> Result<Vec<u8>, TransferError> {
     let (peer, mut fetched) = (node.peers.get(holder), Vec::new());
-    for start in range.clone().step_by(PIECE_BYTES_MAX) {
-        let (location, stats) = (file.location.clone(), file.stats);
-        let bytes = (range.end - start).min(PIECE_BYTES_MAX as u64) as u32;
-        let request = DataRequest::ReadRange { location, stats, start, bytes };
-        fetched.extend(read_range(node, &peer, &request).await?);
+    for request in requests {
+        fetched.extend(read_range(node, &peer, request).await?);
     }
     Ok(fetched)
 }

@@ -35,6 +35,8 @@ pub struct JobDescriptor {
     /// Present for a stage of a refresh. `spec.how` is then [`StagePlan::scheduled_as`].
     pub stage: Option<StageDescriptor>,
     pub sieve: Option<SieveDescriptor>,
+    /// For each table that rows are looked up in, every file with its holders.
+    pub lookups: Vec<Vec<(Scan, Vec<WorkerId>)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

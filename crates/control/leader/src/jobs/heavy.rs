@@ -1,4 +1,4 @@
-//! Tells which joins are *heavy*: they have so many columns or splits that the smallest worker has
+//! Tells which joins are *heavy*: they have so many columns, splits or rows to look up that the smallest worker has
 //! no memory to keep several open. Those run one at a time, the oldest first, and others pass them.
 
 use lazyjoin_history::JobHistory;
@@ -43,5 +43,8 @@ fn open_bytes(job: JobId, cluster: Observer) -> u64 {
     let layout = join.writing.as_ref().map(|it| &it.output.layout.schema);
     let schemas = [&view.tables.left.schema, &view.tables.right.schema].into_iter().chain(layout);
     let splits = join.plan.extent().splits.map(|&count| u64::from(count));
-    columns_bytes(schemas) + (splits.left + splits.right) * (SPLIT_BYTES + SCANNED_SPLIT_BYTES)
+    let lookups = join.plan.lookups.iter().filter_map(|&it| cluster.catalog().tables().table(it));
+    lookups.map(|it| it.lookup_bytes().min(u32::MAX.into())).sum::<u64>()
+        + columns_bytes(schemas)
+        + (splits.left + splits.right) * (SPLIT_BYTES + SCANNED_SPLIT_BYTES)
 }

@@ -18,12 +18,12 @@ mod stall_detector;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Denial, Job, JobCommand, Past, StageCommand};
+use lazyjoin_catalog::{Catalog, Denial, Job, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
-    Extent, Failure, JobId, JoinSpec, JoinType, Plan, Policy, Roster, SegmentId, Sides, Sieve,
-    SplitId, StagePlan, Summary, Table, Work, WorkerId,
+    Extent, Failure, JobId, JoinSpec, JoinType, Part, Plan, Policy, Roster, SegmentId, Side, Sides,
+    Sieve, Split, SplitId, StagePlan, Summary, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -93,6 +93,7 @@ impl Join {
             spec: JoinSpec { how, ..cluster.catalog().spec_of(running) },
             stage,
             sieve: join.plan.sieve.map(|sieve| describe_sieve(sieve, &join.plan, view)),
+            lookups: describe_lookups(job, cluster.catalog()),
             schemas: view.tables.map(|table| table.schema.clone()),
             partitioning: join.plan.partitioning.clone(),
             extent: join.plan.extent(),
@@ -153,6 +154,11 @@ impl Join {
         // A worker that has the join open is not sent the descriptor again. Its popular keys can
         // take a megabyte, which a new leader's link has no time for.
         if retained.is_none() {
+            // Their files may have other holders by now.
+            let lookups = describe_lookups(self.job, cluster.catalog());
+            if lookups != self.descriptor.lookups && !lookups.is_empty() {
+                Arc::make_mut(&mut self.descriptor).lookups = lookups;
+            }
             cluster.outbox.order(worker, Order::Open(self.descriptor.clone()));
         }
         self.committer.forget(worker);
@@ -428,4 +434,16 @@ fn describe_sieve(sieve: Sieve, plan: &Plan, view: View) -> SieveDescriptor {
         (Scan::of(SplitId { side, index }, split, table), holders)
     });
     SieveDescriptor { plan: sieve, splits: splits.collect() }
+}
+
+fn describe_lookups(job: JobId, catalog: &Catalog) -> Vec<Vec<(Scan, Vec<WorkerId>)>> {
+    let describe = |&id| {
+        let table = catalog.tables().table(id).expect("lookups are kept");
+        let files = (0..).zip(&table.files).filter(|(_, file)| file.stats.rows > 0);
+        Vec::from_iter(files.map(|(index, file)| {
+            let whole = Split { file: index, part: Part { index: 0, count: 1 }, only_dirty: false };
+            (Scan::of(SplitId { side: Side::Right, index }, whole, table), file.holders.clone())
+        }))
+    };
+    catalog.jobs().join(job).iter().flat_map(|join| &join.plan.lookups).map(describe).collect()
 }

@@ -31,6 +31,7 @@ use crate::refresh::{write_tally, write_vectors};
 use crate::steps::{self, Pipeline};
 use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
 pub(crate) use blocks::Blocks;
+pub(crate) use build_keys::{BuildKeys, NO_MATCH};
 pub(crate) use groups::Groups;
 use joiner::Joiner;
 pub(crate) use writer::ResultWriter;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, KeyPair, Side, Sides};
-use lazyjoin_predicate::{KeyExpression, PredicateError, Syntax, UUID, Unresolved};
+use lazyjoin_predicate::{Expression, KeyExpression, PredicateError, Syntax, UUID, Unresolved};
 use parquet::basic::{Repetition, Type as Storage};
 use parquet::schema::types::Type;
 
@@ -41,6 +41,9 @@ pub fn resolve(
     tables: &Sides<Scope<'_>>,
     how: JoinType,
 ) -> Result<Vec<Key>, AnalysisError> {
+    if on.is_empty() {
+        return constant(tables).map(|key| vec![key]);
+    }
     let mut keys: Vec<Key> = Vec::new();
     for position in 0..on.len() {
         let is_name = |text: &str| tables.left.names.has(text) || tables.right.names.has(text);
@@ -73,6 +76,14 @@ pub fn resolve(
         keys.push(key);
     }
     Ok(keys)
+}
+
+/// The one key of all rows, in a stage that has none.
+fn constant(tables: &Sides<Scope<'_>>) -> Result<Key, AnalysisError> {
+    let zero = Expression::bind("0", tables.left.types()).expect("it is a number");
+    let field = schema::computed_field("key", zero.data_type())?;
+    let shipped = tables.map(|table| table.computed(("key", "0"), zero.clone(), &field));
+    Ok(Key { shipped, columns: None, result: None, is_null_safe: false })
 }
 
 /// The sides of one key of `on`, without the spaces that are not part of a name. It is refused if the text that

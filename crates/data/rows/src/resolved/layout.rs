@@ -32,7 +32,7 @@ pub enum Role<'a> {
 /// A key keeps its left name. Another column takes its side's suffix if the other side, or a key,
 /// has the same name, whether or not that one is selected.
 pub fn outputs<'a>(
-    tables: &'a Sides<Vec<Field>>,
+    tables: &Sides<&'a [Field]>,
     keys: &'a [Key],
     spec: &'a JoinSpec,
 ) -> Result<(Vec<Output<'a>>, Option<Step>), AnalysisError> {

@@ -62,6 +62,8 @@ struct Parts {
     encodings: Encodings,
     /// For each key column, whether a null in it matches a null.
     null_safe: Vec<bool>,
+    /// Whether its only key is a constant.
+    is_keyless: bool,
     /// The columns that each side ships: the keys first, and then the payload that the result
     /// needs.
     shipped: Sides<Vec<Shipped>>,
@@ -207,13 +209,20 @@ pub fn check_syntax(spec: &JoinSpec) -> Result<(), AnalysisError> {
 impl ResolvedJoin {
     pub fn new(schemas: &Sides<Schema>, spec: &JoinSpec) -> Result<Self, AnalysisError> {
         let tables = Sides::try_from_fn(|side| schema::decode(&schemas[side]))?;
-        if spec.on.is_empty() {
+        if spec.on.is_empty() && !spec.steps.has_one_table {
             return Err(AnalysisError::NoKeys);
         }
+        Self::of_fields(Sides { left: &tables.left, right: &tables.right }, spec)
+    }
+
+    /// With no keys, all rows get the same one.
+    pub(crate) fn of_fields(
+        tables: Sides<&[Field]>,
+        spec: &JoinSpec,
+    ) -> Result<Self, AnalysisError> {
         let how = spec.how;
         let scopes = tables.map(|fields| Scope::new(fields));
         let keys = keys::resolve(&spec.on, &scopes, how)?;
-        steps::refuse_unbuilt(&spec.steps)?;
         let (row, selecting) = match &spec.steps.columns {
             Some(_) if !spec.select.is_empty() => {
                 return Err(AnalysisError::Unsupported("--select in a query"));
@@ -247,6 +256,7 @@ impl ResolvedJoin {
         Ok(Self(Arc::new(Parts {
             how,
             encodings: spec.encodings,
+            is_keyless: spec.on.is_empty(),
             null_safe: keys.iter().map(|key| key.is_null_safe).collect(),
             firsts: matching::side_firsts(&spec.steps, &row.sides, &kinds)?,
             matching: Matching::resolve(&spec.steps, how, &row.sides, &kinds)?,
@@ -337,6 +347,10 @@ impl ResolvedJoin {
     /// How many of the leading columns of either side are keys.
     pub(crate) fn keys(&self) -> usize {
         self.0.null_safe.len()
+    }
+
+    pub(crate) fn is_keyless(&self) -> bool {
+        self.0.is_keyless
     }
 
     /// Those of a batch's key columns in which a null keeps its row from matching.

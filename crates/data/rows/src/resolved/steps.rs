@@ -2,24 +2,18 @@
 
 use std::collections::HashSet;
 
-use lazyjoin_model::{Named, Schema, Step, Steps};
+use lazyjoin_model::{Named, Schema, Step};
 use lazyjoin_predicate::{Expression, PredicateError, Syntax, Unresolved, excerpt};
 
 use super::{AnalysisError, ResolvedJoin, Scope};
 use crate::schema::{self, Field};
-use crate::steps::{self, ResolvedStep, computed_field};
+use crate::steps::{self, ResolvedLookup, ResolvedStep, computed_field};
 
 /// What the expression of a [`Named`] turns out to be.
 pub(crate) enum Selected {
     /// Only the name of the column at this position.
     Column(usize),
     Computed(Box<Expression>),
-}
-
-pub fn refuse_unbuilt(steps: &Steps) -> Result<(), AnalysisError> {
-    let refuse =
-        |is_used, what| if is_used { Err(AnalysisError::Unsupported(what)) } else { Ok(()) };
-    refuse(steps.has_one_table, "a stage with one table")
 }
 
 /// Resolves each step against what the one before it yields.
@@ -53,6 +47,11 @@ impl ResolvedJoin {
     pub fn step_schemas(&self) -> Vec<Schema> {
         let all = [&self.0.joined[..]].into_iter().chain(self.steps().iter().map(|it| it.fields()));
         all.map(|fields| schema::encode(fields).expect("resolved columns are valid")).collect()
+    }
+
+    /// Each must be loaded before a task runs.
+    pub fn lookups(&self) -> impl Iterator<Item = &ResolvedLookup> {
+        self.steps().iter().filter_map(|step| step.as_lookup())
     }
 
     pub(crate) fn steps(&self) -> &[Box<dyn ResolvedStep>] {

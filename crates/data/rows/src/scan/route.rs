@@ -16,6 +16,9 @@ use crate::ResolvedJoin;
 use crate::column::Batch;
 use crate::column::hash::{key_hashes, mix, reduce, row_hashes};
 
+/// Rows that have no key may go anywhere. So many neighbours stay together, since they compress better so.
+const STRETCH_ROWS: u64 = 2048;
+
 pub struct Router {
     resolved: ResolvedJoin,
     seed: u64,
@@ -79,6 +82,12 @@ impl Router {
         for hashes in key_hashes.chunks(256) {
             hashes.iter().for_each(|&hash| popular.prefetch(Fingerprint::of(hash)));
             routes.extend(hashes.iter().map(route));
+        }
+        if self.resolved.is_keyless() {
+            for (route, position) in routes.iter_mut().zip(self.position..) {
+                *route =
+                    Some(within(self.local_hot, mix(self.split_seed ^ (position / STRETCH_ROWS))));
+            }
         }
         let (mut hashes, mut dropped) = (row_hashes(&batch.columns, 0..rows), 0);
         for key in self.resolved.strict_keys(batch).iter().filter(|key| key.has_nulls()) {

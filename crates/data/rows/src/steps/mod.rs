@@ -11,6 +11,7 @@ mod aggregate;
 mod bridge;
 mod filter;
 mod firsts;
+mod lookup;
 mod pipeline;
 mod project;
 mod repeats;
@@ -30,6 +31,7 @@ pub use bridge::{column_types, project_schema};
 use filter::Filter;
 use firsts::FirstsStep;
 pub(crate) use firsts::{ordering, resolve_firsts};
+pub use lookup::{LookupRows, ResolvedLookup};
 pub(crate) use pipeline::{Pipeline, memory_bytes};
 use project::Project;
 pub(crate) use rows::Rows;
@@ -60,6 +62,10 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
     /// Whether it works on groups of rows that are equal in this leaf of its input.
     fn groups_by(&self, _leaf: usize) -> bool {
         false
+    }
+
+    fn as_lookup(&self) -> Option<&ResolvedLookup> {
+        None
     }
 
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError>;
@@ -94,7 +100,7 @@ pub(crate) fn resolve(
     input: &[Field],
 ) -> Result<Box<dyn ResolvedStep>, AnalysisError> {
     Ok(match step {
-        Step::Lookup(_) => return Err(AnalysisError::Unsupported("a lookup")),
+        Step::Lookup(lookup) => Box::new(ResolvedLookup::resolve(lookup, input)?),
         Step::Filter(text) => Box::new(Filter::resolve(text, input)?),
         Step::Project(columns) => Box::new(Project::resolve(columns, input)?),
         Step::Aggregate(aggregate) => Box::new(Aggregate::resolve(aggregate, input)?),

@@ -14,7 +14,7 @@ use lazyjoin_rows::{
     BlockHandle, ExecContext, JoinError, JoinInput, Joined, KeyFilter, ResolvedJoin, Scratch,
 };
 
-use super::{SharedSlice, Steps};
+use super::{Lookups, SharedSlice, Steps};
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::objects::{Destination, upload_pieces};
@@ -37,6 +37,7 @@ pub struct JoinWork {
     /// It has the blocks of the side that `input` lacks.
     pub slice: Option<Arc<SharedSlice>>,
     pub filtered_out: Option<Arc<FilteredOut>>,
+    pub lookups: Option<Arc<Lookups>>,
     pub steps: Steps,
     /// The table in object storage to which the segment goes, in place of the store.
     pub destination: Option<Destination>,
@@ -54,6 +55,9 @@ pub struct FilteredOut {
 impl JoinWork {
     /// The workspace is free for the next join while this one's segment is synced or uploaded.
     pub async fn run(mut self, node: Arc<Node>) -> Result<Written, Fault> {
+        if let Some(lookups) = &self.lookups {
+            lookups.ready(&node, &self.steps).await?;
+        }
         if let Some(slice) = self.slice.take() {
             slice.add_to(&mut self, &node).await?;
         }

@@ -4,6 +4,7 @@
 mod class_sets;
 pub mod isolation;
 mod join;
+mod lookups;
 mod scan;
 mod scan_file;
 mod slice;
@@ -14,6 +15,7 @@ use std::sync::atomic::AtomicU64;
 pub use class_sets::{ClassSets, StageSets};
 pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
+pub use lookups::Lookups;
 pub use scan::{
     KeptKeys, ScanOutcome, ScanWork, for_question, read_for_planner, resolve, sample, size_estimate,
 };

@@ -9,13 +9,14 @@ use lazyjoin_protocol::open_join::{SPLIT_BYTES, columns_bytes};
 use lazyjoin_protocol::session::{Computation, JobDescriptor, JobOrder, RetainedJob};
 use lazyjoin_rows::{ResolvedJoin, ResolvedLayout};
 use tokio::task::Id;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::context::Context;
 use super::scans::Scans;
 use super::spawner::JobDone;
 use super::split_limit::{self, splits};
 use super::tasks::Tasks;
-use crate::compute::StageSets;
+use crate::compute::{Lookups, StageSets};
 use crate::node::Node;
 use crate::objects::{DeleteCache, Destination};
 use crate::quota::Reservation;
@@ -38,12 +39,13 @@ pub struct JobInfo {
     pub delete_cache: Arc<DeleteCache>,
     pub sets: Option<StageSets>,
     pub sieve: Option<Arc<JobSieve>>,
+    pub lookups: Option<(Arc<Lookups>, AbortOnDropHandle<()>)>,
     _memory: Reservation,
 }
 
 impl JobInfo {
     /// Parses and binds the join's expressions, which may take long.
-    pub fn resolve(descriptor: Arc<JobDescriptor>, node: &Node) -> JobInfo {
+    pub fn resolve(descriptor: Arc<JobDescriptor>, node: &Arc<Node>) -> JobInfo {
         let columns = descriptor.output.as_ref().map(|output| &output.layout.schema);
         let JobDescriptor { schemas, spec, extent, scans_min, stage, .. } = &*descriptor;
         let columns_bytes =
@@ -67,8 +69,19 @@ impl JobInfo {
         };
         let (counters, delete_cache) = Default::default();
         let sieve = node.sieves.open(&descriptor);
+        let lookups = resolved.as_ref().ok().and_then(|it| Lookups::open(&descriptor, it, node));
         let sets = stage.as_ref().map(|stage| node.class_sets.of(stage));
-        JobInfo { descriptor, resolved, destination, counters, delete_cache, sets, sieve, _memory }
+        JobInfo {
+            descriptor,
+            resolved,
+            destination,
+            counters,
+            delete_cache,
+            sets,
+            sieve,
+            lookups,
+            _memory,
+        }
     }
 }
 

@@ -279,6 +279,7 @@ impl Tasks {
             partitions: task.cover.partitions,
             slice,
             filtered_out,
+            lookups: info.lookups.as_ref().map(|(lookups, _)| lookups.clone()),
             steps: steps.clone(),
             destination: info.destination.clone(),
         };

@@ -123,8 +123,12 @@ pub async fn read_range(
     request: &DataRequest,
 ) -> Result<Vec<u8>, TransferError> {
     let mut exchange = node.connections.ask(holder, Meter::default(), request).await?;
-    match exchange.next().await? {
-        Some(Piece::Bytes(bytes)) if exchange.next().await?.is_none() => Ok(bytes.into()),
-        _ => Err(TransferError::Broken("a range did not come as one piece".into())),
+    loop {
+        return match exchange.next().await? {
+            // A holder that computes checksums says so meanwhile.
+            Some(Piece::Bytes(bytes)) if bytes.is_empty() => continue,
+            Some(Piece::Bytes(bytes)) if exchange.next().await?.is_none() => Ok(bytes.into()),
+            _ => Err(TransferError::Broken("a range did not come as one piece".into())),
+        };
     }
 }

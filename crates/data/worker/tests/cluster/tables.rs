@@ -64,6 +64,7 @@ impl Job {
         let extent = Extent { partitions: PARTITIONS, splits: FILES };
         Job {
             descriptor: Arc::new(JobDescriptor {
+                lookups: Vec::new(),
                 scans_min: 0,
                 output: None,
                 overtakes: false,

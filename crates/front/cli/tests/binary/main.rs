@@ -60,6 +60,7 @@ mod predicate_limits;
 mod predicate_values;
 mod predicates;
 mod priorities;
+mod query_plans;
 mod random_joins;
 mod random_predicates;
 mod random_tables;
