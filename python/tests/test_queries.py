@@ -19,10 +19,12 @@ def test_a_join_with_no_cluster_ignores_a_configured_one(
     write(scans / "0.parquet", pa.table({"ref": ["P-1", "P-2", "P-2", "P-7", None]}))
     write(parcels, pa.table({"id": [1, 2, 3], "city": ["Oslo", "Bern", "Rome"]}))
     on = {"substring(ref, 3, 9)::BIGINT": "ID"}
+    select = ["city AS town", "left(city, id) AS short"]
     summary = lazyjoin.join(
-        scans, parcels, on=on, into=out, select=["city AS town"], memory="64MiB", threads=1
+        scans, parcels, on=on, into=out, select=select, memory="64MiB", threads=1
     )
-    assert pq.read_table(out).sort_by("town").to_pydict() == {"town": ["Bern", "Bern", "Oslo"]}
+    expected = {"town": ["Bern", "Bern", "Oslo"], "short": ["Be", "Be", "O"]}
+    assert pq.read_table(out).sort_by("town").to_pydict() == expected
     assert summary.matches("left") == MatchCounts(matched=3, unmatched=2)
     assert summary.matches("right") == MatchCounts(matched=2, unmatched=1)
 

@@ -83,6 +83,16 @@ def run(db, folder, sql):
     return [list(map(str, row)) for row in db.execute(sql).fetchall()]
 
 
+def try_each(db, folder, queries):
+    def rows(sql):
+        try:
+            return run(db, folder, sql)
+        except duckdb.Error:
+            return []
+
+    return list(map(rows, queries))
+
+
 def digest(db, relation, widened):
     kinds = {**columns(db, relation), **widened}
     values = ", ".join(hashable(column, kinds[column]) for column in sorted(kinds))
@@ -150,7 +160,7 @@ def main():
     db = duckdb.connect(config={"memory_limit": f"{memory_bytes // 2}B", "temp_directory": "spill"})
     db.execute("SET enable_progress_bar = false")
     db.execute("SET TimeZone = 'UTC'")
-    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference, "run": run}[request.pop("action")]
+    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference, "run": run, "try_each": try_each}[request.pop("action")]
     json.dump(action(db, **request), sys.stdout)
 
 

@@ -125,6 +125,11 @@ impl Checker {
         self.ask(json!({ "action": "run", "folder": absolute(folder), "sql": sql }))
     }
 
+    /// As [`Checker::run`] for each of `queries` in turn, in one session. One that fails has no rows.
+    pub fn try_each(&self, folder: &Path, queries: &[String]) -> Result<Vec<Vec<Vec<String>>>> {
+        self.ask(json!({ "action": "try_each", "folder": absolute(folder), "queries": queries }))
+    }
+
     fn ask<Reply: DeserializeOwned>(&self, request: Value) -> Result<Reply> {
         let dir = Workdir::new_in(&self.work_dir)?;
         let mut python = Command::new(&self.python);

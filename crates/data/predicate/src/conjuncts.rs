@@ -1,8 +1,9 @@
 //! Takes a join's condition apart, so that the join can test each part where that is cheapest.
 
-use crate::bind::{Bound, Expr, Node};
+use crate::bind::Bound;
+use crate::expr::{Expr, Node};
 use crate::syntax::{Comparison, Op};
-use crate::{Expression, Predicate};
+use crate::{Expression, Predicate, types};
 
 /// `lesser < greater`, or `lesser <= greater`. The two have been cast to one type.
 pub struct Inequality {
@@ -28,7 +29,9 @@ impl Predicate {
         let Node::Call(Op::Compare(comparison), operands) = &self.0.root.node else { return None };
         let [lesser, greater] = [0, 1].map(|at| Expression(self.0.part(&operands[at])));
         let may_equal = *comparison == Comparison::LessOrEqual;
-        (*comparison != Comparison::Equal).then_some(Inequality { lesser, greater, may_equal })
+        // The arrays of intervals are not in the order of their lengths.
+        (*comparison != Comparison::Equal && operands[0].data_type != types::INTERVAL)
+            .then_some(Inequality { lesser, greater, may_equal })
     }
 }
 
@@ -39,7 +42,8 @@ impl Bound {
         renumber(&mut root, &mut read);
         let operands = read.iter().map(|&it| self.operands[it]).collect();
         let field_paths = read.iter().map(|&it| self.field_paths[it].clone()).collect();
-        Bound { root, operands, field_paths, weight: self.weight }
+        let names = read.iter().map(|&it| self.names[it].clone()).collect();
+        Bound { root, operands, field_paths, names, ..*self }
     }
 }
 

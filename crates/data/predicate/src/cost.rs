@@ -12,14 +12,14 @@ use arrow_array::{Array, ArrayRef};
 use arrow_buffer::BooleanBuffer;
 use arrow_schema::DataType;
 
-use crate::bind::{Bound, Expr, Node};
-use crate::functions::Function;
+use crate::bind::Bound;
+use crate::expr::{Expr, Node};
 use crate::syntax::Op;
 use crate::{PredicateError, Result};
 
 /// The widest value that is not text is a decimal.
 const VALUE_BYTES: usize = 16;
-/// The longest text that a cast makes is that of a decimal.
+/// The longest text that a cast makes of a number or a time is that of a decimal.
 const CAST_TEXT_BYTES: usize = 41;
 /// Evaluating one row may take this much memory, plus [`ROW_COPIES_MAX`] times the row's own text.
 const ROW_BYTES_MAX: usize = 8 << 20;
@@ -35,6 +35,19 @@ pub struct Footprint {
     pub fixed_bytes: usize,
     /// How many copies of the row's text.
     pub copies: usize,
+}
+
+/// The most text that a function returns.
+#[derive(Clone, Copy)]
+pub enum Growth {
+    /// So many bytes.
+    Fixed(usize),
+    /// So many times its first argument.
+    Times(usize),
+    /// All its arguments together.
+    Sum,
+    /// The same, with the first between each two of the others.
+    Separated,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -155,6 +168,12 @@ impl Footprint {
         if self.copies == 0 {
             return Ok((memory_bytes / self.fixed_bytes).clamp(1, rows.len()));
         }
+        let all_bytes: usize = operands.iter().map(|it| bytes_of_rows(it, rows.clone())).sum();
+        if self.fixed_bytes * rows.len() + self.copies * all_bytes
+            <= memory_bytes.min(ROW_BYTES_MAX)
+        {
+            return Ok(rows.len());
+        }
         let mut total_bytes = 0;
         for (count, row) in rows.clone().enumerate() {
             let own_bytes: usize = operands.iter().map(|values| text_bytes(values, row)).sum();
@@ -170,6 +189,11 @@ impl Footprint {
             }
         }
         Ok(rows.len())
+    }
+
+    fn times(self, times: usize) -> Footprint {
+        let scaled = |it: usize| it.saturating_mul(times).min(u32::MAX as usize);
+        Footprint { fixed_bytes: scaled(self.fixed_bytes), copies: scaled(self.copies) }
     }
 
     fn max(self, other: Footprint) -> Footprint {
@@ -194,11 +218,24 @@ impl Sum for Footprint {
 }
 
 /// The memory for the result of a call, from that of its operands' `values`.
-fn value_of(op: &Op, data_type: &DataType, values: impl Iterator<Item = Footprint>) -> Footprint {
+fn value_of(
+    op: &Op,
+    data_type: &DataType,
+    mut values: impl ExactSizeIterator<Item = Footprint>,
+) -> Footprint {
     match op {
         _ if !is_text(data_type) => fixed(VALUE_BYTES),
         Op::Cast { .. } => fixed(CAST_TEXT_BYTES) + values.sum(),
-        Op::Function(Function::Pad(length)) => fixed(*length) + values.sum(),
+        Op::Pad(length) => fixed(*length) + values.sum(),
+        Op::Function(function) => {
+            let first = values.next().unwrap_or_default();
+            match function.growth {
+                Growth::Fixed(bytes) => fixed(VALUE_BYTES) + fixed(1).times(bytes),
+                Growth::Times(times) => first.times(times),
+                Growth::Sum => first + values.sum(),
+                Growth::Separated => first.times(values.len()) + values.sum(),
+            }
+        }
         Op::Case | Op::Coalesce => values.fold(Footprint::default(), Footprint::max),
         _ => values.sum(),
     }
@@ -220,9 +257,14 @@ fn cased_bytes(values: &ArrayRef, row: usize) -> usize {
 }
 
 fn text_bytes(values: &ArrayRef, row: usize) -> usize {
-    match values.data_type() {
-        DataType::Utf8 => values.as_string::<i32>().value_length(row) as usize,
-        DataType::Binary => values.as_binary::<i32>().value_length(row) as usize,
-        _ => 0,
-    }
+    bytes_of_rows(values, row..row + 1)
+}
+
+fn bytes_of_rows(values: &ArrayRef, rows: Range<usize>) -> usize {
+    let offsets = match values.data_type() {
+        DataType::Utf8 => values.as_string::<i32>().value_offsets(),
+        DataType::Binary => values.as_binary::<i32>().value_offsets(),
+        _ => return 0,
+    };
+    (offsets[rows.end] - offsets[rows.start]) as usize
 }

@@ -7,7 +7,7 @@ use std::any::TypeId;
 use std::cell::{Cell, RefCell};
 
 use sqlparser::ast::{DataType, Expr};
-use sqlparser::dialect::{Dialect, DuckDbDialect};
+use sqlparser::dialect::{Dialect, DuckDbDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -64,6 +64,17 @@ impl Dialect for BoundedDialect {
         DuckDbDialect.is_identifier_part(letter)
     }
 
+    /// DuckDB has PostgreSQL's precedences for these.
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        Some(Ok(match parser.peek_token_ref().token {
+            Token::StringConcat | Token::Ampersand | Token::Pipe => {
+                self.prec_value(Precedence::PlusMinus) - 1
+            }
+            Token::Caret => self.prec_value(Precedence::MulDivModOp) + 1,
+            _ => return None,
+        }))
+    }
+
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.visit(parser)
     }
@@ -78,7 +89,6 @@ impl Dialect for BoundedDialect {
         supports_comparison_in_between_low_bound,
         supports_filter_during_aggregation,
         supports_named_fn_args_with_assignment_operator,
-        supports_named_fn_args_with_eq_operator,
         supports_notnull_operator,
         supports_numeric_literal_underscores,
         supports_trailing_commas

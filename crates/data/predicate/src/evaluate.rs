@@ -5,20 +5,28 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_arith::{boolean, numeric};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float32Type, Float64Type};
-use arrow_array::{Array, ArrayRef, BooleanArray, Datum, Scalar, UInt32Array};
+use arrow_array::types::{Float32Type, Float64Type, Int64Type, IntervalMonthDayNanoType};
+use arrow_array::{
+    Array, ArrayRef, BooleanArray, Datum, DictionaryArray, Scalar, StringArray, UInt32Array,
+};
 use arrow_buffer::BooleanBuffer;
 use arrow_ord::cmp;
 use arrow_ord::ord::make_comparator;
 use arrow_schema::DataType;
+use arrow_select::concat::concat;
 use arrow_select::nullif::nullif;
 use arrow_select::take::take;
 use arrow_select::zip::zip;
 
-use crate::bind::{Expr, Node};
+use crate::bind::Bound;
 use crate::cast::cast;
+use crate::expr::{Expr, Node};
+use crate::functions::{Arguments, intervals};
 use crate::syntax::{Arithmetic, Comparison, Op};
-use crate::{PredicateError, Result, time};
+use crate::{PredicateError, Result, excerpt, padding};
+
+/// The most operands whose values an error shows.
+const SHOWN_OPERANDS_MAX: usize = 4;
 
 /// A batch on which expressions are evaluated.
 #[derive(Clone)]
@@ -29,6 +37,61 @@ pub struct Rows<'a> {
     /// 0 AND total % n = 0` avoids a division by zero.
     settled: BooleanBuffer,
     cancelled: Option<&'a AtomicBool>,
+}
+
+impl Bound {
+    /// Evaluates as many rows at a time as fit in `memory_bytes`, but at least one, and passes each
+    /// array of results to `sink`.
+    pub fn evaluate(
+        &self,
+        operands: &[ArrayRef],
+        rows: usize,
+        memory_bytes: usize,
+        cancelled: &AtomicBool,
+        mut sink: impl FnMut(ArrayRef),
+    ) -> Result<()> {
+        let evaluate = |start, count| {
+            let slice = Vec::from_iter(operands.iter().map(|it| it.slice(start, count)));
+            let rows = Rows::new(&slice, count).cancelled_by(cancelled);
+            if let (Node::Call(Op::Case, operands), true) = (&self.root.node, self.may_be_coded)
+                && let Some((codes, literals)) = rows.choice(operands)?
+            {
+                return Ok(Arc::new(DictionaryArray::new(codes, literals)) as ArrayRef);
+            }
+            rows.array(&self.root)
+        };
+        let mut start = 0;
+        while start < rows {
+            let count = self.root.cost.peak.rows_within(memory_bytes, operands, start..rows)?;
+            sink(evaluate(start, count).map_err(|error| {
+                // Kernels do not say which row they failed on.
+                let row = start + partition_point(count - 1, |at| evaluate(start, at + 1).is_ok());
+                match evaluate(row, 1).err().unwrap_or(error) {
+                    PredicateError::Value(why) => {
+                        PredicateError::Value(why + &self.shown(operands, row))
+                    }
+                    error => error,
+                }
+            })?);
+            start += count;
+        }
+        Ok(())
+    }
+
+    /// The operands of one row, to follow the reason for an error.
+    fn shown(&self, operands: &[ArrayRef], row: usize) -> String {
+        let show = |(name, values): (&String, &ArrayRef)| {
+            let text = cast(&values.slice(row, 1), &DataType::Utf8, false).ok()?;
+            let quote = if *values.data_type() == DataType::Utf8 { "'" } else { "" };
+            Some(match text.as_string::<i32>().iter().next()? {
+                Some(text) => format!("`{name}` is {quote}{}{quote}", excerpt(text)),
+                None => format!("`{name}` is null"),
+            })
+        };
+        let shown = self.names.iter().zip(operands).filter_map(show).take(SHOWN_OPERANDS_MAX);
+        let shown = Vec::from_iter(shown).join(" and ");
+        if shown.is_empty() { shown } else { format!(", where {shown}") }
+    }
 }
 
 impl<'a> Rows<'a> {
@@ -80,6 +143,21 @@ impl<'a> Rows<'a> {
         })
     }
 
+    /// For a `CASE` whose results are all literals: which of them each row gets, and the literals.
+    fn choice(&self, operands: &[Expr]) -> Result<Option<(UInt32Array, ArrayRef)>> {
+        let (branches, otherwise) = operands.as_chunks();
+        let results = branches.iter().map(|[_, result]| result).chain(otherwise);
+        let literals: Option<Vec<_>> = results.map(|it| Some(&**it.constant()?)).collect();
+        let Some(literals) = literals else { return Ok(None) };
+        let (mut rest, mut codes) = (self.clone(), vec![branches.len() as u32; self.len()]);
+        for (code, [condition, _]) in (0..).zip(branches) {
+            let taken = &rows_where(rest.array(condition)?.as_boolean(), true) & &!&rest.settled;
+            taken.set_indices().for_each(|row| codes[row] = code);
+            rest = rest.without(&taken);
+        }
+        Ok(Some((codes.into(), concat(&literals)?)))
+    }
+
     /// The same batch with more of its rows settled.
     fn without(&self, settled: &BooleanBuffer) -> Rows<'a> {
         Rows { settled: &self.settled | settled, ..*self }
@@ -121,34 +199,33 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
             };
             Arc::new(kernel(&*rows.comparand(first)?, &*rows.comparand(&operands[1])?)?)
         }
-        Op::In | Op::Between => unreachable!("it is bound as a look-up or as comparisons"),
+        Op::In | Op::Between | Op::Named(..) => unreachable!("it is bound as something else"),
+        Op::Case if let Some((codes, literals)) = rows.choice(operands)? => {
+            take(&literals, &codes, None)?
+        }
         Op::Case => {
-            let (branches, [otherwise]) = operands.as_chunks() else {
-                unreachable!("it has an ELSE")
-            };
+            let (branches, otherwise) = operands.as_chunks();
             let (mut rest, mut chosen) = (rows.clone(), Vec::new());
             for [condition, result] in branches {
                 let taken = rows_where(rest.array(condition)?.as_boolean(), true);
                 chosen.push((rest.without(&!&taken).array(result)?, taken.clone()));
                 rest = rest.without(&taken);
             }
-            chosen.into_iter().try_rfold(rest.array(otherwise)?, |later, (result, taken)| {
+            chosen.into_iter().try_rfold(rest.array(&otherwise[0])?, |later, (result, taken)| {
                 zip(&BooleanArray::new(taken, None), &result, &later)
             })?
         }
         Op::Coalesce => {
             let mut values = rows.array(first)?;
             for next in &operands[1..] {
-                let known = boolean::is_not_null(&values)?;
-                values = zip(&known, &values, &rows.without(known.values()).array(next)?)?;
+                if values.logical_null_count() > 0 {
+                    let known = boolean::is_not_null(&values)?;
+                    values = zip(&known, &values, &rows.without(known.values()).array(next)?)?;
+                }
             }
             values
         }
         Op::Cast { to, is_lenient } => cast(&rows.guarded(first)?, to, *is_lenient)?,
-        Op::Arithmetic(kind) if time::is_moment(&first.data_type) => {
-            let sign = if *kind == Arithmetic::Add { 1 } else { -1 };
-            time::add(&rows.guarded(first)?, sign, &rows.array(&operands[1])?)?
-        }
         Op::Arithmetic(kind) => {
             let kernel = match kind {
                 Arithmetic::Add => numeric::add,
@@ -157,12 +234,26 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Arithmetic::Divide | Arithmetic::Quotient => numeric::div,
                 Arithmetic::Remainder => numeric::rem,
             };
-            kernel(&rows.guarded(first)?, &rows.array(&operands[1])?)?
+            let operand = |it: &Expr| -> Result<Box<dyn Datum>> {
+                Ok(match it.constant() {
+                    Some(value) => Box::new(Scalar::new(value.clone())),
+                    None => Box::new(rows.guarded(it)?),
+                })
+            };
+            kernel(&*operand(first)?, &*operand(&operands[1])?)?
         }
-        Op::Extract(part) => time::part(&rows.array(first)?, *part)?,
+        Op::Pad(length) => {
+            let pad = |it: &str| [it, &" ".repeat(padding(it.as_bytes(), *length))].concat();
+            let texts = rows.array(first)?;
+            Arc::new(StringArray::from_iter(texts.as_string::<i32>().iter().map(|it| it.map(pad))))
+        }
         Op::Function(function) => {
-            let arguments = operands.iter().map(|operand| rows.guarded(operand));
-            function.apply(&arguments.collect::<Result<Vec<_>>>()?)?
+            let argument = |it: &Expr| match it.constant() {
+                Some(value) if function.takes_scalars => Ok(value.clone()),
+                _ => rows.guarded(it),
+            };
+            let arrays = operands.iter().map(argument).collect::<Result<_>>()?;
+            (function.kernel)(&Arguments { arrays, rows: rows.len(), cancelled: rows.cancelled })?
         }
     })
 }
@@ -174,7 +265,7 @@ pub fn rows_where(results: &BooleanArray, wanted: bool) -> BooleanBuffer {
 }
 
 /// Normalises floats for comparison. Arrow orders floats by their bits, but in SQL the two zeros
-/// are equal, and so are all NaNs.
+/// are equal, and so are all NaNs. Intervals are compared by their length.
 pub fn comparable(values: ArrayRef) -> ArrayRef {
     match values.data_type() {
         DataType::Float32 => {
@@ -184,6 +275,10 @@ pub fn comparable(values: ArrayRef) -> ArrayRef {
         DataType::Float64 => {
             let plain = |it: f64| if it.is_nan() { f64::NAN.abs() } else { it + 0.0 };
             Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(plain))
+        }
+        DataType::Interval(_) => {
+            let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, Int64Type>(intervals::micros))
         }
         _ => values,
     }

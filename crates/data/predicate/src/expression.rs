@@ -8,7 +8,7 @@ use arrow_schema::DataType;
 use arrow_select::filter::filter;
 
 use crate::bind::{self, Bound};
-use crate::{Columns, Result, Syntax, TextNeed};
+use crate::{Columns, Result, Syntax, TextNeed, coerce};
 
 /// An expression whose names and types have been checked against some columns.
 #[derive(Clone, Debug)]
@@ -22,15 +22,19 @@ impl Expression {
 
     pub fn of(syntax: &Syntax, columns: &Columns) -> Result<Expression> {
         let bound = bind::bind(&syntax.0, columns)?;
-        Ok(Expression(match bound.root.data_type {
-            DataType::Null => Bound { root: bind::convert(bound.root, &DataType::Int32)?, ..bound },
-            _ => bound,
-        }))
+        Ok(Expression(Bound { root: coerce::storable(bound.root)?, ..bound }))
     }
 
-    /// The type that DuckDB gives it. Its arrays have the [`widened`](crate::widened) form of that.
+    /// Lets its values come as dictionary arrays, where that saves repeating a few literals.
+    pub fn coded(self) -> Expression {
+        Expression(Bound { may_be_coded: true, ..self.0 })
+    }
+
+    /// The type that DuckDB gives it, but a decimal for a `HUGEINT`. Its arrays have the
+    /// [`widened`](crate::widened) form of that.
+    #[expect(clippy::misnamed_getters, reason = "the wider type is not the caller's concern")]
     pub fn data_type(&self) -> &DataType {
-        &self.0.root.data_type
+        &self.0.root.declared
     }
 
     /// The most that one value takes: so many bytes, and so many copies of its operands' text.

@@ -5,8 +5,9 @@
 
 use arrow_schema::DataType::{self, *};
 
-use crate::bind::{self, Bound, Expr, Node};
-use crate::functions::Function::{Contains, EndsWith, StartsWith};
+use crate::bind::{self, Bound};
+use crate::coerce::convert;
+use crate::expr::{Expr, Node};
 use crate::syntax::Op;
 use crate::{Columns, Expression, PredicateError, Result, Syntax, types};
 
@@ -37,7 +38,7 @@ impl KeyExpression {
             Some(Float32 | Float64) => {
                 return refuse("floats cannot be keys; cast them to decimals or integers".into());
             }
-            Some(Null | Duration(_)) => return refuse(format!("{} cannot be a key", names[0])),
+            Some(Null | Interval(_)) => return refuse(format!("{} cannot be a key", names[0])),
             Some(common) => common,
             None => return refuse(format!("{} cannot meet {}; cast one", names[0], names[1])),
         };
@@ -47,7 +48,7 @@ impl KeyExpression {
         let cast = |KeyExpression(bound)| -> Result<Expression> {
             let root = match char_length {
                 Some(length) => bind::pad(bound.root, length)?,
-                None => bind::convert(bound.root, &common)?,
+                None => convert(bound.root, &common)?,
             };
             Ok(Expression(Bound { root, ..bound }))
         };
@@ -64,7 +65,7 @@ impl KeyExpression {
             match &expr.node {
                 Node::Column(_) | Node::Literal(_) => false,
                 Node::InList(..) => true,
-                Node::Call(Op::Function(StartsWith | EndsWith | Contains), _) => true,
+                Node::Call(Op::Function(_), _) if expr.data_type == Boolean => true,
                 Node::Call(op, operands) => op.is_condition() || operands.iter().any(has_test),
             }
         }

@@ -1,5 +1,5 @@
-//! A side's *predicate*: the SQL expression, like a `WHERE` clause, that says which of its rows
-//! take part in a join.
+//! The one evaluator of SQL expressions. A [`Predicate`], like a `WHERE` clause, says which rows take
+//! part in a join, and an [`Expression`] computes a column.
 //!
 //! ```text
 //!  text --parse--> Syntax --bind to columns--> Predicate --+--evaluate--> which rows of a batch
@@ -17,17 +17,21 @@
 //! A [`KeyExpression`] computes a join key in the same language. This crate knows nothing of Parquet,
 //! or of how rows are joined.
 
+mod arithmetic;
 mod bind;
 mod cast;
+mod coerce;
 mod conjuncts;
 mod cost;
 mod dialect;
 mod evaluate;
+mod expr;
 mod expression;
 mod fold;
 mod functions;
 mod key;
 mod like;
+mod literals;
 mod names;
 mod parse;
 mod prune;
@@ -56,7 +60,7 @@ pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use text::padding;
-pub use types::{JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened};
+pub use types::{COLLATED, JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened};
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]
@@ -75,7 +79,7 @@ pub enum PredicateError {
          write its value as a literal"
     )]
     NotDeterministic(String),
-    #[error("`{0}` is not supported; docs/joins.md lists what is")]
+    #[error("`{0}` is not supported; docs/expressions.md lists what is")]
     Unsupported(String),
     #[error("it is too long or too deeply nested; put long lists in a table, and use a semi join")]
     TooLarge,
@@ -115,13 +119,13 @@ impl Predicate {
     /// Resolves column names and checks types. `columns` has the name and type of each of the
     /// table's columns.
     ///
-    /// A column's type is one of `Boolean`, `Int64`, [`counted`], [`decimal`], `Float32`, `Float64`, `Utf8`, [`character`],
+    /// A column's type is one of `Boolean`, an integer, [`counted`], a `Decimal128`, `Float32`, `Float64`, `Utf8`, [`character`],
     /// `Binary`, [`UUID`], `Date32`, a `Time64`, an [`instant`] or a `Timestamp` with no zone in
-    /// microseconds or nanoseconds, [`opaque`], and a `Struct` whose fields have these types. A
-    /// decimal may be given here with its true precision, but its arrays are always [`decimal`]s.
+    /// microseconds or nanoseconds, [`opaque`], and a `Struct` whose fields have these types. Its
+    /// arrays have the [`widened`] form of that type.
     pub fn bind(syntax: &Syntax, columns: &Columns) -> Result<Predicate> {
         let bound = bind::bind(&syntax.0, columns)?;
-        Ok(Predicate(Bound { root: bind::expect(bound.root, &DataType::Boolean)?, ..bound }))
+        Ok(Predicate(Bound { root: coerce::expect(bound.root, &DataType::Boolean)?, ..bound }))
     }
 
     /// The indexes, in the table, of the columns that it reads. The other methods take one array or

@@ -3,22 +3,21 @@
 
 use std::sync::Arc;
 
-use arrow_array::{
-    Array, BinaryArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray,
-    StringArray,
-};
-use arrow_schema::{DataType, IntervalUnit};
+use arrow_array::BooleanArray;
+use arrow_array::cast::AsArray;
+use arrow_schema::DataType;
 use sqlparser::ast::{
-    self, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, FunctionArg,
-    FunctionArgExpr, FunctionArguments, InTarget, UnaryOperator, Value,
+    self, AccessExpr, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArguments, InTarget, Subscript, UnaryOperator,
 };
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::dialect::{BoundedDialect, hide_queries};
-use crate::functions::{Function, date_part, is_volatile};
+use crate::functions::{Part, binding, is_volatile};
 use crate::like::{PATTERN_CHARS_MAX, Pattern};
+use crate::literals::{constant, interval_words, literal, null, quoted, signed_number, text};
 use crate::syntax::{Arithmetic, Comparison, Op, Term};
 use crate::{PredicateError, Result, excerpt, types};
 
@@ -68,6 +67,7 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
         return Err(PredicateError::TooLarge);
     }
     let term = |tree: &Expr| reduce(tree, depth + 1);
+    let function = |name: &str, terms| call(name, terms).ok_or_else(|| unsupported(tree));
     let is = |tree, truth| {
         Ok(Op::NullSafeEqual.of([term(tree)?, literal(BooleanArray::from(vec![truth]))]))
     };
@@ -85,10 +85,16 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
             term(inner)?
         }
         Expr::UnaryOp { op: UnaryOperator::Not, expr } => Op::Not.of([term(expr)?]),
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
-            let minus_one = literal(Int64Array::from(vec![-1]));
-            Op::Arithmetic(Arithmetic::Multiply).of([term(expr)?, minus_one])
-        }
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => match &**expr {
+            // DuckDB reads `-a ^ b` as `(-a) ^ b`, and the parser does not.
+            Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right }
+                if !matches!(**left, Expr::BinaryOp { .. }) =>
+            {
+                function("^", vec![function("-", vec![term(left)?])?, term(right)?])?
+            }
+            Expr::BinaryOp { .. } => return Err(unsupported(tree)),
+            _ => signed_number(tree).map_or_else(|| function("-", vec![term(expr)?]), Ok)?,
+        },
         Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
             let terms = chain(tree, op).into_iter().map(term).collect::<Result<_>>()?;
             Term::Call(if *op == BinaryOperator::And { Op::And } else { Op::Or }, terms)
@@ -122,7 +128,7 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
                 return Err(PredicateError::LongPattern);
             }
             let (subject, fold): (_, fn(char) -> char) = match tree {
-                Expr::ILike { .. } => (Function::Lower.of([term(expr)?]), crate::text::lower),
+                Expr::ILike { .. } => (function("lower", vec![term(expr)?])?, crate::text::lower),
                 _ => (term(expr)?, |letter| letter),
             };
             let pattern = like_pattern(pattern, escape_char.as_deref(), fold);
@@ -135,13 +141,23 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
         }
         Expr::TypedString(typed) => {
             let value = constant(&typed.value.value).ok_or_else(|| unsupported(tree))?;
-            Op::Cast { to: types::named(&typed.data_type)?, is_lenient: false }.of([value])
+            cast(value, types::named(&typed.data_type)?)
         }
-        Expr::Interval(interval) => {
-            let to = DataType::Interval(IntervalUnit::MonthDayNano);
-            let words = interval_words(interval).ok_or_else(|| unsupported(tree))?;
-            Op::Cast { to, is_lenient: false }.of([text(words)])
-        }
+        Expr::Interval(interval) => match (&*interval.value, &interval.leading_field) {
+            (Expr::Nested(amount), Some(unit)) if interval.last_field.is_none() => {
+                let unit = unit.to_string().to_lowercase();
+                let (unit, mut amount) =
+                    (unit.trim_end_matches('s'), cast(term(amount)?, DataType::Float64));
+                if !matches!(unit, "second" | "millisecond") {
+                    amount = cast(function("trunc", vec![amount])?, DataType::Int64);
+                }
+                function(&format!("to_{unit}s"), vec![amount])?
+            }
+            _ => cast(
+                text(interval_words(interval).ok_or_else(|| unsupported(tree))?),
+                types::INTERVAL,
+            ),
+        },
         Expr::Case { operand, conditions, else_result, .. } => {
             let (subject, mut terms) = (operand.as_deref().map(term).transpose()?, Vec::new());
             for branch in conditions {
@@ -156,26 +172,44 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
             Op::Case.of(terms)
         }
         Expr::Extract { field, expr, .. } => {
-            let part = date_part(&field.to_string()).ok_or_else(|| unsupported(tree))?;
-            Op::Extract(part).of([term(expr)?])
+            function("date_part", vec![text(field.to_string().replace('\'', "")), term(expr)?])?
         }
-        Expr::Floor { expr, field } if *field == plain => Function::Floor.of([term(expr)?]),
-        Expr::Ceil { expr, field } if *field == plain => Function::Ceil.of([term(expr)?]),
-        Expr::Trim { expr, trim_where: None, trim_what: None, trim_characters: None } => {
-            Function::Trim.of([term(expr)?])
+        Expr::AtTimeZone { timestamp, time_zone } => {
+            function("timezone", vec![term(time_zone)?, term(timestamp)?])?
+        }
+        Expr::Floor { expr, field } if *field == plain => function("floor", vec![term(expr)?])?,
+        Expr::Ceil { expr, field } if *field == plain => function("ceil", vec![term(expr)?])?,
+        Expr::Position { expr, r#in } => function("strpos", vec![term(r#in)?, term(expr)?])?,
+        Expr::Trim { expr, trim_where, trim_what, trim_characters } => {
+            let name = match trim_where {
+                Some(ast::TrimWhereField::Leading) => "ltrim",
+                Some(ast::TrimWhereField::Trailing) => "rtrim",
+                _ => "trim",
+            };
+            let letters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+            function(name, [&**expr].into_iter().chain(letters).map(term).collect::<Result<_>>()?)?
         }
         Expr::Substring { expr, substring_from: Some(start), substring_for: length, .. } => {
             let trees = [expr, start].into_iter().chain(length);
-            Function::Substring.of(trees.map(|it| term(it)).collect::<Result<Vec<_>>>()?)
+            function("substring", trees.map(|it| term(it)).collect::<Result<_>>()?)?
         }
-        Expr::Function(function) => {
-            let name = function.name.to_string().to_lowercase();
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            access_chain.iter().try_fold(term(root)?, |within, access| {
+                let field = match access {
+                    AccessExpr::Dot(Expr::Identifier(name)) => text(name.value.clone()),
+                    AccessExpr::Subscript(Subscript::Index { index }) => term(index)?,
+                    _ => return Err(unsupported(tree)),
+                };
+                function("struct_extract", vec![within, field])
+            })?
+        }
+        Expr::Function(called) => {
+            let name = called.name.to_string().to_lowercase();
             if is_volatile(&name) {
                 return Err(PredicateError::NotDeterministic(excerpt(&tree.to_string())));
             }
-            let trees = arguments(function).ok_or_else(|| unsupported(tree))?;
-            let terms = trees.into_iter().map(term).collect::<Result<_>>()?;
-            call(&name, terms).ok_or_else(|| unsupported(tree))?
+            let trees = arguments(called).ok_or_else(|| unsupported(tree))?;
+            function(&name, trees.into_iter().map(term).collect::<Result<_>>()?)?
         }
         _ => return Err(unsupported(tree)),
     })
@@ -225,7 +259,9 @@ fn binary(operator: &BinaryOperator, left: Term, right: Term) -> Option<Term> {
         Sql::Divide => Op::Arithmetic(Arithmetic::Divide),
         Sql::DuckIntegerDivide => Op::Arithmetic(Arithmetic::Quotient),
         Sql::Modulo => Op::Arithmetic(Arithmetic::Remainder),
-        Sql::StringConcat => Op::Function(Function::Concatenate),
+        Sql::StringConcat | Sql::BitwiseAnd | Sql::BitwiseOr | Sql::BitwiseXor => {
+            return call(&operator.to_string(), vec![left, right]);
+        }
         _ => return None,
     };
     Some(op.of([left, right]))
@@ -259,48 +295,25 @@ fn call(name: &str, terms: Vec<Term>) -> Option<Term> {
             });
             Op::Case.of([Op::Compare(Comparison::Equal).of(plain), null(), value])
         }
-        (_, [_]) if let Some(part) = date_part(name) => Op::Extract(part).of(terms),
-        _ => Function::named(name, terms.len())?.of(terms),
+        ("if", [_, _, _]) => Op::Case.of(terms),
+        ("mod", [_, _]) => Op::Arithmetic(Arithmetic::Remainder).of(terms),
+        ("date_add", [_, _]) => Op::Arithmetic(Arithmetic::Add).of(terms),
+        ("date", [value]) => cast(value.clone(), DataType::Date32),
+        ("struct_extract", [Term::Column(path), Term::Literal(field)])
+            if path.len() < DEPTH_MAX =>
+        {
+            let field = field.as_string_opt::<i32>()?.value(0).to_owned();
+            Term::Column(path.iter().cloned().chain([field]).collect())
+        }
+        (_, [value]) if Part::is_function(name) => {
+            call("date_part", vec![text(name.into()), value.clone()])?
+        }
+        _ => Op::Named(name.into(), binding(name, terms.len())?).of(terms),
     })
 }
 
-fn constant(value: &Value) -> Option<Term> {
-    Some(match value {
-        Value::Null => null(),
-        Value::Boolean(truth) => literal(BooleanArray::from(vec![*truth])),
-        Value::SingleQuotedString(string) => text(string.clone()),
-        Value::Number(digits, false) => number(&digits.replace('_', ""))?,
-        Value::HexStringLiteral(digits) => {
-            let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
-            let bytes: Vec<u8> = (0..digits.len()).step_by(2).map(byte).collect::<Option<_>>()?;
-            literal(BinaryArray::from_iter_values([bytes]))
-        }
-        _ => return None,
-    })
-}
-
-/// A numeric literal is an integer or a decimal. It is a float only if it has an exponent, or more
-/// digits than a decimal holds. DuckDB keeps an integer of that length exact, so that is refused.
-fn number(digits: &str) -> Option<Term> {
-    if let Ok(integer) = digits.parse::<i64>() {
-        return Some(literal(Int64Array::from(vec![integer])));
-    }
-    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    match format!("{whole}{fraction}").parse::<i128>() {
-        Ok(units) if whole.len() + fraction.len() <= types::PRECISION.into() => {
-            let data_type = types::decimal(fraction.len() as i8);
-            let value = literal(Decimal128Array::from(vec![units]).with_data_type(data_type));
-            // `.5` is a `DECIMAL(1, 1)`, and `0.5` is not.
-            let to = DataType::Decimal128(fraction.len() as u8, fraction.len() as i8);
-            Some(if whole.is_empty() {
-                Op::Cast { to, is_lenient: false }.of([value])
-            } else {
-                value
-            })
-        }
-        _ if !digits.contains(['.', 'e', 'E']) => None,
-        _ => Some(literal(Float64Array::from(vec![digits.parse::<f64>().ok()?]))),
-    }
+fn cast(value: Term, to: DataType) -> Term {
+    Op::Cast { to, is_lenient: false }.of([value])
 }
 
 /// SQL has no escape character unless one is named.
@@ -313,55 +326,6 @@ fn like_pattern(pattern: &str, escape: Option<&Expr>, fold: fn(char) -> char) ->
     let is_cased =
         |it: char| fold(it) != it || fold(crate::text::upper(it)) != crate::text::upper(it);
     Pattern::parse(pattern, escape, fold).filter(|_| !escape.is_some_and(is_cased))
-}
-
-/// The text of an `INTERVAL` literal in the form that Arrow's cast parses, such as `3 DAY`.
-fn interval_words(interval: &ast::Interval) -> Option<String> {
-    let amount = match (&*interval.value, &interval.last_field) {
-        (Expr::Value(value), None) if let Value::Number(digits, _) = &value.value => digits,
-        (amount, None) => quoted(amount)?,
-        _ => return None,
-    };
-    match &interval.leading_field {
-        // DuckDB drops the fraction of `1.5 DAY`, and keeps that of `'1.5 days'`.
-        Some(unit) => amount.parse::<i64>().ok().map(|count| format!("{count} {unit}")),
-        // Arrow would take a bare number for months.
-        None => (amount.ends_with(char::is_alphabetic) && has_plain_fractions(amount))
-            .then(|| amount.to_owned()),
-    }
-}
-
-/// Whether each fraction in the text of an interval comes to whole microseconds. Arrow and DuckDB
-/// round the others differently, and a fraction of a month or a year too.
-fn has_plain_fractions(words: &str) -> bool {
-    words.split('.').skip(1).all(|after| {
-        let unit = after.trim_start_matches(|it: char| it.is_ascii_digit());
-        let digits = after.len() - unit.len();
-        let unit = unit.trim_start().split(|it: char| !it.is_alphabetic()).next().unwrap_or("");
-        match unit.to_lowercase().trim_end_matches('s') {
-            "week" | "day" | "hour" | "minute" | "second" => digits <= 6,
-            "millisecond" => digits <= 3,
-            _ => false,
-        }
-    })
-}
-
-/// The text of a string literal, if `tree` is one.
-fn quoted(tree: &Expr) -> Option<&str> {
-    let Expr::Value(value) = tree else { return None };
-    if let Value::SingleQuotedString(string) = &value.value { Some(string) } else { None }
-}
-
-fn literal(value: impl Array + 'static) -> Term {
-    Term::Literal(Arc::new(value))
-}
-
-fn text(string: String) -> Term {
-    literal(StringArray::from(vec![string]))
-}
-
-fn null() -> Term {
-    literal(NullArray::new(1))
 }
 
 fn unsupported(sql: &impl ToString) -> PredicateError {

@@ -10,10 +10,9 @@ use arrow_array::{Array, ArrayRef, StringArray, new_null_array};
 use arrow_ord::ord::make_comparator;
 use arrow_schema::DataType;
 
-use crate::bind::{Expr, Node};
 use crate::cast::cast;
 use crate::evaluate::{Rows, comparable, partition_point};
-use crate::functions::Function;
+use crate::expr::{Expr, Node};
 use crate::syntax::{Comparison, Op};
 use crate::types;
 
@@ -70,7 +69,7 @@ pub fn may_be(wanted: bool, condition: &Expr, columns: &[Bounds]) -> bool {
         Node::Call(Op::Not, operands) => may_be(!wanted, &operands[0], columns),
         Node::Call(op @ (Op::And | Op::Or), operands) => {
             let mut each = operands.iter().map(|operand| may_be(wanted, operand, columns));
-            if wanted == (*op == Op::And) { each.all(|may| may) } else { each.any(|may| may) }
+            if wanted == matches!(op, Op::And) { each.all(|may| may) } else { each.any(|may| may) }
         }
         Node::Call(Op::IsNull, operands) if wanted => bounds(&operands[0]).may_be_null,
         Node::Call(Op::IsNull, operands) => bounds(&operands[0]).may_be_present,
@@ -134,7 +133,7 @@ fn bounds(expr: &Expr, columns: &[Bounds]) -> Bounds {
             let convert = |limit: Option<ArrayRef>| cast(&limit?, to, false).ok();
             Bounds { least: convert(inner.least), greatest: convert(inner.greatest), ..inner }
         }
-        Node::Call(Op::Function(Function::Pad(_)), operands) => {
+        Node::Call(Op::Pad(_), operands) => {
             // Padding lifts `ab` above `ab\t`, but no value above the bound's first word and a `!`.
             let inner = bounds(&operands[0], columns);
             let above = |greatest: ArrayRef| {

@@ -4,12 +4,11 @@ use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow_arith::temporal::DatePart;
 use arrow_array::ArrayRef;
 use arrow_schema::DataType;
 
 use crate::Result;
-use crate::functions::Function;
+use crate::functions::{Binding, Function};
 use crate::like::Pattern;
 
 /// A parsed expression that uses only supported syntax. Its column names and types have not been
@@ -62,14 +61,14 @@ impl Syntax {
 pub(crate) enum Term {
     /// The name of a column, followed by the names of any struct fields within it.
     Column(Rc<[String]>),
-    /// An array of one value.
+    /// An array of one value, in the type that DuckDB gives it.
     Literal(ArrayRef),
     /// The operands are reference-counted, because rewriting `BETWEEN` and similar forms repeats an
     /// operand.
     Call(Op, Rc<[Term]>),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(crate) enum Op {
     And,
     Or,
@@ -92,8 +91,11 @@ pub(crate) enum Op {
     },
     Arithmetic(Arithmetic),
     Like(Arc<Pattern>),
-    Extract(DatePart),
+    /// A function as it was parsed. Its binding makes one of the other operations of it.
+    Named(Arc<str>, Binding),
     Function(Function),
+    /// Adds spaces up to so many characters. It has no name in SQL, and is applied to a `CHAR`.
+    Pad(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,12 +1,12 @@
-//! Casts, parts and arithmetic of dates and times. Arrow's own know nothing of `infinity`, which is
+//! The calendar, and casts of dates and times. Arrow and DataFusion know nothing of `infinity`, which is
 //! the greatest value of a date or a timestamp, and give null for distant years and for `24:00:00`.
 //!
 //! The calendar is the proleptic Gregorian one, and the only zone is UTC.
 
-use arrow_arith::temporal::DatePart;
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow_array::types::Int64Type;
 use arrow_array::{Array, ArrayRef, Int64Array};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::DataType::{self, *};
 use arrow_schema::TimeUnit;
 
@@ -32,19 +32,27 @@ pub enum Moment {
 }
 
 impl Moment {
+    #[inline(always)]
     fn of(ticks: i64, data_type: &DataType) -> Moment {
-        let tick_nanos = tick_nanos(data_type);
-        let per_day = DAY_NANOS / tick_nanos;
+        // Each unit has its own arm, since a division by a constant is several times quicker.
+        let within = |tick_nanos: i64| Moment::At {
+            days: ticks.div_euclid(DAY_NANOS / tick_nanos),
+            nanos: ticks.rem_euclid(DAY_NANOS / tick_nanos) * tick_nanos,
+        };
         match data_type {
-            Time64(_) => Moment::At { days: 0, nanos: ticks.saturating_mul(tick_nanos) },
+            Time64(_) => Moment::At { days: 0, nanos: ticks.saturating_mul(tick_nanos(data_type)) },
             _ if ticks.saturating_abs() >= infinity(data_type) => {
                 Moment::Infinite { sign: ticks.signum() }
             }
-            _ => {
-                let nanos = ticks.rem_euclid(per_day) * tick_nanos;
-                Moment::At { days: ticks.div_euclid(per_day), nanos }
-            }
+            Date32 => within(DAY_NANOS),
+            Timestamp(TimeUnit::Nanosecond, _) => within(1),
+            _ => within(1000),
         }
+    }
+
+    /// Its days and nanoseconds.
+    pub fn finite(self) -> Option<(i64, i64)> {
+        if let Moment::At { days, nanos } = self { Some((days, nanos)) } else { None }
     }
 
     /// The number that stands for it in the type `to`, if it is in that type's range. Nanoseconds are
@@ -64,7 +72,7 @@ impl Moment {
     }
 
     /// A day that the later month lacks becomes that month's last.
-    fn plus_months(self, count: i64) -> Moment {
+    pub fn plus_months(self, count: i64) -> Moment {
         let (Moment::At { days, nanos }, true) = (self, count != 0) else { return self };
         let (year, month, day) = civil(days);
         let months = year * 12 + month - 1 + count;
@@ -75,7 +83,7 @@ impl Moment {
         }
     }
 
-    fn plus(self, more_days: i64, more_nanos: i64) -> Moment {
+    pub fn plus(self, more_days: i64, more_nanos: i64) -> Moment {
         let Moment::At { days, nanos } = self else { return self };
         let nanos = nanos + more_nanos % DAY_NANOS;
         let carried = more_nanos / DAY_NANOS + nanos.div_euclid(DAY_NANOS);
@@ -90,10 +98,37 @@ pub fn is_moment(data_type: &DataType) -> bool {
     matches!(data_type, Date32 | Timestamp(..) | Time64(_))
 }
 
+/// An array of dates, timestamps or times.
+pub struct Moments {
+    pub ticks: Int64Array,
+    data_type: DataType,
+}
+
+impl Moments {
+    pub fn of(values: &dyn Array) -> Result<Moments> {
+        let ticks = arrow_cast::cast(values, &Int64)?.as_primitive::<Int64Type>().clone();
+        Ok(Moments { ticks, data_type: values.data_type().clone() })
+    }
+
+    #[inline(always)]
+    pub fn at(&self, row: usize) -> Moment {
+        Moment::of(self.ticks.value(row), &self.data_type)
+    }
+
+    /// The ticks, with nulls for the infinities.
+    pub fn finite(self) -> Int64Array {
+        let infinity = infinity(&self.data_type) as u64;
+        match self.ticks.values().iter().all(|it| it.unsigned_abs() < infinity) {
+            true => self.ticks,
+            false => self.ticks.unary_opt(|it| (it.unsigned_abs() < infinity).then_some(it)),
+        }
+    }
+}
+
 /// Casts between dates, timestamps and times of day.
 pub fn cast(values: &dyn Array, to: &DataType, is_lenient: bool) -> Result<ArrayRef> {
     let is_time_of_timestamp = matches!((values.data_type(), to), (Timestamp(..), Time64(_)));
-    map(values, to, is_lenient, |_, moment| match is_time_of_timestamp {
+    map(values, to, is_lenient, |moment| match is_time_of_timestamp {
         true => match Moment::of(moment.ticks(&types::TIMESTAMP)?, &types::TIMESTAMP) {
             Moment::At { nanos, .. } => Moment::At { days: 0, nanos }.ticks(to),
             Moment::Infinite { .. } => None,
@@ -102,58 +137,27 @@ pub fn cast(values: &dyn Array, to: &DataType, is_lenient: bool) -> Result<Array
     })
 }
 
-/// The year, the hour or another part of each value. Infinity has none.
-pub fn part(values: &dyn Array, part: DatePart) -> Result<ArrayRef> {
-    let is_of_clock = matches!(part, DatePart::Hour | DatePart::Minute | DatePart::Second);
-    if matches!(values.data_type(), Time64(_)) && !is_of_clock {
-        return Err(PredicateError::Types("a time has only hours, minutes and seconds".into()));
-    }
-    map(values, &Int64, true, |_, moment| {
-        let Moment::At { days, nanos } = moment else { return None };
-        let day_of_year = |days| days - first_day(civil(days).0, 1) + 1;
-        let seconds = nanos / SECOND_NANOS;
-        Some(match part {
-            DatePart::Year => civil(days).0,
-            DatePart::Quarter => (civil(days).1 + 2) / 3,
-            DatePart::Month => civil(days).1,
-            DatePart::Day => civil(days).2,
-            DatePart::DayOfYear => day_of_year(days),
-            // A week belongs to the year of its Thursday, and 1970 began on one.
-            DatePart::WeekISO => (day_of_year(days - (days + 3).rem_euclid(7) + 3) + 6) / 7,
-            DatePart::DayOfWeekSunday0 => (days + 4).rem_euclid(7),
-            DatePart::Hour => seconds / 3600,
-            DatePart::Minute => seconds / 60 % 60,
-            DatePart::Second => seconds % 60,
-            _ => unreachable!("{part} has no name in SQL"),
-        })
-    })
+/// The day of the week, from 0 for Monday. 1970 began on a Thursday.
+pub fn weekday(days: i64) -> i64 {
+    (days + 3).rem_euclid(7)
 }
 
-/// `left + sign * right`, for a date and days, a timestamp and an interval, or two timestamps.
-pub fn add(left: &dyn Array, sign: i64, right: &dyn Array) -> Result<ArrayRef> {
-    let (own, left) = (left.data_type(), &without_rows_null_in(left, right)?);
-    if let Some(intervals) = right.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        return map(left, own, false, |row, moment| {
-            let IntervalMonthDayNano { months, days, nanoseconds } = intervals.value(row);
-            let (months, days) = (sign * i64::from(months), sign * i64::from(days));
-            let nanos = nanoseconds.checked_mul(sign)?;
-            // With a zone, DuckDB adds the hours first if any part is negative, which matters at the
-            // end of a month.
-            let is_early = matches!(own, Timestamp(_, Some(_))) && months.min(days).min(nanos) < 0;
-            let early = if is_early { nanos } else { 0 };
-            moment.plus(0, early).plus_months(months).plus(days, nanos - early).ticks(own)
-        });
-    }
-    let numbers = arrow_cast::cast(right, &Int64)?;
-    let number = |row| numbers.as_primitive::<Int64Type>().value(row);
-    if *own == Date32 {
-        let days = |row| number(row).saturating_mul(sign);
-        return map(left, own, false, |row, moment| moment.plus(days(row), 0).ticks(own));
-    }
-    map(left, &types::ELAPSED, false, |row, moment| match (moment, Moment::of(number(row), own)) {
-        (Moment::At { .. }, Moment::At { .. }) => moment.ticks(own)?.checked_sub(number(row)),
-        _ => None,
-    })
+/// Counted from one.
+pub fn day_of_year(days: i64) -> i64 {
+    days - first_day(civil(days).0, 1) + 1
+}
+
+/// The ISO year and week. A week belongs to the year of its Thursday.
+pub fn iso_week(days: i64) -> (i64, i64) {
+    let thursday = days - weekday(days) + 3;
+    (civil(thursday).0, (day_of_year(thursday) + 6) / 7)
+}
+
+/// Days since 1970, if there is such a date.
+pub fn date(year: i64, month: i64, day: i64) -> Option<i64> {
+    (i32::try_from(year).is_ok() && (1..=12).contains(&month)).then_some(())?;
+    let first = first_day(year, month);
+    (1..=first_day(year, month + 1) - first).contains(&day).then(|| first + day - 1)
 }
 
 /// The year, month and day of so many days since 1970.
@@ -192,24 +196,36 @@ fn infinity(data_type: &DataType) -> i64 {
     if *data_type == Date32 { i32::MAX.into() } else { i64::MAX }
 }
 
-fn without_rows_null_in(values: &dyn Array, other: &dyn Array) -> Result<ArrayRef> {
-    Ok(arrow_select::nullif::nullif(values, &arrow_arith::boolean::is_null(other)?)?)
-}
-
-/// Computes a number of the type `to` from each row that is not null. Where there is none, the row
-/// becomes null if `is_lenient`, and is an error otherwise.
-fn map(
+/// As [`each`], for a function of one date, timestamp or time.
+pub fn map(
     values: &dyn Array,
     to: &DataType,
     is_lenient: bool,
-    compute: impl Fn(usize, Moment) -> Option<i64>,
+    compute: impl Fn(Moment) -> Option<i64>,
 ) -> Result<ArrayRef> {
-    let ticks = arrow_cast::cast(values, &Int64)?;
-    let rows = ticks.as_primitive::<Int64Type>().iter().enumerate();
-    let results = rows.map(|(row, it)| compute(row, Moment::of(it?, values.data_type())));
-    let results = Int64Array::from_iter(results);
-    if !is_lenient && results.null_count() > values.null_count() {
-        return Err(PredicateError::Value(format!("it is out of range for {}", types::name(to))));
+    let moments = Moments::of(values)?;
+    each((values.len(), values.nulls().cloned()), to, is_lenient, |row| compute(moments.at(row)))
+}
+
+/// Computes a number of the type `to` for each row that is not null. Where there is none, the row
+/// becomes null if `is_lenient`, and is an error otherwise.
+pub fn each(
+    (rows, nulls): (usize, Option<NullBuffer>),
+    to: &DataType,
+    is_lenient: bool,
+    compute: impl Fn(usize) -> Option<i64>,
+) -> Result<ArrayRef> {
+    let mut results = vec![0; rows];
+    let present = NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| {
+        nulls.as_ref().is_none_or(|it| it.is_valid(row))
+            && compute(row).map(|result| results[row] = result).is_some()
+    }));
+    if !is_lenient && present.null_count() > nulls.map_or(0, |it| it.null_count()) {
+        return Err(out_of_range(to));
     }
-    typed(results, to)
+    typed(Int64Array::new(results.into(), Some(present).filter(|it| it.null_count() > 0)), to)
+}
+
+pub fn out_of_range(of: &DataType) -> PredicateError {
+    PredicateError::Value(format!("it is out of range for {}", types::name(of)))
 }

@@ -24,7 +24,10 @@ const FORMS: &str = "nullif(?, s);nullif(?, '');coalesce(?, ?);? || ?;? || $;low
     substring(?, i);CAST(? AS TEXT);TRY_CAST(? AS DATE)::TEXT;NOT ?;-?;ceil(?);ceil(? x);\
     position(? IN s);position(?);trim(? FROM;INTERVAL ?;CASE WHEN ?;extract(day FROM ?);(SELECT ?);\
     (SELECT * FROM (?));? IN ((?));ARRAY[?];?[1];?.a;STRUCT<?>;f(a => ?);substring(?, 1, 2, 3);\
-    convert(?, a);overlay(?);exists(?);? IS NULL;? AT TIME ZONE ?;? OR ?;(?, ?);time(?);map(?)";
+    convert(?, a);overlay(?);exists(?);? IS NULL;? AT TIME ZONE ?;? OR ?;(?, ?);time(?);map(?);\
+    repeat(?, 9);repeat(?, 4000000000000000000);lpad(?, 400000, s);rpad(?, -1, ?);replace(?, s, $);hex(?);\
+    concat_ws(?, ?, s, s);md5(?);regexp_replace(?, '', $, 'g');regexp_extract(?, '(\\pL|a){2}');\
+    regexp_matches(?, $)::TEXT;strftime(?::DATE, $);?::BLOB::TEXT;translate(?, 'a', '日');error(?)";
 const PIECES: &str = "0;1;9;00;12;2020;99999999999;-;+;.;:;/; ;T;Z;e;E;_;0x;\\x;\\;é; (BC);inf;%";
 const TYPES: &str =
     "TINYINT;UBIGINT;DECIMAL(38, 38);DECIMAL(38, 0);FLOAT;BOOLEAN;DATE;TIME;TIMESTAMP";

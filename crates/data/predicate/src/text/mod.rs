@@ -1,9 +1,11 @@
-//! Casts text to other types, and changes its case, by DuckDB's rules. Arrow's and Rust's own
+//! Casts text to and from other types, and changes its case, by DuckDB's rules. Arrow's and Rust's own
 //! parsers accept different formats, and under `TRY_CAST` that would silently select different
 //! rows.
 
+mod formats;
 mod numbers;
 mod times;
+mod write;
 
 use std::sync::Arc;
 
@@ -12,7 +14,8 @@ use arrow_array::{
     Float32Array, Float64Array, Int64Array, StringArray,
 };
 use arrow_schema::DataType::{self, *};
-pub use times::format_date;
+pub use formats::Format;
+pub use write::write;
 
 use crate::{PredicateError, Result, excerpt, time, types};
 
@@ -36,7 +39,9 @@ pub fn read(texts: &StringArray, to: &DataType, is_lenient: bool) -> Result<Arra
         _ if time::is_moment(to) => {
             time::typed(Int64Array::from_iter(each(texts, |it| times::read(it, to))), to)?
         }
-        _ if to.is_integer() => decimals(0, &|it| numbers::integer(it, to.is_signed_integer())),
+        _ if types::is_integer(to) => {
+            decimals(0, &|it| numbers::integer(it, !to.is_unsigned_integer()))
+        }
         _ => {
             return Err(PredicateError::Types(format!(
                 "text cannot be cast to {}",
@@ -97,7 +102,10 @@ fn has_new_case(letter: char) -> bool {
 
 /// What `trim` removes: Unicode's space separators, which leave out tabs and line breaks.
 pub fn is_space(letter: char) -> bool {
-    letter.is_whitespace() && !letter.is_control() && !matches!(letter, '\u{2028}' | '\u{2029}')
+    match letter {
+        ..'\u{a0}' => letter == ' ',
+        _ => letter.is_whitespace() && !matches!(letter, '\u{2028}' | '\u{2029}'),
+    }
 }
 
 fn each<T>(
@@ -124,11 +132,6 @@ fn uuid(text: &str) -> Option<[u8; 16]> {
     let digits = text.replace('-', "");
     let number = u128::from_str_radix(&digits, 16).ok();
     number.filter(|_| digits.len() == 32 && !digits.starts_with('+')).map(u128::to_be_bytes)
-}
-
-pub fn format_uuid(bytes: &[u8]) -> String {
-    let dash = |at| if matches!(at, 4 | 6 | 8 | 10) { "-" } else { "" };
-    bytes.iter().enumerate().map(|(at, byte)| format!("{}{byte:02x}", dash(at))).collect()
 }
 
 /// Parses a `BLOB` literal, in which an ASCII character stands for itself and an escape such as

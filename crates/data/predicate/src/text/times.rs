@@ -4,7 +4,7 @@
 use arrow_schema::DataType::{self, *};
 
 use super::is_blank;
-use crate::time::{DAY_NANOS, Moment, SECOND_NANOS, civil, first_day, tick_nanos};
+use crate::time::{DAY_NANOS, Moment, SECOND_NANOS, date, tick_nanos};
 use crate::types::TIMESTAMP;
 
 /// The number that stands for the text in `to`, which is a date, a timestamp or a time. Digits that
@@ -39,17 +39,6 @@ pub fn read(text: &str, to: &DataType) -> Option<i64> {
 /// Whether the text is a timestamp in a zone that has a name other than `UTC`.
 pub fn names_unknown_zone(text: &str) -> bool {
     Stamp::read(text).is_some_and(|it| it.offset_seconds.is_none())
-}
-
-/// Formats days since 1970 as DuckDB does when it casts a date to text.
-pub fn format_date(days: i32) -> String {
-    if days.unsigned_abs() == i32::MAX as u32 {
-        return if days < 0 { "-infinity" } else { "infinity" }.into();
-    }
-    match civil(days.into()) {
-        (year @ 1.., month, day) => format!("{year:04}-{month:02}-{day:02}"),
-        (year, month, day) => format!("{:04}-{month:02}-{day:02} (BC)", 1 - year),
-    }
 }
 
 /// Nanoseconds since midnight. A date may come before and a zone after, and both are ignored.
@@ -89,7 +78,7 @@ impl Stamp {
 }
 
 /// The text that is yet to be read.
-struct Cursor<'a>(&'a str);
+pub struct Cursor<'a>(pub &'a str);
 
 impl<'a> Cursor<'a> {
     fn date(&mut self) -> Option<Moment> {
@@ -109,17 +98,15 @@ impl<'a> Cursor<'a> {
         }
         let mut year = sign * i64::from(self.digits(usize::MAX).parse::<i32>().ok()?);
         let separator = self.one_of(&['-', '/', '\\', ' '])?;
-        let month = self.number(2).filter(|month| (1..=12).contains(month))?;
+        let month = self.number(2)?;
         self.one_of(&[separator])?;
         let day = self.number(2)?;
         let era = self.0.strip_prefix(is_blank).and_then(|rest| rest.split_at_checked(4));
         if let Some((_, rest)) = era.filter(|(word, _)| word.eq_ignore_ascii_case("(BC)")) {
             (self.0, year) = (rest, (year > 0).then_some(1 - year)?);
         }
-        let first = first_day(year, month);
-        let is_valid = (1..=first_day(year, month + 1) - first).contains(&day)
-            && !self.0.starts_with(|it: char| it.is_ascii_digit());
-        is_valid.then_some(Moment::At { days: first + day - 1, nanos: 0 })
+        let has_ended = !self.0.starts_with(|it: char| it.is_ascii_digit());
+        has_ended.then_some(Moment::At { days: date(year, month, day)?, nanos: 0 })
     }
 
     /// A time of day, as nanoseconds since midnight. Its minutes and seconds may be left out at the
@@ -163,7 +150,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Reads `+02`, `+0230`, `+02:30` or `+02:30:10`.
-    fn offset_seconds(&mut self) -> Option<i64> {
+    pub fn offset_seconds(&mut self) -> Option<i64> {
         let mut ahead = Cursor(self.0);
         let sign = if ahead.one_of(&['+', '-'])? == '-' { -1 } else { 1 };
         let mut seconds = ahead.pair()? * 3600;
@@ -187,7 +174,7 @@ impl<'a> Cursor<'a> {
         self.digits(digits_max).parse().ok()
     }
 
-    fn digits(&mut self, count_max: usize) -> &'a str {
+    pub fn digits(&mut self, count_max: usize) -> &'a str {
         let count = self.0.bytes().take(count_max).take_while(u8::is_ascii_digit).count();
         let digits;
         (digits, self.0) = self.0.split_at(count);
@@ -200,11 +187,11 @@ impl<'a> Cursor<'a> {
         Some(letter)
     }
 
-    fn skip_blanks(&mut self) {
+    pub fn skip_blanks(&mut self) {
         self.0 = self.0.trim_start_matches(is_blank);
     }
 
-    fn is_blank(&self) -> bool {
+    pub fn is_blank(&self) -> bool {
         self.0.chars().all(is_blank)
     }
 }

@@ -80,7 +80,7 @@ impl Scope<'_> {
             match syntax.as_column() {
                 Some(name) => self.position(name).map(Selected::Column),
                 None => Expression::of(&syntax, self.types())
-                    .map(|it| Selected::Computed(it.into()))
+                    .map(|it| Selected::Computed(it.coded().into()))
                     .map_err(unusable(text)),
             }
         };

@@ -7,7 +7,7 @@ use arrow_array::types::{
 };
 use arrow_array::{Array, ArrayRef, GenericByteArray};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{UUID, widened};
+use lazyjoin_predicate::{JSON, UUID, widened};
 use parquet::basic::{LogicalType, TimeUnit as StoredUnit, Type as Storage};
 
 use super::key::{build, decimal};
@@ -37,6 +37,7 @@ pub fn computed_field(name: &str, data_type: &DataType) -> Result<Field, Analysi
         Float64 => plain(Storage::DOUBLE, None),
         &Decimal128(precision, scale) => decimal(precision.into(), scale.into()),
         Utf8 => plain(Storage::BYTE_ARRAY, Some(LogicalType::String)),
+        &JSON => plain(Storage::BYTE_ARRAY, Some(LogicalType::Json)),
         Binary => plain(Storage::BYTE_ARRAY, None),
         &UUID => build((Storage::FIXED_LEN_BYTE_ARRAY, 16), Some(LogicalType::Uuid)),
         Date32 => plain(Storage::INT32, Some(LogicalType::Date)),
@@ -44,7 +45,7 @@ pub fn computed_field(name: &str, data_type: &DataType) -> Result<Field, Analysi
         Timestamp(it, zone) => {
             plain(Storage::INT64, Some(LogicalType::timestamp(zone.is_some(), unit(it))))
         }
-        Interval(_) | Duration(_) => {
+        Interval(_) => {
             return refuse("Parquet would round an interval; use epoch() or date_diff()");
         }
         declared if widened(declared) != *declared => {

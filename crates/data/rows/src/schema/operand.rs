@@ -10,10 +10,10 @@ use arrow_array::{
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{JSON, UUID, character, counted, decimal, instant, opaque};
+use lazyjoin_predicate::{COLLATED, JSON, UUID, character, counted, decimal, instant, opaque};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
-use super::key::{Class, DAY_NANOS, Timescale, classify};
+use super::key::{Class, DAY_NANOS, Timescale, Unjoinable, classify};
 use super::{Field, Leaf, Number, node};
 use crate::bits::Cursor;
 use crate::column::{Column, length_of, short};
@@ -76,7 +76,11 @@ impl Operands {
             defined,
             is_primitive: field.node.is_primitive(),
         });
-        Operand { field: column.clone(), leaf, nesting, ..Operand::of(&field) }
+        let mut operand = Operand { field: column.clone(), leaf, nesting, ..Operand::of(&field) };
+        if let Err(Unjoinable::Collated) = classify(&field) {
+            operand.data_type = DataType::Utf8;
+        }
+        operand
     }
 }
 
@@ -96,11 +100,13 @@ impl Operand {
         match field.struct_fields() {
             fields if fields.is_empty() => match classify(field) {
                 _ if let Some(unit) = unit_of(field) => counted(&unit),
+                Ok(Class::Integer { bits, signed }) => integer(bits, signed),
                 Ok(Class::Text) if let Some(length) = char_length => character(length),
                 Ok(Class::Decimal { precision: precision @ ..=38, scale }) => {
                     DataType::Decimal128(precision as u8, scale as i8)
                 }
                 _ if node::logical_type(&field.node) == Some(LogicalType::Json) => JSON,
+                Err(Unjoinable::Collated) => COLLATED,
                 _ => Operand::of(field).data_type,
             },
             fields => DataType::Struct(fields.into_iter().map(child).collect()),
@@ -251,6 +257,16 @@ impl Nesting {
         }
         flat
     }
+}
+
+fn integer(bits: i32, is_signed: bool) -> DataType {
+    let (signed, unsigned) = match bits {
+        8 => (DataType::Int8, DataType::UInt8),
+        16 => (DataType::Int16, DataType::UInt16),
+        32 => (DataType::Int32, DataType::UInt32),
+        _ => (DataType::Int64, DataType::UInt64),
+    };
+    if is_signed { signed } else { unsigned }
 }
 
 /// What the column counts, if a predicate sees it as a bare integer though it is more.

@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod conditions;
+mod expressions;
 mod faults;
 mod firsts;
 mod indexes;

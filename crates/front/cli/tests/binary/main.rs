@@ -16,6 +16,7 @@ mod busy;
 mod columns;
 mod commands;
 mod compatibility;
+mod computed_columns;
 mod copies;
 mod credentials;
 mod cuts;

@@ -71,6 +71,7 @@ n BETWEEN '0.4' AND 2.5;d BETWEEN '0.101' AND 2.5001;n BETWEEN 9007199254740993 
 day BETWEEN '2020-01-02 03:04:05' AND TIMESTAMP '2021-01-01';floor(n) = '1.4';ceil(n)
 uuid = 'A0EEBC999C0B4EF8BB6D6BB9BD380A11';uuid < '{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}'
 uuid::VARCHAR;fraction::DECIMAL(4, 3)::VARCHAR
+(-fraction)::VARCHAR;.5::VARCHAR;floor(n)::VARCHAR;floor(abs(n)::UBIGINT)::VARCHAR
 document = '5';TRY_CAST(document::VARCHAR AS INT);TRY_CAST(trim(document) AS INT);zoned > '09:00:00'";
 
 #[test]
@@ -112,10 +113,6 @@ fn what_would_differ_from_duckdb_is_refused() {
         ("stamp - day > INTERVAL 1 DAY", "out of range"),
         ("TRY_CAST(instant AS TIME) IS NULL", "cannot be cast to a time"),
         ("TRY_CAST('2020-01-02 3:04 CET' AS TIMESTAMPTZ) IS NULL", "the zone of"),
-        ("(-fraction)::VARCHAR = '-.500'", "cannot be cast to text"),
-        (".5::VARCHAR = s", "cannot be cast to text"),
-        ("floor(n)::VARCHAR = '1.0'", "cannot be cast to text"),
-        ("floor(abs(n)::UBIGINT)::VARCHAR = '1.0'", "is whole"),
         ("n < 170141183460469231731687303715884105727", "not supported"),
         ("s ILIKE 'ax%' ESCAPE 'X'", "not supported"),
         ("flag = flag IN (false)", "not supported"),

@@ -67,7 +67,7 @@ fn unknown_or_nondeterministic_functions_are_refused_before_the_tables_are_read(
         ("random() < 0.1", "`random()` is not deterministic"),
         ("day = CURRENT_DATE - 1", "`CURRENT_DATE` is not deterministic"),
         ("FALSE AND current_timestamp IS NULL", "not deterministic"),
-        ("md5(depot) = 'a'", "`md5(depot)` is not supported"),
+        ("soundex(depot) = 'a'", "`soundex(depot)` is not supported"),
         ("id IN (SELECT 1)", "not supported"),
         ("abs(id) OVER () > 1", "not supported"),
         ("id >", "not a SQL expression"),

@@ -93,7 +93,15 @@ fn a_collated_column_of_a_delta_table_is_carried_and_never_compared() {
     std::fs::write(entry, log).unwrap();
     let join = "join three varying --how semi --into out";
     shell.fails(&format!("{join} --on k"), 2, &["the collation spark.UTF8_LCASE"]);
-    shell.fails(&format!("{join} --on b --left-where k='AB'"), 2, &["only IS NULL"]);
+    shell.fails(
+        &format!("{join} --on b --left-where k='AB'"),
+        2,
+        &["collated text cannot be compared"],
+    );
+    let plain = "join three three --how semi --into lowered --on lower(k)=lower(upper(k))";
+    let all = shell.json(&format!("{plain} --left-where `k IS NOT NULL`"))["rows"].clone();
+    assert_ne!(all, 0);
+    assert_eq!(shell.json(&format!("{plain} --replace --left-where `k::TEXT >= ''`"))["rows"], all);
     assert_eq!(shell.json(&format!("{join} --on b"))["rows"], 5);
 }
 
