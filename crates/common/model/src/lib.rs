@@ -110,7 +110,7 @@ pub use row_checksum::{RowChecksum, SplitTotals};
 pub use side::{Side, Sides};
 pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;
-pub use stage::{Emits, StageKind, StagePlan, StageTotals, VECTORS_HEADER};
+pub use stage::{Emits, KeptKey, StageHints, StageKind, StagePlan, StageTotals, VECTORS_HEADER};
 pub use summary::{
     MISSED_DEADLINE, MatchCounts, Phases, StageSummary, Summary, Traffic, WorkerShare,
 };

@@ -18,6 +18,9 @@ pub struct Record {
     pub small: Checksum,
     /// Hidden files of (class, digest), in which the rows of one class add up.
     pub index: Vec<Location>,
+    /// For each of those, the top 32 bits of the class in the middle of its range.
+    #[serde(default)]
+    pub index_middles: Vec<u32>,
     /// The wrapping sum of all its digests.
     pub index_sum: u64,
     /// Oldest first.

@@ -47,6 +47,11 @@ impl Span {
         !self.intersect(other).is_empty()
     }
 
+    /// Where its middle lies among `count` numbers, in parts of 2^32.
+    pub fn middle(self, count: u32) -> u32 {
+        (((u64::from(self.start) + u64::from(self.end)) << 31) / u64::from(count.max(1))) as u32
+    }
+
     pub fn iter(self) -> Range<u32> {
         self.start..self.end
     }

@@ -4,8 +4,9 @@
 //! `journal/refresh-rows.md` has the reasons.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Classes, JobId, JoinType, RowChecksum, Schema, Side, Sides};
+use crate::{Classes, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides, StoreKind};
 
 /// The first byte of a strike's segment, which makes it a file of deletion vectors as Delta has them.
 pub const VECTORS_HEADER: [u8; 1] = [1];
@@ -24,7 +25,25 @@ pub struct StagePlan {
     pub dirty: Option<JobId>,
     /// A table of more classes that the small side keeps, where its splits keep only dirty rows.
     pub wanted: Option<JobId>,
+    #[serde(default)]
+    pub hints: StageHints,
 }
+
+/// What makes a stage cheaper. It has the same result without them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StageHints {
+    /// The wrapping sum of the dirty set's classes. It checks a read of only their column.
+    pub dirty_sum: Option<u64>,
+    pub dirty_classes: u64,
+    /// For a tally, [`Record::index_middles`](crate::Record::index_middles).
+    pub index_middles: Vec<u32>,
+    /// A hash of the name of the table that is refreshed.
+    pub target: u64,
+}
+
+/// Names what workers keep of one version of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeptKey(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum StageKind {
@@ -78,6 +97,27 @@ impl StagePlan {
     /// What every worker holds for a set whose table has so many rows.
     pub fn set_bytes(rows: u64) -> u64 {
         rows.saturating_mul(4)
+    }
+
+    /// A guess at the part of a side's rows that pass the sets, if the small table has so many.
+    pub fn dirty_part(&self, side: Side, small_rows: u64) -> f64 {
+        // Most dirty keys are new or have expired, and so have few rows in old files.
+        let part =
+            (self.hints.dirty_classes as f64 / small_rows.max(1) as f64 / 4.0).clamp(0.01, 1.0);
+        // The small table also sends the partners of the new rows.
+        if side == self.big { part } else { part.sqrt() }
+    }
+
+    /// `None` unless workers keep what this stage's scans download of the file.
+    ///
+    /// A full refresh draws another seed, and so trusts nothing that was kept before it.
+    pub fn kept_key(&self, location: &Location, bytes: u64) -> Option<KeptKey> {
+        let Location::Object(object) = location else { return None };
+        let hash = |seed, text: &str| xxh3_64_with_seed(text.as_bytes(), seed);
+        let key = hash(hash(self.classes.seed, object.url.as_str()) ^ bytes, &object.etag);
+        let is_in_file_system =
+            matches!(object.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs);
+        (self.kind != StageKind::Keys && !is_in_file_system).then_some(KeptKey(key))
     }
 
     /// The partition in which a strike sends a split's vector. A segment has its vectors in the order

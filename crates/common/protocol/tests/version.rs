@@ -17,13 +17,13 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2843213898),
-        ("Event", digest::<Event>(), 3913078010),
+        ("Order", digest::<Order>(), 1403075007),
+        ("Event", digest::<Event>(), 1079828689),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3190042005),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 823437800),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3116312296),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2016231758),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -32,11 +32,7 @@ pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
         add_rows(join, &mut record)?;
     }
     if let Some(tally) = finished.get(Purpose::Index).or(finished.get(Purpose::Tally)) {
-        if tally.purpose == Purpose::Index {
-            record.index.clear();
-        }
-        record.index.extend(finished.files(&[tally.purpose]).into_iter().map(|it| it.location));
-        record.index_sum = digest_sum(tally, Side::Left);
+        add_to_index(tally, &mut record)?;
     }
     Ok(Change { record, is_incremental: course.full.is_none() })
 }
@@ -118,6 +114,20 @@ fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
         parts[home].largest_batch = parts[home].largest_batch.max(batches[home]);
     }
     require(join.table.rows() == join.ledger.segments().map(|it| it.segment.stats.rows).sum())
+}
+
+fn add_to_index(tally: &Finished, record: &mut Record) -> Result<(), Reason> {
+    if tally.purpose == Purpose::Index {
+        (record.index, record.index_middles) = Default::default();
+    }
+    for (file, &id) in tally.table.files.iter().zip(tally.segments).filter(|it| it.0.stats.rows > 0)
+    {
+        let cover = tally.ledger.segment(id).ok_or(Reason::Mismatch)?.segment.cover;
+        record.index.push(file.location.clone());
+        record.index_middles.push(cover.partitions.middle(tally.plan.partitioning.partitions));
+    }
+    record.index_sum = digest_sum(tally, Side::Left);
+    Ok(())
 }
 
 fn digest_sum(tally: &Finished, side: Side) -> u64 {

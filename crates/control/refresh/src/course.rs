@@ -82,6 +82,7 @@ impl Course {
             classes: inputs.classes(big.other()),
             small: inputs.digest(big.other()),
             index: Vec::new(),
+            index_middles: Vec::new(),
             index_sum: 0,
             groups,
             lone: Files::default(),

@@ -2,7 +2,7 @@
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Emits, Files, Location, Plan, SegmentId, Side, Sides, StageKind, Table, TableFile,
+    Emits, Files, Location, Plan, RowChecksum, SegmentId, Side, Sides, StageKind, Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,16 @@ pub struct Stages<'a>(pub Vec<Finished<'a>>);
 impl Stages<'_> {
     pub(crate) fn get(&self, purpose: Purpose) -> Option<&Finished<'_>> {
         self.0.iter().find(|stage| stage.purpose == purpose)
+    }
+
+    /// The wrapping sum of the classes in these files of tallies, which must be all of their stages' files.
+    pub fn class_sum(&self, files: &[TableFile]) -> u64 {
+        let is_among = |stage: &&Finished| {
+            let first = stage.table.files.iter().find(|file| file.stats.rows > 0);
+            first.is_some_and(|first| files.iter().any(|it| it.location == first.location))
+        };
+        let segments = self.0.iter().filter(is_among).flat_map(|stage| stage.ledger.segments());
+        segments.map(|it| it.segment.classes).sum::<RowChecksum>().hash_sum
     }
 
     /// The files with rows that these stages have made.

@@ -6,7 +6,9 @@
 
 use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId, are_pulls_tiny};
 
+use crate::homes::Homes;
 use crate::ranges::{Offer, Request, with_hot_slice};
+use crate::resources::CRAWLING;
 use crate::state::JoinState;
 use crate::{Fleet, Step, View, racks};
 
@@ -96,7 +98,10 @@ impl Assigner {
             join.receivers[worker].assigned_bytes + cost.min(quota) / 4.0 <= quota
                 || stands_in(worker, view)
         } else {
-            forecast.is_in_time(worker, join.backlog(worker), speed, cost)
+            // Anywhere else, the task of a tally would have to pull its part of the index too.
+            let is_home = |it: &Homes| it.partitions_of(worker).encloses(offers[0].0.partitions);
+            (speed >= CRAWLING && join.homes.as_ref().is_some_and(is_home))
+                || forecast.is_in_time(worker, join.backlog(worker), speed, cost)
         };
         // Whatever the estimates say, somebody must do it.
         if is_due || join.tasks.counted_len() == 0 || view.fleet.live().nth(1).is_none() {
@@ -118,6 +123,24 @@ impl Assigner {
     ) -> Option<Cover> {
         let JoinState { sizes, forecast, passes, .. } = join;
         let (unassigned, shuffled) = (join.tasks.unassigned(), passes.clip(sizes.shuffled()));
+        if let Some(homes) = &join.homes {
+            let carve = |home| {
+                let partitions = shuffled.partitions.intersect(homes.partitions_of(home));
+                sizes.carve(
+                    unassigned.within(Cover { partitions, ..shuffled }),
+                    bytes,
+                    f64::INFINITY,
+                )
+            };
+            let needs_help = |&home: &WorkerId| {
+                !join.takes_work(home, view)
+                    || join.shares.task_speed(view.fleet, home) < CRAWLING
+                    || 2 * join.tasks.counted_len() < view.fleet.live().count()
+            };
+            let others = homes.workers().take_while(|_| join.senders.is_scanned());
+            return carve(worker)
+                .or_else(|| others.filter_map(|it| carve(it).filter(|_| needs_help(&it))).next());
+        }
         let preferred = racks::narrow(worker, shuffled, join, view);
         if !join.senders.is_scanned() {
             let cover = || sizes.carve(unassigned.within(preferred), bytes, forecast.task_bytes);
@@ -187,7 +210,7 @@ fn has_shuffle_begun(join: &JoinState, view: View) -> bool {
         // Before there is anything to pull, every worker is ready for a task, the slow ones too.
         0.0
     };
-    join.senders.scanned_fraction() > scanned_min
+    join.senders.scanned_fraction() > scanned_min && !join.senders.awaits_key_tests()
 }
 
 /// These tasks need little of the inbound link, so they do not wait until the worker is ready.

@@ -19,6 +19,7 @@ mod assigner;
 mod copies;
 mod fleet;
 mod forecast;
+mod homes;
 mod local_hot;
 mod passes;
 mod plan;

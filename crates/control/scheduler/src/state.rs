@@ -6,6 +6,7 @@ use lazyjoin_model::{EarlierCuts, JobId, JoinType, Plan, Policy, SegmentId, Side
 use lazyjoin_protocol::session::{JobOrder, Order, Task, Twin};
 
 use crate::forecast::{Backlog, Forecast};
+use crate::homes::Homes;
 use crate::local_hot::LocalHotSets;
 use crate::passes::Passes;
 use crate::racks::{RackPlacement, twins};
@@ -27,6 +28,7 @@ pub(crate) struct JoinState {
     pub tasks: Tasks,
     pub local_hot: LocalHotSets,
     pub ranges: Ranges,
+    pub homes: Option<Homes>,
     pub copies: Copies,
     pub racks: RackPlacement,
     pub receivers: ByWorker<Receiver>,
@@ -63,16 +65,18 @@ impl JoinState {
             let shipped = |&it| (split_bytes(view.tables[side], it) as f64 * part).ceil() as u64;
             plan.splits[side].iter().map(shipped).collect()
         });
+        let homes = Homes::of(plan, view.roster);
         JoinState {
             job,
             earlier_cuts: plan.earlier_cuts.clone(),
             shares: Shares::new(policy),
             sizes: Sizes::new(plan, shipped_bytes),
             passes: Passes::new(plan.extent(), how),
-            senders: Senders::new(job, plan, view.tables),
+            senders: Senders::new(job, plan, view.tables).of_stage(plan, homes.as_ref(), view),
             tasks: Tasks::new(Unassigned::new(plan, view.ledger.uncovered())),
             local_hot: LocalHotSets::new(plan),
             ranges: Ranges::default(),
+            homes,
             copies: Copies::default(),
             racks: RackPlacement::new(plan, how, view),
             receivers: ByWorker::default(),

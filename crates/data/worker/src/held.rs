@@ -1,6 +1,5 @@
 //! Reads a small stored file that a scan needs besides its own, such as a deletion vector. It comes from
-//! this worker's store if it is there, and otherwise from its holders. A call blocks only for this
-//! worker's own disk.
+//! this worker's store if it is there, and otherwise from its holders.
 //!
 //! Every failure is a [`Fault::Transfer`], since the leader would take any other to be about the file
 //! that is scanned.
@@ -12,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, ready};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lazyjoin_model::{TableFile, WorkerId};
@@ -58,14 +57,6 @@ pub fn read<T: Send + 'static>(
     range: Range<u64>,
     check: impl Fn(Vec<u8>) -> Option<T> + Send + Sync + 'static,
 ) -> Reading<T> {
-    let local = CheckedReader::open(node.clone(), file.location.clone(), file.stats);
-    if let Ok(bytes) = local.and_then(|reader| reader.read_at(range.clone())) {
-        match (check(bytes), file.location.segment()) {
-            (Some(checked), _) => return ready(Ok(checked)).boxed(),
-            (None, Some(id)) => node.store.inventory.mark_suspect(StoredCopy::new(id, &file.stats)),
-            (None, None) => {}
-        }
-    }
     let (shared, file) = (node.clone(), file.clone());
     let request = |start| {
         let (location, stats) = (file.location.clone(), file.stats);
@@ -73,7 +64,20 @@ pub fn read<T: Send + 'static>(
         DataRequest::ReadRange { location, stats, start, bytes }
     };
     let requests = Vec::from_iter(range.clone().step_by(PIECE_BYTES_MAX).map(request));
-    begin(node, async move { fetch(&shared, &file, &requests, check).await })
+    begin(node, async move {
+        let (node, location) = (shared.clone(), file.location.clone());
+        let local = move || CheckedReader::open(node, location, file.stats)?.read_at(range);
+        if let Ok(bytes) = shared.disk.streams.run(local).await {
+            match (check(bytes), file.location.segment()) {
+                (Some(checked), _) => return Ok(checked),
+                (None, Some(id)) => {
+                    shared.store.inventory.mark_suspect(StoredCopy::new(id, &file.stats))
+                }
+                (None, None) => {}
+            }
+        }
+        fetch(&shared, &file, &requests, check).await
+    })
 }
 
 /// A file of any size that other workers hold. Only the chunks that are wanted are fetched, and each is verified.

@@ -35,7 +35,11 @@ pub enum Lane {
     Urgent(u64),
     /// First in, first out. Urgent work always leaves it one thread, or every other turn of a single one.
     InOrder,
+    /// The same, but the next [`PASSED_MAX`] pieces of work go before it.
+    Deferred,
 }
+
+const PASSED_MAX: u64 = 64;
 
 struct Shared {
     name: &'static str,
@@ -117,8 +121,11 @@ impl Pool {
 
     fn submit(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) -> Ticket {
         let mut state = lock(&self.0.state);
-        state.serial += 1;
-        let ticket = (lane, state.serial);
+        state.serial += 2;
+        let ticket = match lane {
+            Lane::Deferred => (Lane::InOrder, state.serial + 2 * PASSED_MAX + 1),
+            _ => (lane, state.serial),
+        };
         state.queue.insert(ticket, work);
         let (has_idle, has_thread) = (state.idle > 0, self.start_thread(&mut state));
         // A thread that is woken while the lock is held would only go back to sleep on that.

@@ -64,6 +64,13 @@ impl Scratch {
         self.quota.free_bytes() / PAGE_BYTES * PAGE_BYTES
     }
 
+    /// The part of the quota that the file has not grown into. Blocks.
+    pub fn untouched_bytes(&self) -> u64 {
+        let file = lock(&self.file).upgrade();
+        let bytes = file.map_or(Ok(0), |it| it.handle().metadata().map(|it| it.len()));
+        self.quota.bytes_max().saturating_sub(bytes.unwrap_or(u64::MAX))
+    }
+
     /// Stores `parts` end to end. Blocks.
     pub fn write(&self, parts: &[impl AsRef<[u8]>], counters: &Counters) -> Result<Extent, Fault> {
         let bytes = parts.iter().map(|part| part.as_ref().len() as u64).sum();

@@ -129,6 +129,7 @@ impl Worker {
             error = data_lock::watch(&node.disk) => Err(error),
             never = serve::serve(&node, &mut listener) => never,
             never = crate::deleter::retry(&node.disk) => never,
+            never = crate::objects::give_way(&node) => never,
             never = crate::mount::watch(&node) => never,
             never = store::scrub(node.clone(), scrub) => never,
         };

@@ -457,8 +457,19 @@ fn spec() -> JoinSpec {
 fn adoption(table: Table, incarnations: impl IntoIterator<Item = (usize, u8)>) -> JobCommand {
     let (release, schemas, small, index, index_sum, groups, lone) = Default::default();
     let (spec, big, classes) = (spec(), Side::Left, Classes { seed: 0, bits: 1 });
-    let record =
-        Record { release, spec, schemas, big, classes, small, index, index_sum, groups, lone };
+    let record = Record {
+        release,
+        spec,
+        schemas,
+        big,
+        classes,
+        small,
+        index,
+        index_middles: Vec::new(),
+        index_sum,
+        groups,
+        lone,
+    };
     let confirm =
         |(worker, incarnation): (_, u8)| (worker_id(worker), Incarnation(incarnation.into()));
     let confirmations = incarnations.into_iter().map(confirm).collect();

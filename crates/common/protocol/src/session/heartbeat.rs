@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, SegmentId, SplitId, Traffic, WorkerId};
+use lazyjoin_model::{JobId, KeptKey, Part, SegmentId, SplitId, Traffic, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// The leader declares a worker down once it has been silent for about this long.
@@ -46,6 +46,8 @@ pub struct Heartbeat {
     pub draining: bool,
     /// For how long after it began to drain the worker is free to stay, if that saves work.
     pub notice: Duration,
+    /// Objects whose kept parts have changed since the leader was last told, each with those that are kept now.
+    pub kept: Box<[(KeptKey, Vec<Part>)]>,
 }
 
 /// How much of a task's input, or of a copy, has arrived.

@@ -1,7 +1,11 @@
 //! Plans one stage of a refresh. It asks the workers nothing: what they said of the tables is in the
 //! parent's plan.
 
-use lazyjoin_model::{JobId, Plan, Side, Sides, StageKind, StagePlan, Table, TableFile, Work};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use lazyjoin_model::{
+    JobId, Plan, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
+};
 use lazyjoin_refresh::{Purpose, Source, Stage};
 use lazyjoin_scheduler::Draft;
 use rand::Rng;
@@ -70,6 +74,15 @@ pub(super) fn plan_stage(
         is_conformed: job.request.destination().is_some(),
         dirty: dirty.as_ref().map(|view| view.job),
         wanted: wanted.as_ref().map(|view| view.job),
+        hints: StageHints {
+            dirty_sum: Some(catalog.finished_stages(job).class_sum(&stage.dirty)),
+            dirty_classes: dirty.as_ref().map_or(0, Table::rows),
+            index_middles: match stage.purpose {
+                Purpose::Tally => course.record.index_middles.clone(),
+                _ => Vec::new(),
+            },
+            target: BuildHasherDefault::<DefaultHasher>::new().hash_one(&job.request.into),
+        },
     });
     if matches!(stage.kind, StageKind::Join(_)) {
         Side::BOTH.into_iter().for_each(|side| draft.only_dirty(side, sieved[side].clone()));

@@ -5,6 +5,7 @@
 
 mod cuts;
 mod hung_work;
+mod kept;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use lazyjoin_protocol::session::{Capacity, Computation, DOWN_AFTER, Event, Heart
 
 use self::cuts::Cuts;
 use self::hung_work::Threads;
+use self::kept::Kept;
 use crate::ByWorker;
 use crate::resources::{QueueDelayMeter, Resources};
 
@@ -44,6 +46,7 @@ pub struct Fleet {
     workers: ByWorker<Worker>,
     resources: Resources,
     cuts: Cuts,
+    kept: Kept,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -124,12 +127,14 @@ impl Fleet {
         let (heard_at, received_at) = (self.now, self.now);
         self.workers[worker] =
             Worker { capacity: Some(capacity), heard_at, received_at, ..Worker::default() };
+        self.kept.forget(worker);
         self.resources.connect(worker, rack);
         self.cuts.forget_senders(self.now, DOWN_AFTER, |it| it == worker);
     }
 
     pub fn disconnect(&mut self, worker: WorkerId) {
         self.workers[worker].capacity = None;
+        self.kept.forget(worker);
     }
 
     pub fn hear(&mut self, id: WorkerId, heartbeat: &Heartbeat) {
@@ -143,6 +148,7 @@ impl Fleet {
         let (interval, meter) = (self.heartbeat_interval(), &mut self.workers[id].queue_delay);
         let delay = heartbeat.times.map(|times| meter.read(times, interval, self.now));
         self.resources.observe(id, heartbeat, &flows, delay);
+        self.kept.hear(id, &heartbeat.kept);
         self.cuts.note_senders(id, &flows, self.now);
         for flow in flows.iter().filter(|flow| flow.bytes > 0) {
             self.workers[flow.from].sent_at = self.now;

@@ -239,7 +239,8 @@ impl<'a> Draft<'a> {
             (schema_bytes * TASK_OVER_SCHEMAS_MIN).min(self.share_bytes() / TASKS_PER_WORKER_MIN);
         let task_bytes =
             task_bytes(self.bytes(), self.workers() as usize, self.fleet).max(wide_task_bytes);
-        let tasks = (self.bytes() / task_bytes).min(self.sieved_tasks_max());
+        let tasks_max = self.nightly_tasks(task_bytes).unwrap_or_else(|| self.sieved_tasks_max());
+        let tasks = (self.bytes() / task_bytes).min(tasks_max);
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
         (to_fit + 1).max(tasks * PARTITIONS_PER_TASK_MIN).clamp(least, PARTITIONS_MAX)
     }
@@ -249,14 +250,18 @@ impl<'a> Draft<'a> {
         // A side is cut by its own size, or a small one could be neither shared out nor gridded.
         let stored = self.estimates.map(|estimate| estimate.stored_bytes);
         let own_bytes = (stored[side] * 4).min(stored.left + stored.right);
-        let split_bytes = (own_bytes / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN);
+        // So are the new files of a refresh, which all of their holders must help to send.
+        let [split_bytes, new_split_bytes] = [own_bytes, self.new_bytes(side).unwrap_or(own_bytes)]
+            .map(|it| (it / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN));
         let files = self.files_read(side).filter(|(file, _)| file.stats.rows > 0);
         files
             .flat_map(|(entry, file)| {
+                let only_dirty = self.only_dirty[side].get(file as usize) == Some(&true);
+                let split_bytes = if only_dirty { split_bytes } else { new_split_bytes };
                 let wanted = (entry.stats.bytes + split_bytes / 2) / split_bytes;
                 let parts_max = if self.keeps_files_whole() { 1 } else { entry.stats.parts_max };
+                let wanted = self.kept_part_count(entry).unwrap_or(wanted);
                 let count = wanted.min(parts_max.into()).max(1) as u32;
-                let only_dirty = self.only_dirty[side].get(file as usize) == Some(&true);
                 (0..count).map(move |index| Split { file, part: Part { index, count }, only_dirty })
             })
             .collect()

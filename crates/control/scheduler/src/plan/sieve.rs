@@ -95,8 +95,7 @@ impl Draft<'_> {
     /// Most of such a join is its scan, so finer tasks would only cost overhead and make small files.
     pub(super) fn sieved_tasks_max(&self) -> u64 {
         let tasks = self.capacities().map(|it| TASKS_PER_WORKER_MIN.max(it.scans.into()));
-        let takes_dirty_rows = self.only_dirty[self.big_side()].contains(&true);
-        if self.sieve.is_some() || takes_dirty_rows { tasks.sum() } else { u64::MAX }
+        if self.sieve.is_some() { tasks.sum() } else { u64::MAX }
     }
 
     fn affordable_sieve(&self, seed: u64) -> Option<Sieve> {

@@ -1,6 +1,6 @@
 //! What differs in the plan of a refresh's stage.
 
-use lazyjoin_model::{Side, StageKind, StagePlan};
+use lazyjoin_model::{Side, StageKind, StagePlan, TableFile};
 
 use super::{Draft, TASK_BYTES_MIN};
 
@@ -9,10 +9,10 @@ const TALLY_ROW_BYTES: u64 = 12;
 const SORTED_ROW_BYTES: u64 = 20;
 /// A deletion vector takes at most about a bit for each row of its file.
 const ROWS_PER_VECTOR_BYTE: u64 = 8;
-/// Every worker reads every file of a set, and the index keeps them, so they should be few.
-const FILES_PER_WORKER: u64 = 2;
-/// A generous guess. If more rows are dirty, some partitions are joined in several rounds.
-const ROWS_PER_DIRTY_ROW: u64 = 16;
+/// If even more rows are dirty than was guessed, some partitions are joined in several rounds.
+const DIRTY_MARGIN: f64 = 2.0;
+/// Each old group sends its few dirty rows in a block for each partition, so those should be few.
+const NIGHTLY_TASKS_PER_WORKER_MIN: u64 = 2;
 
 impl Draft<'_> {
     /// Call it once the files have been chosen.
@@ -37,15 +37,36 @@ impl Draft<'_> {
 
     /// How many of a file's `bytes` its scans are expected to take.
     pub(super) fn taken(&self, side: Side, file: u32, bytes: u64) -> u64 {
-        match self.only_dirty[side].get(file as usize) {
-            Some(true) => bytes / ROWS_PER_DIRTY_ROW,
-            _ => bytes,
-        }
+        let is_sieved = self.only_dirty[side].get(file as usize) == Some(&true);
+        let Some(stage) = self.stage.as_ref().filter(|_| is_sieved) else { return bytes };
+        let part = stage.dirty_part(side, self.estimates[stage.big.other()].stored_rows);
+        (bytes as f64 * (part * DIRTY_MARGIN).min(1.0)) as u64
+    }
+
+    /// `None` unless it takes only the dirty rows of some files.
+    pub(super) fn nightly_tasks(&self, task_bytes: u64) -> Option<u64> {
+        let big = self.stage.as_ref()?.big;
+        let bytes = self.files_read(big).map(|(it, at)| self.taken(big, at, it.stats.bytes));
+        let threads = self.capacities().map(|it| NIGHTLY_TASKS_PER_WORKER_MIN.max(it.scans.into()));
+        (self.only_dirty[big].contains(&true))
+            .then(|| (bytes.sum::<u64>() / task_bytes).max(threads.sum()))
+    }
+
+    /// The bytes of the files that are taken whole, if only the dirty rows are taken of some others.
+    pub(super) fn new_bytes(&self, side: Side) -> Option<u64> {
+        let new = self.files_read(side).filter(|&(_, at)| !self.only_dirty[side][at as usize]);
+        self.only_dirty[side].contains(&true).then(|| new.map(|(it, _)| it.stats.bytes).sum())
     }
 
     /// A strike makes a file's vector in one scan.
     pub(super) fn keeps_files_whole(&self) -> bool {
         self.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Strike)
+    }
+
+    /// Into how many parts the file was cut, if workers keep those.
+    pub(super) fn kept_part_count(&self, file: &TableFile) -> Option<u64> {
+        let key = self.stage.as_ref()?.kept_key(&file.location, file.stats.bytes)?;
+        self.fleet.kept_parts(key).map(|(_, part)| part.count.into()).next()
     }
 
     /// `None` if the plan is of a join.
@@ -57,7 +78,9 @@ impl Draft<'_> {
                 (self.estimates.left.rows + self.estimates.right.rows) * SORTED_ROW_BYTES
             }
         };
-        let to_spread = (self.bytes() / TASK_BYTES_MIN).min(FILES_PER_WORKER * self.workers());
-        Some((held_bytes / join_memory_bytes + 1).max(to_spread))
+        // Every worker reads every file of a set, and the index keeps them, so they should be few.
+        let to_spread = (self.bytes() / TASK_BYTES_MIN).min(self.workers());
+        let count = (held_bytes / join_memory_bytes + 1).max(to_spread);
+        Some(count.next_multiple_of(count.min(self.workers())))
     }
 }

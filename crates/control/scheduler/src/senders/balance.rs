@@ -139,7 +139,7 @@ impl Senders {
         view: View,
         shares: &Shares,
     ) -> Option<WorkerId> {
-        let assignee = state.assignee?;
+        let assignee = state.assignee.filter(|&it| !state.stays_with(it, view))?;
         let relative_load = self.relative_load(assignee, 0.0);
         // To scan it again is worth it only if its load makes the assignee a slow sender.
         let is_worth_a_scan = || {
@@ -167,9 +167,11 @@ impl Senders {
                 sender.queue.len() as f64 * state.bytes > sender.load * STEAL_FROM_LOCAL_HOT_ABOVE
             };
             if !state.is_begun()
+                && state.keeper.is_none_or(|it| Some(it) != state.assignee)
                 && !self.is_spared(worker, state)
                 && state.owner.is_none_or(is_far_behind)
-                && self.relative_load(worker, state.bytes) * MARGIN < 1.0
+                && (state.split.only_dirty
+                    || self.relative_load(worker, state.bytes) * MARGIN < 1.0)
             {
                 self.assign(at, Some(worker));
                 return Some(at);

@@ -20,7 +20,7 @@ impl Senders {
     }
 
     pub(super) fn is_spared(&self, worker: WorkerId, split: &SplitState) -> bool {
-        split.tests_keys && self.workers[worker].is_spared_key_test
+        split.tests_keys && split.keeper != Some(worker) && self.workers[worker].is_spared_key_test
     }
 
     /// Takes back the scans that another holder now has, which ends the fetch.

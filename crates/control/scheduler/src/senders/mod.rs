@@ -13,8 +13,10 @@ mod key_tests;
 mod readers;
 mod scope;
 mod sources;
+mod stages;
 mod temporary_replicas;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -44,8 +46,12 @@ pub(crate) struct Senders {
     first: Sides<usize>,
     workers: ByWorker<Sender>,
     total_bytes: f64,
-    /// The part of those that lies in object storage.
+    /// The part of those that must be downloaded from object storage.
     object_bytes: f64,
+    /// How many scans wait at a worker, beyond those that it can run.
+    scans_ahead: u32,
+    /// How many more scans that test keys are to end before the first task.
+    key_tests_awaited: usize,
     scope: Scope,
     /// The side that has a sieve, until the other has once been scanned. A file that is bad, or that
     /// kills its reader, is so found by a scan, and not by the reads for the sieve.
@@ -77,8 +83,9 @@ struct SplitState {
     bytes: f64,
     /// Whether its scan needs a sieve or a dirty set.
     tests_keys: bool,
-    /// The worker whose local hot set it is in. Moving it makes that worker pull it back.
+    /// The worker that is to join its rows, or that keeps its object. Moving it costs traffic.
     owner: Option<WorkerId>,
+    keeper: Option<WorkerId>,
     assignee: Option<WorkerId>,
     /// Scans under way, and when each was ordered.
     scans: Vec<(WorkerId, Duration)>,
@@ -132,6 +139,7 @@ impl Senders {
                     || is_strike
                     || plan.sieve.is_some_and(|it| it.side == side),
                 owner: None,
+                keeper: None,
                 assignee: None,
                 scans: Vec::new(),
                 scanned_by: FewWorkers::new(),
@@ -158,6 +166,8 @@ impl Senders {
             job,
             object_bytes: splits.iter().filter(is_object).map(|state| state.bytes).sum(),
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
+            scans_ahead: 1,
+            key_tests_awaited: 0,
             scope: Scope::all(plan.extent()),
             waiting: plan.sieve.map(|it| it.side).filter(|it| !plan.splits[it.other()].is_empty()),
 
@@ -243,17 +253,21 @@ impl Senders {
             }
         }
         // New files go first, so that they can be joined while old ones are searched for dirty rows.
-        let can_wait =
-            |&at: &usize| self.splits[at].split.only_dirty && !self.splits[at].is_begun();
-        self.workers.values_mut().for_each(|it| it.queue.make_contiguous().sort_by_key(can_wait));
+        // Of those, the latest are likely to have the most.
+        let rank = |&at: &usize| {
+            let state = &self.splits[at];
+            (state.split.only_dirty && !state.is_begun())
+                .then(|| (self.first[state.id.side], Reverse(at)))
+        };
+        self.workers.values_mut().for_each(|it| it.queue.make_contiguous().sort_by_key(rank));
     }
 
-    /// Keeps one scan waiting at the worker beyond those that it can run.
+    /// Keeps some scans waiting at the worker beyond those that it can run.
     pub fn dispatch(&mut self, worker: WorkerId, view: View, shares: &Shares, out: &mut Vec<Step>) {
         let capacity =
             view.fleet.capacity(worker).filter(|_| view.fleet.is_fit(worker) && !shares.is_held);
         let may_steal = !shares.are_fixed() && !view.fleet.is_leaving(worker);
-        while capacity.is_some_and(|capacity| self.workers[worker].scans <= capacity.scans)
+        while capacity.is_some_and(|it| self.workers[worker].scans < it.scans + self.scans_ahead)
             && let Some(at) = self.next_scan(worker, may_steal)
         {
             let replicated = self.replicated(worker, at);
@@ -305,11 +319,14 @@ impl Senders {
         if !state.scanned_by.contains(&worker) {
             if state.scanned_by.is_empty() {
                 self.scanned_splits += 1;
+                self.key_tests_awaited =
+                    self.key_tests_awaited.saturating_sub(state.tests_keys.into());
                 self.scanned_bytes += state.bytes;
             }
             state.scanned_by.push(worker);
             self.workers[worker].has_begun = true;
-            self.workers[worker].scanned_bytes += state.bytes;
+            self.workers[worker].scanned_bytes +=
+                split_bytes(view.tables[state.id.side], state.split) as f64;
         }
         self.end_race(worker, at, view, shares, out);
         self.list_sources(at, view, shares);

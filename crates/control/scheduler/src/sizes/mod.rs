@@ -10,7 +10,7 @@ mod groups;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span};
+use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span, StageKind};
 use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
@@ -37,6 +37,8 @@ pub(crate) struct Sizes {
     sides: Sides<Axis>,
     groups: Option<GroupSizes>,
     hot: BTreeMap<u32, Hot>,
+    /// Whether it is a tally. Each file of an index is heavy in some partitions, but all together in none.
+    is_even: bool,
     bytes_per_row: f64,
     /// The cost of the tasks written so far, and the bytes of their segments.
     written_cost: f64,
@@ -87,6 +89,7 @@ impl Sizes {
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
         let groups = GroupSizes::new(plan, &split_bytes[crate::local_hot::cut_side(plan)]);
+        let is_even = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Tally);
         Sizes {
             extent,
             uncut: plan.uncut,
@@ -94,6 +97,7 @@ impl Sizes {
             sides,
             groups,
             hot,
+            is_even,
             bytes_per_row,
             written_cost,
             written_bytes,
@@ -128,7 +132,7 @@ impl Sizes {
             groups.note_scanned(index, shipped);
         }
         axis.even_bytes = [0, 1].map(|kind| axis.even_bytes[kind] + by_kind[kind]);
-        for &(partition, run_bytes) in &scanned.heavy {
+        for &(partition, run_bytes) in scanned.heavy.iter().filter(|_| !self.is_even) {
             let kind = usize::from(self.kinds[1].contains(partition));
             let even_share = by_kind[kind] / f64::from(self.kinds[kind].len());
             let share = run_bytes as f64 / scanned.run_bytes.max(1) as f64;

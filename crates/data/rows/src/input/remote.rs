@@ -30,6 +30,11 @@ pub trait Remote {
     /// The object's size.
     fn bytes(&self) -> u64;
 
+    /// Whether small fetches within `range` are cheap, so that it need not be prefetched.
+    fn is_near(&self, _range: Range<u64>) -> bool {
+        false
+    }
+
     /// Passes all the bytes of `range` to `sink`, in order. Stops at the first error of the fetch
     /// or of `sink`.
     fn fetch(&self, range: Range<u64>, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
@@ -122,7 +127,7 @@ impl RemoteFile {
         let mut wanted = groups.next().unwrap_or_default();
         let mut cached = self.cached.borrow_mut();
         let is_here = |range| self.in_tail(range).is_some() || find(&cached, range).is_some();
-        if wanted.iter().all(is_here) {
+        if wanted.iter().all(|it| is_here(it) || self.remote.is_near(it.clone())) {
             return Ok(());
         }
         let size = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();

@@ -173,8 +173,9 @@ pub fn join<H: BlockHandle>(
     let mut writer =
         SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
     if let Some(kind @ (StageKind::Tally | StageKind::Keys)) = kind {
-        let (_, bytes) = shares(context.memory_bytes);
-        return sum_up(resolved, input, context, |it| write_tally(kind, it, owns, bytes, writer));
+        let (bytes, mut classes) = (shares(context.memory_bytes).1, RowChecksum::default());
+        let write = |it: &mut Blocks| write_tally(kind, it, owns, bytes, writer, &mut classes);
+        return sum_up(resolved, input, context, write).map(|it| Joined { classes, ..it });
     }
     writer.set_keys(resolved.result_keys());
     let writer = ResultWriter::Segment(writer.into());

@@ -132,7 +132,7 @@ pub(super) fn classes_at(keys: &[Column], rows: impl Rows, classes: Classes) -> 
     hashes
 }
 
-fn unused_bits(classes: Classes) -> u8 {
+pub(crate) fn unused_bits(classes: Classes) -> u8 {
     64 - classes.bits.clamp(1, 64)
 }
 

@@ -16,8 +16,8 @@ mod sinks;
 mod strike;
 mod tally;
 
-pub(crate) use classes::classes_of;
 pub use classes::{ClassSet, KeyTest};
+pub(crate) use classes::{classes_of, unused_bits};
 pub(crate) use emitted::EmittedClasses;
 pub(crate) use reader::StageReader;
 pub(crate) use sinks::{write_tally, write_vectors};

@@ -1,5 +1,6 @@
 //! Yields what a scan ships. That is the split's own rows, unless a stage makes others of them.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{
@@ -141,13 +142,21 @@ impl<'a> StageReader<'a> {
 }
 
 impl ClassSet {
-    /// Adds the classes in a segment of a tally, which has so many `rows`.
+    /// Where a segment of a tally has its classes, if its footer is within `tail`, its last bytes.
+    pub fn ranges_in_file(tail: &[u8], file_bytes: u64) -> Option<Vec<Range<u64>>> {
+        let (rest, trailer) = tail.split_last_chunk::<8>()?;
+        let start = rest.len().checked_sub(crate::bits::load(&trailer[..4], 0) as usize)?;
+        let (_, groups) = crate::footer::parse_for_scan(&rest[start..]).ok()?;
+        groups.iter().map(|group| Some(group.chunks.first()?.range(file_bytes))).collect()
+    }
+
+    /// Adds the classes in a segment of a tally, which has so many `rows`. Returns their wrapping sum.
     pub fn add_file(
         &mut self,
         (origin, rows): (Origin<'_>, u64),
         page_spiller: &PageSpiller,
         context: ExecContext<'_>,
-    ) -> Result<(), FileError> {
+    ) -> Result<u64, FileError> {
         let split = Split {
             id: SplitId { side: Side::Left, index: 0 },
             origin,
@@ -159,12 +168,16 @@ impl ClassSet {
         };
         let (columns, bytes) = (&index_columns()[..1], context.memory_bytes / 4);
         let mut reader = SplitReader::open(None, split, columns, bytes, bytes, context.cancelled)?;
+        let mut sum = 0u64;
         while let Some((batch, rows)) = reader.next()? {
             if context.is_cancelled() {
                 return Err(FileError::Cancelled);
             }
-            batch.columns[0].values.words[..rows].iter().for_each(|&class| self.insert(class));
+            for &class in &batch.columns[0].values.words[..rows] {
+                self.insert(class);
+                sum = sum.wrapping_add(class);
+            }
         }
-        if reader.count.passed == rows { Ok(()) } else { Err(corrupt("it lacks some classes")) }
+        if reader.count.passed == rows { Ok(sum) } else { Err(corrupt("it lacks some classes")) }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io::Write;
 
-use lazyjoin_model::{FileStats, Side, Sides, StageKind, VECTORS_HEADER};
+use lazyjoin_model::{FileStats, RowChecksum, Side, Sides, StageKind, VECTORS_HEADER};
 
 use super::tally::push_entry;
 use crate::column::hash::{mix, reduce};
@@ -16,7 +16,9 @@ use crate::{Checksummer, ChunkSums, JoinError};
 
 const WRITTEN_ROWS: usize = 4096;
 
-/// Writes each class whose sum is not zero. A partition that exceeds `memory_bytes` is read several
+/// Writes each class whose sum is not zero, and adds it to `written`.
+///
+/// A partition that exceeds `memory_bytes` is read several
 /// times, each time for a part of its classes.
 pub(crate) fn write_tally(
     kind: StageKind,
@@ -24,6 +26,7 @@ pub(crate) fn write_tally(
     owns: Sides<bool>,
     memory_bytes: usize,
     mut writer: SegmentWriter<'_>,
+    written: &mut RowChecksum,
 ) -> Result<(FileStats, ChunkSums), JoinError> {
     let entries_max = (memory_bytes / size_of::<(u64, u64)>()).max(WRITTEN_ROWS);
     let mut start = 0;
@@ -50,6 +53,7 @@ pub(crate) fn write_tally(
             for entries in entries.chunks(WRITTEN_ROWS) {
                 let mut batch = Batch::new(&[Kind::Integer; 2]);
                 for &(class, sum) in entries {
+                    *written += RowChecksum { rows: 1, hash_sum: class };
                     push_entry((class, if kind == StageKind::Tally { sum } else { 1 }), &mut batch);
                 }
                 writer.append_rows(&batch, &Vec::from_iter(0..entries.len() as u32))?;

@@ -11,7 +11,7 @@ use parquet::schema::types::Type;
 
 use super::{AnalysisError, Parts, ResolvedJoin, ResultLeaf, Shipped};
 use crate::column::Batch;
-use crate::refresh::classes_of;
+use crate::refresh::{classes_of, unused_bits};
 use crate::schema::{self, Field, Leaf, SchemaError};
 
 /// The last column of a refreshed table's files, if its keys cannot be read back from them. The table's
@@ -179,6 +179,14 @@ impl ResolvedStage {
             (StageKind::Keys, Side::Right) => Some(Digests::OfResult),
             (StageKind::Strike | StageKind::Join(_), _) => None,
         }
+    }
+
+    /// The hashes by which the rows that a tally ships are routed. They make each partition a range of
+    /// classes, which is the same every night, and whose sorted classes lie close together.
+    pub fn class_hashes(&self, batch: &Batch, rows: usize) -> Option<Vec<u64>> {
+        self.digests(Side::Left)?;
+        let (classes, shift) = (&batch.columns[0].values.words[..rows], unused_bits(self.classes));
+        Some(classes.iter().map(|class| class << shift).collect())
     }
 
     /// The classes of rows that were read from the result's files.

@@ -78,7 +78,8 @@ impl Router {
         };
         let keys = &batch.columns[..self.resolved.keys()];
         let mut routes = Vec::with_capacity(rows);
-        let key_hashes = key_hashes(keys, 0..rows, self.seed);
+        let by_class = self.resolved.stage().and_then(|it| it.class_hashes(batch, rows));
+        let key_hashes = by_class.unwrap_or_else(|| key_hashes(keys, 0..rows, self.seed));
         for hashes in key_hashes.chunks(256) {
             hashes.iter().for_each(|&hash| popular.prefetch(Fingerprint::of(hash)));
             routes.extend(hashes.iter().map(route));

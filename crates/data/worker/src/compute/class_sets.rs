@@ -2,11 +2,12 @@
 //! needs it, and keeps one copy for as long as any open stage names it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
-use lazyjoin_model::{Classes, Location, Side, StageKind, StagePlan, TableFile};
+use lazyjoin_model::{Classes, KIB, Location, Side, StageKind, StagePlan, TableFile};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Scan, StageDescriptor};
 use lazyjoin_rows::{ClassSet, ExecContext, KeyTest, Origin, Remote};
@@ -24,6 +25,9 @@ use crate::waits::{Yielding, wait};
 /// A set has some small files from each worker. One at a time, their round trips would take far longer
 /// than their bytes.
 const FILES_AT_ONCE: u64 = 8;
+/// Up to this size, a file costs less than a second request for a part of it would.
+const WHOLE_BYTES_MAX: u64 = 8 * KIB;
+const FOOTER_BYTES_PER_GROUP: u64 = KIB / 2;
 
 #[derive(Default)]
 pub struct ClassSets(Mutex<Vec<Weak<SharedSet>>>);
@@ -32,7 +36,7 @@ pub struct ClassSets(Mutex<Vec<Weak<SharedSet>>>);
 #[derive(Clone)]
 pub struct StageSets {
     classes: Classes,
-    is_strike: bool,
+    pub is_strike: bool,
     small: Side,
     dirty: Arc<SharedSet>,
     wanted: Arc<SharedSet>,
@@ -41,21 +45,25 @@ pub struct StageSets {
 struct SharedSet {
     files: Vec<TableFile>,
     classes: Classes,
+    /// See [`StageHints::dirty_sum`](lazyjoin_model::StageHints::dirty_sum).
+    sum: Option<u64>,
     loaded: OnceCell<(Arc<ClassSet>, Reservation)>,
 }
 
 impl ClassSets {
     pub fn of(&self, StageDescriptor { plan, dirty, wanted }: &StageDescriptor) -> StageSets {
-        let (dirty, wanted) = (self.shared(dirty, plan.classes), self.shared(wanted, plan.classes));
+        let dirty = self.shared(dirty, plan.classes, plan.hints.dirty_sum);
+        let wanted = self.shared(wanted, plan.classes, None);
         let is_strike = plan.kind == StageKind::Strike;
         StageSets { classes: plan.classes, is_strike, small: plan.big.other(), dirty, wanted }
     }
 
-    fn shared(&self, files: &[TableFile], classes: Classes) -> Arc<SharedSet> {
+    fn shared(&self, files: &[TableFile], classes: Classes, sum: Option<u64>) -> Arc<SharedSet> {
         let mut open = lock(&self.0);
         open.retain(|set| set.strong_count() > 0);
         open.iter().filter_map(Weak::upgrade).find(|set| set.files == files).unwrap_or_else(|| {
-            let set = Arc::new(SharedSet { files: files.into(), classes, loaded: OnceCell::new() });
+            let set =
+                Arc::new(SharedSet { files: files.into(), classes, sum, loaded: OnceCell::new() });
             open.push(Arc::downgrade(&set));
             set
         })
@@ -95,17 +103,22 @@ impl SharedSet {
             let (node, mut files, steps) = (node.clone(), self.files.clone(), steps.clone());
             // Or every worker would ask the same holder at the same time.
             files.shuffle(&mut rand::rng());
-            let classes = self.classes;
-            terms.run(move |cancelled| load(&node, &files, classes, cancelled, &steps))
+            let (classes, sum) = (self.classes, self.sum);
+            terms.run(move |cancelled| {
+                let load = |sum| load(&node, &files, (classes, sum), cancelled, &steps);
+                // Whole files have checksums, which tell a damaged copy from a sound one.
+                sum.and_then(|_| load(sum).ok()).map_or_else(|| load(None), Ok)
+            })
         });
         Ok(loading.await?.0.clone())
     }
 }
 
+/// With a `sum` to check them by, it fetches the classes without their digests.
 fn load(
     node: &Arc<Node>,
     files: &[TableFile],
-    classes: Classes,
+    (classes, sum): (Classes, Option<u64>),
     cancelled: &Arc<AtomicBool>,
     steps: &Steps,
 ) -> Result<(Arc<ClassSet>, Reservation), Fault> {
@@ -120,10 +133,14 @@ fn load(
     let ahead = (node.budget.scan_bytes() / 2 / largest).min(FILES_AT_ONCE).saturating_sub(1);
     let mut readings = files.map(|file| match (&file.location, file.stats.bytes) {
         (Location::Object(object), _) if ahead == 0 => (file, Err(object)),
+        (_, bytes) if sum.is_some() && bytes > WHOLE_BYTES_MAX => {
+            (file, Ok(held::begin(node, read_classes(node.clone(), file.clone()))))
+        }
         (Location::Object(object), bytes) => (file, Ok(read_object(node, object, bytes, 0..bytes))),
         _ => (file, Ok(held::read_whole(node, file))),
     });
     let mut under_way = VecDeque::from_iter(readings.by_ref().take(ahead as usize));
+    let mut found_sum = 0u64;
     loop {
         under_way.extend(readings.next());
         let Some((file, reading)) = under_way.pop_front() else { break };
@@ -140,7 +157,28 @@ fn load(
         };
         let added =
             set.add_file((Origin::Remote(&remote), file.stats.rows), &page_spiller, context);
-        added.map_err(|error| of_the_set(file_fault(error)))?;
+        found_sum = found_sum.wrapping_add(added.map_err(|it| of_the_set(file_fault(it)))?);
     }
-    Ok((Arc::new(set), memory))
+    tracing::debug!(classes = rows, is_partial = sum.is_some(), "set");
+    sum.is_none_or(|it| it == found_sum).then(|| (Arc::new(set), memory)).ok_or(Fault::Changed)
+}
+
+/// The file, with zeros in place of all but its classes and its footer. Nothing is checked.
+async fn read_classes(node: Arc<Node>, file: TableFile) -> Result<Vec<u8>, Fault> {
+    let bytes = file.stats.bytes;
+    let read = async |range: Range<u64>, all: &mut [u8]| {
+        let part = &mut all[range.start as usize..range.end as usize];
+        let found = match &file.location {
+            Location::Object(object) => read_object(&node, object, bytes, range).await?,
+            _ => held::read(&node, &file, range, Some).await?,
+        };
+        (found.len() == part.len()).then(|| part.copy_from_slice(&found)).ok_or(Fault::Changed)
+    };
+    let mut all = vec![0; bytes as usize];
+    let tail_bytes = FOOTER_BYTES_PER_GROUP * (2 + u64::from(file.stats.parts_max));
+    read(bytes.saturating_sub(tail_bytes)..bytes, &mut all).await?;
+    for range in ClassSet::ranges_in_file(&all, bytes).ok_or(Fault::Changed)? {
+        read(range, &mut all).await?;
+    }
+    Ok(all)
 }

@@ -20,7 +20,7 @@ use super::scan_file::{ScanFile, file_fault, page_spiller};
 use super::{StageSets, Steps};
 use crate::disk::write_fault;
 use crate::node::Node;
-use crate::objects::{DeleteCache, resolve_deletes};
+use crate::objects::{DeleteCache, prefetch_vector, resolve_deletes};
 use crate::pool::{Lane, Pool};
 use crate::reader::cancellation;
 use crate::runs::{RunGroup, RunSink, RunSlot};
@@ -80,7 +80,7 @@ impl ScanWork {
     /// A split in object storage is queued for a compute thread only once its first row groups have
     /// been downloaded. So the link stays busy while other splits are decoded, and joins do not
     /// wait behind threads that are waiting for the link.
-    pub fn queue(self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
+    pub fn queue(mut self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
         let sink = self.sink(node);
         // Even the footer of a suspect must first be read in a child process.
         let downloads = !self.is_suspect && matches!(self.scan.location, Location::Object(_));
@@ -88,6 +88,8 @@ impl ScanWork {
             return self.decode(node, sink, Downloaded::default()).left_future();
         }
         let (downloading, node) = (downloads.then(|| self.clone().download(node)), node.clone());
+        let has_set = matches!(self.keys, Some(KeptKeys::Sets(_))) && !self.is_suspect;
+        let vector = has_set.then(|| prefetch_vector(&node, &self.scan)).flatten();
         let fetch_and_decode = async move {
             let mut downloaded =
                 OptionFuture::from(downloading).await.transpose()?.unwrap_or_default();
@@ -98,6 +100,11 @@ impl ScanWork {
                     KeptKeys::Sieve(sieve, me) => sieve.test(&node, *me, &self.steps).await?,
                 });
                 downloaded.steps += self.steps.swap(0, Ordering::Relaxed);
+            }
+            if let Some(Ok(bitmap)) =
+                OptionFuture::from(vector.map(|it| self.watch.around(it))).await
+            {
+                self.scan.deletes = vec![bitmap];
             }
             self.decode(&node, sink, downloaded).await
         };
@@ -122,6 +129,7 @@ impl ScanWork {
         self.yielding(&node.objects.download_threads).run(move |cancelled| {
             let _memory = shared.buffers.charge(DOWNLOAD_BYTES);
             let scan_file = ScanFile::of(&shared, &self.scan, cancelled, &self.steps)?;
+            let scan_file = scan_file.kept(&shared, &self.descriptor, &self.scan, &self.steps);
             let page_spiller = page_spiller(&shared, self.counters.clone());
             let split = scan_file.split(&self.scan, &page_spiller);
             let prefetched =
@@ -139,7 +147,13 @@ impl ScanWork {
         downloaded: Downloaded,
     ) -> impl Future<Output = ScanOutcome> + use<> {
         let (shared, queued, mut first) = (node.clone(), Instant::now(), Some((sink, downloaded)));
-        self.yielding(&node.compute).run(move |cancelled| {
+        let mut terms = self.yielding(&node.compute);
+        // A strike sends next to nothing, so it is best done while the join beside it waits for links.
+        if matches!(&self.keys, Some(KeptKeys::Sets(sets)) if sets.is_strike && !self.descriptor.overtakes)
+        {
+            terms.lane = Lane::Deferred;
+        }
+        terms.run(move |cancelled| {
             let afresh = || (self.sink(&shared), Downloaded::default());
             let (sink, downloaded) = first.take().unwrap_or_else(afresh);
             let (split, waited) = (self.scan.split, queued.elapsed());
@@ -150,7 +164,7 @@ impl ScanWork {
             let (scanned, runs) = shared.runs.with_lent_memory(unused_bytes, scan)?;
             let (rows, run_bytes) = (scanned.totals.shipped.rows, scanned.run_bytes);
             let took = queued.elapsed() - waited;
-            tracing::debug!(%split, rows, run_bytes, runs = runs.len(), ?waited, ?took, "scan");
+            tracing::debug!(job = %self.descriptor.job, %split, rows, run_bytes, runs = runs.len(), ?waited, ?took, "scan");
             Ok((scanned, runs))
         })
     }
@@ -167,6 +181,7 @@ impl ScanWork {
         let memory_bytes = node.budget.scan_bytes() as usize;
         let context = ExecContext { memory_bytes, cancelled, steps: &steps };
         let scan_file = ScanFile::of(node, &scan, cancelled, &steps)?;
+        let scan_file = scan_file.kept(node, &descriptor, &scan, &steps);
         steps.fetch_max(downloaded.steps, Ordering::Relaxed);
         let page_spiller = page_spiller(node, counters.clone());
         let (split, cache) = (scan_file.split(&scan, &page_spiller), &self.delete_cache);

@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lazyjoin_model::Location;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::Scan;
+use lazyjoin_protocol::session::{JobDescriptor, Scan};
 use lazyjoin_rows::{ChunkSums, FileError, Origin, PageSpiller, ReadAt, Remote, Split};
 
 use super::Steps;
 use super::isolation::Input;
 use crate::disk::read_fault;
 use crate::node::Node;
-use crate::objects::Download;
+use crate::objects::{Download, KeptObject};
 use crate::quota::{Quota, Reservation};
 use crate::reader::{CheckedReader, READ_BYTES, cancellation};
 use crate::traffic::Counters;
@@ -57,6 +57,16 @@ impl ScanFile {
         // would see no progress until it had caught up with the first.
         steps.store(1 + scan.stats.bytes.div_ceil(READ_BYTES as u64), Ordering::Relaxed);
         Ok(ScanFile::Disk(Box::new(reader), sums))
+    }
+
+    /// Reads an object through what this worker keeps of it, if the job is a refresh.
+    pub fn kept(self, node: &Arc<Node>, job: &JobDescriptor, scan: &Scan, steps: &Steps) -> Self {
+        match self {
+            ScanFile::Remote(it) => {
+                ScanFile::Remote(KeptObject::around(it, node, job, scan, steps))
+            }
+            local => local,
+        }
     }
 
     pub fn split<'a>(&'a self, scan: &'a Scan, page_spiller: &'a PageSpiller) -> Split<'a> {

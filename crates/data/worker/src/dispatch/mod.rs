@@ -40,7 +40,7 @@ use tracing::field::display;
 
 use crate::node::{Node, Notice};
 use crate::parts::Parts;
-use crate::pool::Pool;
+use crate::pool::{Pool, lock};
 use crate::pulling::Action;
 use crate::questions;
 use crate::session::Signal;
@@ -169,6 +169,7 @@ impl Dispatcher {
                 self.context.node.authorizer.begin_session(&events);
                 (self.context.me, self.clock.last_from_leader) = (Some(me), None);
                 self.context.pulling.begin_session(me);
+                lock(&self.context.node.objects.kept).begin_session();
                 let unsent = self.context.outbox.connect(events);
                 let jobs = self.jobs.values_mut().map(|it| it.retain_work(&self.context)).collect();
                 retained_work.send(RetainedWork { jobs }).ok();
@@ -468,6 +469,7 @@ impl Dispatcher {
             disk_stalled: node.disk.is_stalled(now),
             draining: node.drain.is_cancelled(),
             notice: node.notice,
+            kept: lock(&node.objects.kept).take_changes(),
         };
         node.metrics.note(&heartbeat);
         outbox.send(Event::Heartbeat(heartbeat));

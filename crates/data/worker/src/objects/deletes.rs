@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use lazyjoin_model::{
-    DeleteFile, DeleteFiles, Deletes, DeletionVector, Location, Object, TableFile, Url,
+    DeleteFile, DeleteFiles, Deletes, DeletionVector, KIB, Location, Object, TableFile, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Scan;
@@ -24,6 +24,9 @@ use crate::held;
 use crate::input::OpenFile;
 use crate::node::Node;
 use crate::waits::wait;
+
+/// A prefetched vector is held outside any scan's memory.
+const PREFETCHED_BYTES_MAX: u64 = 32 * KIB;
 
 /// Returns the bitmaps for the split of a scan. It blocks, and uses the memory of the
 /// scan that will follow.
@@ -46,6 +49,25 @@ pub fn resolve_deletes(
     split.deletes.iter().map(resolve).collect()
 }
 
+/// Begins to fetch the small vector of a file that has no other deletes, so that no compute thread waits
+/// for it. After a failure, [`resolve_deletes`] tries again, and explains it.
+pub fn prefetch_vector(node: &Arc<Node>, scan: &Scan) -> Option<held::Reading<Deletes>> {
+    let [Deletes::Vector(vector)] = &scan.deletes[..] else { return None };
+    let vector = Some(vector).filter(|it| it.bytes <= PREFETCHED_BYTES_MAX)?.clone();
+    if let Some(file) = &scan.vector_file {
+        return Some(read_held(node, file, vector));
+    }
+    let Location::Object(object) = &vector.file else { return None };
+    let range = vector.offset..vector.offset + vector.bytes;
+    let read = read_object(node, object, vector.file_bytes, range);
+    Some(read.map(move |bytes| decode_deletion_vector(&vector, &bytes?)).boxed())
+}
+
+fn read_held(node: &Arc<Node>, file: &TableFile, vector: DeletionVector) -> held::Reading<Deletes> {
+    let range = vector.offset..vector.offset + vector.bytes;
+    held::read(node, file, range, move |it| decode_deletion_vector(&vector, &it).ok())
+}
+
 fn resolve_vector(
     node: &Arc<Node>,
     vector: &DeletionVector,
@@ -58,10 +80,7 @@ fn resolve_vector(
         return Err(unusable("needs more memory than --memory allows"));
     }
     if let Some(file) = stored_in {
-        let (range, vector) = (vector.offset..vector.offset + vector.bytes, vector.clone());
-        return wait(held::read(node, file, range, move |it| {
-            decode_deletion_vector(&vector, &it).ok()
-        }));
+        return wait(read_held(node, file, vector.clone()));
     }
     let bytes = read(node, vector).map_err(|fault| match fault {
         Fault::Changed | Fault::Missing => unusable("has changed or is gone"),

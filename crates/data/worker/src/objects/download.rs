@@ -28,7 +28,7 @@ use crate::waits::wait;
 /// Less than this does not count as an answer, so a store that only trickles is taken for silent.
 const ANSWER_BYTES_MIN: usize = 4 << 10;
 /// A download takes a step for so many bytes, however they were cut into pieces.
-const STEP_BYTES: u64 = 16 << 10;
+pub const STEP_BYTES: u64 = 16 << 10;
 
 /// A request for this much spends most of its time receiving, and not waiting for its first byte.
 const PART_BYTES: u64 = 8 * MIB;

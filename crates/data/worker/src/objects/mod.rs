@@ -5,6 +5,7 @@ mod compaction;
 mod delete_cache;
 mod deletes;
 mod download;
+mod kept;
 mod pieces;
 mod storage_requests;
 mod upload;
@@ -17,8 +18,10 @@ use lazyjoin_storage::{Bucket, Buckets, UploadMemory};
 use tokio::runtime::Handle;
 
 pub use self::delete_cache::DeleteCache;
-pub use self::deletes::{read_object, resolve_deletes};
+pub use self::deletes::{prefetch_vector, read_object, resolve_deletes};
 pub use self::download::Download;
+use self::kept::{Kept, Shelves};
+pub use self::kept::{KeptObject, give_way};
 pub use self::pieces::{Destination, upload_pieces};
 pub use self::storage_requests::{discard_listing, run_storage_request};
 use crate::budget::Budget;
@@ -30,6 +33,8 @@ use crate::usage::Requests;
 /// One connection to object storage carries about 50 MB a second, so this many fill any likely
 /// link.
 const DOWNLOAD_THREADS_MAX: usize = 12;
+/// The memory that describes one kept range of an object. All of them take as much as the cache of checksums.
+const KEPT_STRETCH_BYTES: u64 = 256;
 
 /// It costs no thread and no memory until it is used.
 pub struct Objects {
@@ -42,6 +47,7 @@ pub struct Objects {
     upload_memory: UploadMemory,
     /// Rises whenever any upload gets further.
     upload_steps: Steps,
+    pub kept: Kept,
     pub downloads: Requests,
     pub uploads: Requests,
 }
@@ -64,6 +70,7 @@ impl Objects {
             connect_threads,
             upload_memory,
             upload_steps,
+            kept: Shelves::new((budget.sums_bytes / KEPT_STRETCH_BYTES) as usize).into(),
             downloads,
             uploads,
         }

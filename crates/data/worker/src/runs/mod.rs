@@ -143,6 +143,11 @@ impl Runs {
         &self.scratch
     }
 
+    /// As [`Scratch::untouched_bytes`].
+    pub fn untouched_scratch_bytes(&self) -> u64 {
+        self.scratch.untouched_bytes()
+    }
+
     /// What the read-ahead cache has on scratch is only a second copy, so it gives way to anything else.
     fn free_scratch_for(&self, bytes: u64) {
         if self.scratch.free_bytes() < bytes {

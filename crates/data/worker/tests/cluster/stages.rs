@@ -25,6 +25,7 @@ async fn a_scan_keeps_the_classes_of_a_set_that_another_worker_holds() {
             is_conformed: false,
             dirty: None,
             wanted: None,
+            hints: Default::default(),
         };
         let spec = JoinSpec { how: plan.scheduled_as(), ..join.spec.clone() };
         let stage = Some(StageDescriptor { plan, dirty, wanted: Vec::new() });

@@ -46,6 +46,7 @@ mod iceberg_fields;
 mod iceberg_types;
 mod interruptions;
 mod job_ids;
+mod kept_objects;
 mod keys;
 mod large_clusters;
 mod links;

@@ -32,6 +32,9 @@ pub struct MonthOptions {
     /// Check only every so many nights against DuckDB, and the last.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     check_every: u32,
+    /// Make no full join, no check and no fresh result. The figures are then only for tuning.
+    #[arg(long)]
+    only_nights: bool,
     #[arg(long, default_value = "inner", value_parser = ["inner", "left", "right", "full", "semi", "anti"])]
     how: String,
     #[arg(long, default_value_t = 1)]
@@ -86,7 +89,9 @@ pub fn run(options: &MonthOptions) -> Result<()> {
     let mut folder = options.month(size).in_folder(&dir.path().join("data"))?;
     let own = std::env::current_exe()?.with_file_name("lazyjoin");
     let binary = options.binary.as_ref().unwrap_or(&own);
-    let mut report = {
+    let mut report = if options.only_nights {
+        Report::new(Cost([f64::NAN; 3]))
+    } else {
         let cluster =
             options.start(options.full_binary.as_ref().unwrap_or(binary), size, "full")?;
         let (site, data) = (Site::new(options, &cluster)?, folder.go_to(0)?);
@@ -108,13 +113,14 @@ pub fn run(options: &MonthOptions) -> Result<()> {
         let slow = (share * size.workers as f64).ceil() as usize;
         let slow = rand::seq::index::sample(&mut random, size.workers, slow).into_vec();
         let (cost, refresh) = site.join(&data, RESULT, &["--refresh"], rate, &slow)?;
-        let is_checked = night % options.check_every == 0 || night == last;
+        let is_checked =
+            !options.only_nights && (night % options.check_every == 0 || night == last);
         if is_checked {
             site.check(&data, &checker).with_context(|| format!("after night {night}"))?;
         }
         let stored_bytes = site.stored_bytes(&[RESULT])?;
         report.add(Night { number: night, cost, refresh, stored_bytes, is_checked });
-        if night == options.nights {
+        if night == options.nights && !options.only_nights {
             site.join(&data, "fresh", &["--refresh"], size.rate.times(100.0), &[])?;
             report
                 .compare_size(stored_bytes, site.stored_bytes(&[RESULT, "fresh"])? - stored_bytes);

@@ -1,0 +1,73 @@
+//! Who scans the splits of a refresh's stage, and when its tasks may begin.
+
+use lazyjoin_model::{Location, Plan, Side, StageKind, StagePlan, WorkerId};
+
+use super::{Senders, SplitState};
+use crate::homes::Homes;
+use crate::resources::{CRAWLING, Resource};
+use crate::{ByWorker, View, cheapest};
+
+/// A strike reads one column of a file, which takes less time than an order does on a busy link.
+const STRIKES_AHEAD: u32 = 16;
+
+impl Senders {
+    pub fn of_stage(mut self, plan: &Plan, homes: Option<&Homes>, view: View) -> Senders {
+        let Some(stage) = &plan.stage else { return self };
+        self.find_keepers(stage, view);
+        self.discount_clean_rows(stage, plan, view);
+        // Each part of an index is scanned by the worker that is to add it up.
+        for state in self.splits.iter_mut().filter(|state| state.id.side == Side::Right) {
+            let middle = stage.hints.index_middles.get(state.split.file as usize);
+            state.owner = homes.zip(middle).map(|(homes, &it)| homes.at(it)).or(state.owner);
+        }
+        let small = self.splits.iter().filter(|it| it.id.side != stage.big && it.tests_keys);
+        (self.key_tests_awaited, self.scans_ahead) = match stage.kind {
+            // Its tasks are tiny, and would only make many pulls and then seem overdue.
+            StageKind::Strike => (self.splits.len(), STRIKES_AHEAD),
+            _ => (small.count() / 2, self.scans_ahead),
+        };
+        self
+    }
+
+    fn find_keepers(&mut self, stage: &StagePlan, view: View) {
+        let mut loads = ByWorker::<f64>::default();
+        for state in self.splits.iter_mut().filter(|state| state.owner.is_none()) {
+            let file = state.file(view);
+            let key = stage.kept_key(&file.location, file.stats.bytes);
+            let kept = key.into_iter().flat_map(|key| view.fleet.kept_parts(key));
+            let keepers = kept.filter(|&(_, part)| part == state.split.part).map(|it| it.0);
+            if let Some(keeper) = cheapest(keepers, |&it| loads[it]) {
+                loads[keeper] += state.bytes;
+                (state.owner, state.keeper) = (Some(keeper), Some(keeper));
+                self.object_bytes -= state.bytes;
+            }
+        }
+    }
+
+    /// Counts a split by what it sends. The new files are then spread evenly over their few holders,
+    /// whose links are what a night waits for.
+    fn discount_clean_rows(&mut self, stage: &StagePlan, plan: &Plan, view: View) {
+        let small_rows = plan.estimates[stage.big.other()].stored_rows;
+        for state in self.splits.iter_mut().filter(|it| it.split.only_dirty) {
+            let is_object = matches!(state.file(view).location, Location::Object(_));
+            if !is_object || state.keeper.is_some() {
+                state.bytes = (state.bytes * stage.dirty_part(state.id.side, small_rows)).ceil();
+            }
+        }
+        self.total_bytes = self.splits.iter().map(|state| state.bytes).sum();
+    }
+
+    /// Whether pulls would only delay the sets of classes, without which no task can end.
+    pub fn awaits_key_tests(&self) -> bool {
+        self.key_tests_awaited > 0 && !self.is_scanned()
+    }
+}
+
+impl SplitState {
+    /// Whether this worker keeps the split's object. Any other would have to download it, so a slow
+    /// link is no reason to move the split.
+    pub(super) fn stays_with(&self, worker: WorkerId, view: View) -> bool {
+        let is_sound = |resource| view.fleet.resources().speed_of(worker, resource) >= CRAWLING;
+        self.keeper == Some(worker) && is_sound(Resource::Processors) && is_sound(Resource::Disk)
+    }
+}
