@@ -38,13 +38,15 @@ use super::guards::{JsonGauge, check_schema};
 use crate::steps::hold;
 
 /// What the kernel keeps for a file besides its name, in a hash table that has just doubled.
-const NAME_OVERHEAD_BYTES: usize = 160;
+pub(super) const NAME_OVERHEAD_BYTES: usize = 160;
 /// No shorter string of a checkpoint can take much memory once it is parsed.
 const UNCHECKED_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone)]
 pub(super) struct BoundedEngine {
     engine: Arc<dyn Engine>,
+    /// Reads the outlines of large commits in their place.
+    outlined: Arc<dyn JsonHandler>,
     slice: Option<Arc<Slice>>,
 }
 
@@ -144,12 +146,12 @@ fn check_definitions(actions: &RecordBatch) -> KernelResult<()> {
 }
 
 impl BoundedEngine {
-    pub fn new(engine: Arc<dyn Engine>) -> BoundedEngine {
-        BoundedEngine { engine, slice: None }
+    pub fn new(engine: Arc<dyn Engine>, outlined: Arc<dyn JsonHandler>) -> BoundedEngine {
+        BoundedEngine { engine, outlined, slice: None }
     }
 
     pub fn showing(&self, slice: Arc<Slice>) -> BoundedEngine {
-        BoundedEngine { engine: self.engine.clone(), slice: Some(slice) }
+        BoundedEngine { slice: Some(slice), ..self.clone() }
     }
 
     fn read_by_pages(&self, file: FileMeta, schema: SchemaRef) -> KernelResult<Batches> {
@@ -216,7 +218,9 @@ impl JsonHandler for BoundedEngine {
         schema: SchemaRef,
         predicate: Option<PredicateRef>,
     ) -> KernelResult<Batches> {
-        let batches = self.engine.json_handler().read_json_files(files, schema, predicate)?;
+        let is_about_files = schema.contains("add") || schema.contains("remove");
+        let reader = if is_about_files { &self.engine.json_handler() } else { &self.outlined };
+        let batches = reader.read_json_files(files, schema, predicate)?;
         let slice = self.slice.clone();
         Ok(Box::new(batches.map(move |batch| {
             let batch = ArrowEngineData::try_from_engine_data(batch?)?;

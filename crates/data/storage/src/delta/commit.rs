@@ -107,7 +107,7 @@ pub(super) fn build(
 
     let replaced = Replaced::by(write.mode, &definition, edit)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {
-        log.visit_files(|file| {
+        log.visit_files(!edit.kept.is_empty(), |file| {
             let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());
             match url.ok().and_then(|it| edit.kept.get(&it)) {
                 Some(Some(vector)) => {

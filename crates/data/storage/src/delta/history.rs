@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use delta_kernel::EngineData;
 use delta_kernel::actions::LOG_TXN_SCHEMA;
+use delta_kernel::arrow::array::{Array, AsArray};
 use delta_kernel::arrow::json::WriterBuilder;
 use delta_kernel::arrow::json::writer::JsonArray;
 use delta_kernel::commit_range::{CommitRange, DeltaAction};
@@ -82,8 +83,14 @@ impl Log {
         let segment = self.snapshot.log_segment();
         let mut batches = guarded(|| segment.read_actions(&*self.engine, LOG_TXN_SCHEMA.clone()))?;
         while let Some(batch) = guarded(|| batches.next().transpose())? {
-            let rows = json_rows(batch.actions)?;
-            let mut ids = rows.iter().filter_map(|row| row["txn"]["appId"].as_str());
+            let actions = guarded(|| ArrowEngineData::try_from_engine_data(batch.actions))?;
+            let all =
+                actions.record_batch().column_by_name("txn").and_then(|it| it.as_struct_opt());
+            let ids = all.and_then(|it| it.column_by_name("appId")?.as_string_opt::<i32>());
+            let (all, ids) =
+                all.zip(ids).ok_or_else(|| unreadable("a `txn` action is malformed"))?;
+            let mut ids =
+                ids.iter().enumerate().filter_map(|(row, id)| id.filter(|_| all.is_valid(row)));
             if let Some(found) = ids.find_map(|id| find(id.strip_prefix(prefix)?)) {
                 return Ok(Some(found));
             }
@@ -100,9 +107,13 @@ impl Log {
         Ok(guarded(|| self.snapshot.get_row_tracking_high_water_mark(&*self.engine))?.unwrap_or(-1))
     }
 
-    /// Visits each live file, as one of the kernel's scan rows.
-    pub fn visit_files(&self, mut visit: impl FnMut(Value) -> Result<()>) -> Result<()> {
-        self.visit_live(|batch| {
+    /// Visits each live file, as one of the kernel's scan rows. Statistics are most of such a row.
+    pub fn visit_files(
+        &self,
+        with_stats: bool,
+        mut visit: impl FnMut(Value) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_live(with_stats, |batch| {
             let rows = guarded(|| batch.scan_files.apply_selection_vector())?;
             json_rows(rows)?.into_iter().try_for_each(&mut visit)
         })

@@ -25,16 +25,13 @@ use tokio::sync::mpsc;
 
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
-use super::{columns, is_checkpoint, obligations, unsupported, version_of, version_url};
-use crate::bucket::{Entry, path};
+use super::{columns, obligations, opened, unsupported};
+use crate::bucket::path;
 use crate::deletion_vector::FRAME_BYTES;
 use crate::fault::{fault, is_below_a_file};
 use crate::found::{Found, WAITING_FILES_MAX, abandoned};
-use crate::steps::{hold_fetched, step};
 use crate::{Bucket, Buckets, Result, blocking};
 
-/// No JSON needs more than this many times its length in memory once it is parsed.
-const JSON_EXPANSION_MAX: usize = 256;
 const CONCURRENT_REQUESTS_MAX: usize = 64;
 
 type File = (ListedObject, SnapshotFile);
@@ -77,13 +74,9 @@ async fn list(
 ) -> Result<Listed> {
     let is_latest = table == *name;
     let open = async |version| {
-        let action_bytes = bucket.check_commit_sizes(&table, version).await?;
-        let (bucket, table) = (bucket.clone(), table.clone());
-        blocking(move || {
-            let log = Log::in_bucket(&bucket, &table, version, action_bytes)?;
-            Ok((Origin { table: log.identity(&table), version }, log))
-        })
-        .await
+        let log = opened::open(bucket, &table, version).await?;
+        let table = table.clone();
+        blocking(move || Ok((Origin { table: log.identity(&table), version }, log))).await
     };
     let (mut origin, mut log) = open(version).await?;
     if let Some(pinned) = pinned.filter(|it| is_latest && it.table == origin.table && *it != origin)
@@ -241,74 +234,5 @@ impl Bucket {
             }
             latest => Ok(latest.map(|_| (table, version))),
         }
-    }
-
-    /// The kernel has no limit on its memory, so any commit that it will replay for `version`, and
-    /// that is large enough to matter, is sized up first. Returns the length of the longest action in those.
-    pub(super) async fn check_commit_sizes(&self, table: &Url, version: u64) -> Result<usize> {
-        let bytes_max =
-            lazyjoin_rows::oversized_bytes_max().min(3 * lazyjoin_rows::list_bytes_max());
-        let (mut entries, mut large) =
-            (pin!(self.entries(&table.join(DELTA_LOG_FOLDER))?), Vec::new());
-        let mut checkpoint = None;
-        while let Some(Entry { relative, meta }) = entries.try_next().await? {
-            match version_of(&relative).filter(|&it| it <= version) {
-                found if is_checkpoint(&relative) => checkpoint = checkpoint.max(found),
-                found
-                    if relative.ends_with(".json")
-                        && !(1..=bytes_max / JSON_EXPANSION_MAX)
-                            .contains(&(meta.size as usize)) =>
-                {
-                    large.extend(found);
-                }
-                _ => {}
-            }
-        }
-        let mut longest = 0;
-        for version in large.into_iter().filter(|&it| Some(it) > checkpoint) {
-            longest = longest.max(self.check_commit(table, version, bytes_max).await?);
-        }
-        Ok(longest)
-    }
-
-    /// A commit may be of any length, so only a few of its actions are in memory at a time.
-    async fn check_commit(&self, table: &Url, version: u64, bytes_max: usize) -> Result<usize> {
-        let mut pieces = match self.store.get(&path(&version_url(table, version))?).await {
-            Err(Error::NotFound { .. }) => stream::empty().boxed(),
-            outcome => outcome.map_err(fault)?.into_stream(),
-        };
-        let check = async |actions: Vec<u8>| {
-            let longest = move || {
-                let mut actions = actions.split(|&byte| byte == b'\n');
-                Ok(actions.try_fold(0, |longest, it| {
-                    let fits =
-                        it.len() <= bytes_max && lazyjoin_rows::json_memory_bytes(it) <= bytes_max;
-                    fits.then_some(it.len().max(longest))
-                }))
-            };
-            blocking(longest).await?.ok_or_else(|| {
-                Fault::Unreadable(format!(
-                    "in version {version} of its Delta log, an action needs more memory than --memory allows"
-                ))
-            })
-        };
-        let (mut unchecked, mut is_empty, mut longest) = (Vec::new(), true, 0);
-        while let Some(piece) = pieces.try_next().await.map_err(fault)? {
-            step();
-            hold_fetched(piece.len() as u64)?;
-            is_empty &= piece.is_empty();
-            let ends = piece.iter().rposition(|&byte| byte == b'\n');
-            let (ended, begun) = piece.split_at(ends.unwrap_or(piece.len()));
-            unchecked.extend_from_slice(ended);
-            if ends.is_some() || unchecked.len() > bytes_max {
-                longest =
-                    longest.max(check(std::mem::replace(&mut unchecked, begun.to_vec())).await?);
-            }
-        }
-        // The kernel would read it as a commit that changes nothing.
-        if is_empty {
-            return Err(unreadable(format!("version {version} of its log is empty")));
-        }
-        Ok(longest.max(check(unchecked).await?))
     }
 }

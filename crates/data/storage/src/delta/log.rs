@@ -12,11 +12,11 @@ use delta_kernel::arrow::array::{Array, AsArray, RecordBatch, StructArray};
 use delta_kernel::arrow::compute::filter_record_batch;
 use delta_kernel::arrow::datatypes::{Int32Type, Int64Type};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
-use delta_kernel::scan::ScanMetadata;
 use delta_kernel::scan::state::ScanFile;
+use delta_kernel::scan::{ScanMetadata, StatsOptions};
 use delta_kernel::{Engine, FilteredEngineData, KernelError, SnapshotRef};
 use delta_kernel_default_engine::DefaultEngineBuilder;
-use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
+use delta_kernel_default_engine::executor::TaskExecutor;
 use lazyjoin_model::{StoreKind, TableIdentity, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::list_bytes_max;
@@ -27,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bounded::{self, BoundedEngine, Slice};
 use super::executor::Executor;
 use super::guards::Guarded;
+use super::outline::Outlines;
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
 use crate::formats::without_links;
@@ -40,13 +41,12 @@ pub(super) const BATCH_ACTIONS: NonZero<usize> = NonZero::new(128).unwrap();
 const BATCH_COPIES: usize = 6;
 /// The kernel keeps at most so many times the length of an action.
 const NAME_EXPANSION_MAX: u64 = 8;
-/// A checkpoint takes about so many times its size while it is written again.
-const CHECKPOINT_EXPANSION: u64 = 4;
 
 /// A Delta table as of one version.
 pub(super) struct Log {
     pub engine: Arc<BoundedEngine>,
     pub snapshot: SnapshotRef,
+    pub outlines: Arc<Outlines>,
 }
 
 /// A live file, as its `add` action describes it.
@@ -57,83 +57,58 @@ pub(super) struct Add<'a> {
     pub stats: Option<&'a str>,
 }
 
-pub(super) fn write_checkpoint(bucket: &Bucket, table: &Url, version: u64) -> Result<()> {
-    // The kernel reads while it writes a checkpoint, which its usual executor cannot do.
-    let executor = guarded(|| TokioMultiThreadExecutor::new_owned_runtime(Some(1), None))?;
-    let Root { store, url } = Root::in_bucket(bucket, table)?;
-    let engine = DefaultEngineBuilder::new(store)
-        .with_buffer_size(OPEN_FILES_MAX)
-        .with_batch_size(BATCH_ACTIONS)
-        .with_task_executor(Guarded::new(executor));
-    let log = Log::open(Arc::new(engine.build()), url, Some(version))?;
-    // The kernel holds all of a checkpoint while it writes it. The worker's join is over by now.
-    let files = &log.snapshot.log_segment().listed;
-    let earlier: u64 = files.checkpoint_parts.iter().map(|it| it.location.size).sum();
-    let bytes_max = list_bytes_max() + 7 * lazyjoin_rows::oversized_reserve();
-    if CHECKPOINT_EXPANSION * earlier + log.commits_bytes() > bytes_max as u64 {
-        return Err(Fault::Unreadable("its checkpoint needs more memory than --memory".into()));
+/// The store and the URL at which the kernel is told that a table is.
+///
+/// The kernel decodes the paths that it has listed once too often, and would look for the log
+/// of `a%41` in `aA`. So a folder with `%` in its path is shown to it as the top of a store.
+fn root(store: impl ObjectStore, table: &Url) -> Result<(Arc<dyn ObjectStore>, url::Url)> {
+    let mut url = url::Url::parse(&format!("{}/", table.root())).map_err(unreadable)?;
+    let names = table.key().split('/').filter(|name| !name.is_empty());
+    url.path_segments_mut().expect("it has a host").clear().extend(names).push("");
+    if !url.path().contains("%25") {
+        return Ok((Arc::new(store), url));
     }
-    guarded(|| log.snapshot.checkpoint(&*log.engine, None)).map(drop)
-}
-
-/// Where the kernel is told that a table is.
-struct Root {
-    store: Arc<dyn ObjectStore>,
-    url: url::Url,
-}
-
-impl Root {
-    /// The kernel decodes the paths that it has listed once too often, and would look for the log
-    /// of `a%41` in `aA`. So a folder with `%` in its path is shown to it as the top of a store.
-    fn new(store: impl ObjectStore, mut url: url::Url) -> Result<Root> {
-        if !url.path().contains("%25") {
-            return Ok(Root { store: Arc::new(store), url });
-        }
-        let prefix = object_store::path::Path::from_url_path(url.path()).map_err(unreadable)?;
-        url.set_path("/");
-        Ok(Root { store: Arc::new(PrefixStore::new(store, prefix)), url })
-    }
-
-    /// The kernel runs requests on a runtime of its own, which ends with the log. So it gets its
-    /// own connections too.
-    fn in_bucket(bucket: &Bucket, table: &Url) -> Result<Root> {
-        let mut url = url::Url::parse(&format!("{}/", table.root())).map_err(unreadable)?;
-        let names = table.key().split('/').filter(|name| !name.is_empty());
-        url.path_segments_mut().expect("it has a host").clear().extend(names).push("");
-        Root::new(VerifiedStore::new(bucket.connect_again()?), url)
-    }
-
-    fn open(self, version: Option<u64>, action_bytes: usize) -> Result<Log> {
-        let executor = Executor::start(self.url.scheme() != "file")
-            .map_err(|error| Fault::StorageUnavailable(error.to_string()))?;
-        let fitting = NonZero::new(list_bytes_max() / BATCH_COPIES / action_bytes.max(1));
-        let engine = DefaultEngineBuilder::new(self.store)
-            .with_buffer_size(OPEN_FILES_MAX)
-            .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS))
-            .with_task_executor(Guarded::new(executor));
-        Log::open(Arc::new(engine.build()), self.url, version)
-    }
+    let prefix = object_store::path::Path::from_url_path(url.path()).map_err(unreadable)?;
+    url.set_path("/");
+    Ok((Arc::new(PrefixStore::new(store, prefix)), url))
 }
 
 impl Log {
-    /// `action_bytes` is the length of the longest action in the commits since the checkpoint.
     pub fn in_bucket(
         bucket: &Bucket,
         table: &Url,
         version: u64,
-        action_bytes: usize,
+        outlines: Arc<Outlines>,
     ) -> Result<Log> {
-        Root::in_bucket(bucket, table)?.open(Some(version), action_bytes)
+        let executor = Executor::start(table.store() != StoreKind::SharedFolder)
+            .map_err(|error| Fault::StorageUnavailable(error.to_string()))?;
+        Log::open(bucket, table, version, outlines, executor)
     }
 
-    fn open(engine: Arc<dyn Engine>, root: url::Url, version: Option<u64>) -> Result<Log> {
+    /// The kernel runs requests on the `executor`, which ends with the log. So it gets its own connections too.
+    pub fn open(
+        bucket: &Bucket,
+        table: &Url,
+        version: u64,
+        outlines: Arc<Outlines>,
+        executor: impl TaskExecutor,
+    ) -> Result<Log> {
+        let fitting = NonZero::new(list_bytes_max() / BATCH_COPIES / outlines.action_bytes.max(1));
+        let executor = Guarded::new(executor);
+        let engine = |store| {
+            let engine = DefaultEngineBuilder::new(store)
+                .with_buffer_size(OPEN_FILES_MAX)
+                .with_batch_size(fitting.unwrap_or(NonZero::<usize>::MIN).min(BATCH_ACTIONS))
+                .with_task_executor(executor.clone());
+            Arc::new(engine.build())
+        };
+        let store = VerifiedStore::new(bucket.connect_again()?);
+        let (outlined, _) = root(store.showing(outlines.clone()), table)?;
+        let (whole, url) = root(store, table)?;
         lazyjoin_rows::make_room_for_metadata();
-        let engine = Arc::new(BoundedEngine::new(engine));
-        let mut builder = delta_kernel::Snapshot::builder_for(root);
-        if let Some(version) = version {
-            builder = builder.at_version(version);
-        }
-        Ok(Log { snapshot: guarded(|| builder.build(&*engine))?, engine })
+        let engine = Arc::new(BoundedEngine::new(engine(whole), engine(outlined).json_handler()));
+        let builder = delta_kernel::Snapshot::builder_for(url).at_version(version);
+        Ok(Log { snapshot: guarded(|| builder.build(&*engine))?, engine, outlines })
     }
 
     pub fn id(&self) -> &str {
@@ -150,14 +125,19 @@ impl Log {
     }
 
     /// The size of the commits since the checkpoint.
-    fn commits_bytes(&self) -> u64 {
+    pub fn commits_bytes(&self) -> u64 {
         let commits = &self.snapshot.log_segment().listed.ascending_commit_files;
         commits.iter().map(|it| it.location.size).sum()
     }
 
     /// What the kernel would keep of those commits, or zero if that is surely little.
     fn names_bytes(&self) -> Result<usize> {
-        if NAME_EXPANSION_MAX * self.commits_bytes() <= list_bytes_max() as u64 {
+        let commits = self.snapshot.log_segment().listed.ascending_commit_files.iter();
+        let most = commits.map(|it| match self.outlines.of(&it.filename, it.location.size) {
+            Some(outline) => outline.names_bytes as u64,
+            None => NAME_EXPANSION_MAX * it.location.size,
+        });
+        if most.sum::<u64>() <= list_bytes_max() as u64 {
             return Ok(0);
         }
         let mut total = 0;
@@ -189,12 +169,18 @@ impl Log {
     }
 
     /// Visits the kernel's scan rows for the live files, a batch at a time.
-    pub fn visit_live(&self, mut visit: impl FnMut(ScanMetadata) -> Result<()>) -> Result<()> {
+    pub fn visit_live(
+        &self,
+        with_stats: bool,
+        mut visit: impl FnMut(ScanMetadata) -> Result<()>,
+    ) -> Result<()> {
         for slice in Slice::all(self.names_bytes()?) {
             lazyjoin_rows::make_room_for_metadata();
             let engine = self.engine.showing(slice.clone());
+            let stats = if with_stats { StatsOptions::default() } else { StatsOptions::none() };
             let scan =
-                guarded(|| self.snapshot.clone().scan_builder().without_row_transforms().build())?;
+                self.snapshot.clone().scan_builder().without_row_transforms().with_stats(stats);
+            let scan = guarded(|| scan.build())?;
             let mut batches = guarded(|| scan.scan_metadata(&engine))?;
             while let Some(batch) = guarded(|| batches.next().transpose())? {
                 visit(guarded(|| {
@@ -211,7 +197,7 @@ impl Log {
     }
 
     pub fn visit_adds(&self, mut visit: impl FnMut(Add) -> Result<()>) -> Result<()> {
-        self.visit_live(|batch| {
+        self.visit_live(true, |batch| {
             let files = guarded(|| batch.visit_scan_files(Vec::new(), Vec::push))?;
             // A `ScanFile` shows neither its statistics nor where its deletion vector is, but the rows behind it do.
             let rows = guarded(|| {

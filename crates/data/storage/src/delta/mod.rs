@@ -6,6 +6,7 @@
 
 mod authors;
 mod bounded;
+mod checkpoint;
 pub(crate) mod columns;
 mod commit;
 mod definition;
@@ -16,6 +17,8 @@ mod history;
 mod input;
 mod log;
 mod obligations;
+mod opened;
+mod outline;
 mod pruning;
 mod rivals;
 mod statistics;
@@ -65,7 +68,11 @@ fn is_checkpoint(name: &str) -> bool {
 }
 
 fn version_url(table: &Url, version: u64) -> Url {
-    table.join(&format!("{DELTA_LOG_FOLDER}/{version:0VERSION_DIGITS$}.json"))
+    table.join(&format!("{DELTA_LOG_FOLDER}/{}", version_name(version)))
+}
+
+fn version_name(version: u64) -> String {
+    format!("{version:0VERSION_DIGITS$}.json")
 }
 
 /// The version that a file in a log's folder belongs to.

@@ -20,23 +20,31 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, collect_bytes,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    collect_bytes,
 };
 use parquet::file::FOOTER_SIZE;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::guards::{JsonGauge, check_summary, definition_bytes_max};
+use super::outline::Outlines;
 use crate::fault::{refusal, transient};
 use crate::steps::StepCounter;
 
-#[derive(Debug)]
+/// One connection to a store is slower than the parser, so a long commit is fetched in parts.
+const PART_BYTES: u64 = 4 << 20;
+const PARTS_AT_ONCE_MAX: usize = 16;
+
+#[derive(Clone, Debug)]
 pub(super) struct VerifiedStore {
     store: Arc<dyn ObjectStore>,
     /// The size of each JSON file that has been listed, by a hash of its path. The kernel holds more
     /// than that for each.
     sizes: Arc<Mutex<HashMap<u64, u64>>>,
     /// The length of each footer whose length has been read, by the same hash.
-    footer_sizes: Mutex<HashMap<u64, u64>>,
+    footer_sizes: Arc<Mutex<HashMap<u64, u64>>>,
+    /// They are read in the place of their commits.
+    outlines: Arc<Outlines>,
     /// The kernel makes its requests on threads of its own.
     steps: StepCounter,
 }
@@ -45,12 +53,60 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
 impl VerifiedStore {
     pub fn new(store: Arc<dyn ObjectStore>) -> VerifiedStore {
-        let (sizes, footer_sizes) = Default::default();
-        VerifiedStore { store, sizes, footer_sizes, steps: StepCounter::current() }
+        let (sizes, footer_sizes, outlines) = Default::default();
+        VerifiedStore { store, sizes, footer_sizes, outlines, steps: StepCounter::current() }
+    }
+
+    pub fn showing(&self, outlines: Arc<Outlines>) -> VerifiedStore {
+        VerifiedStore { outlines, ..self.clone() }
+    }
+
+    fn listed_size(&self, location: &Path) -> Option<u64> {
+        self.sizes.lock().unwrap_or_else(PoisonError::into_inner).get(&key(location)).copied()
+    }
+
+    async fn fetch(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let is_whole = options.range.is_none() && !options.head;
+        let size = self.listed_size(location).filter(|_| is_whole).unwrap_or(0);
+        let whole = |meta, pieces| GetResult {
+            payload: GetResultPayload::Stream(pieces),
+            meta,
+            range: 0..size,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        };
+        if let Some(outline) = self.outlines.of(location.filename().unwrap_or_default(), size) {
+            let (location, (last_modified, e_tag, version)) =
+                (location.clone(), Default::default());
+            let meta = ObjectMeta { location, last_modified, size, e_tag, version };
+            return Ok(whole(meta, stream::iter([Ok(outline.text.clone())]).boxed()));
+        }
+        let at_once =
+            PARTS_AT_ONCE_MAX.min(lazyjoin_rows::list_bytes_max() / 4 / PART_BYTES as usize);
+        if size <= 2 * PART_BYTES || at_once < 4 {
+            return self.store.get_opts(location, options).await;
+        }
+        let meta = self.store.head(location).await?;
+        let (store, location, if_match) =
+            (self.store.clone(), location.clone(), meta.e_tag.clone());
+        let part = move |start| {
+            let (store, location, range) =
+                (store.clone(), location.clone(), start..size.min(start + PART_BYTES));
+            let options =
+                GetOptions::new().with_range(Some(range.clone())).with_if_match(if_match.clone());
+            async move {
+                let found = store.get_opts(&location, options).await?;
+                let (is_same, bytes) = (found.meta.size == size, found.bytes().await?);
+                let is_sound = is_same && bytes.len() as u64 == range.end - range.start;
+                is_sound.then_some(bytes).ok_or_else(something_else)
+            }
+        };
+        let parts = stream::iter((0..size).step_by(PART_BYTES as usize)).map(part);
+        Ok(whole(meta, parts.buffered(at_once).boxed()))
     }
 
     async fn get_counting_steps(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let outcome = self.steps.while_wanted(self.store.get_opts(location, options)).await;
+        let outcome = self.steps.while_wanted(self.fetch(location, options)).await;
         if let Ok(_) | Err(object_store::Error::NotFound { .. }) = outcome {
             self.steps.step();
         }
@@ -136,10 +192,8 @@ impl ObjectStore for VerifiedStore {
             }
             found.payload = GetResultPayload::Stream(pieces);
         }
-        match self.sizes.lock().unwrap_or_else(PoisonError::into_inner).get(&key(location)) {
-            Some(&size) if size != found.meta.size => {
-                Err(transient("a read of the Delta log was answered with something else"))
-            }
+        match self.listed_size(location) {
+            Some(size) if size != found.meta.size => Err(something_else()),
             _ => Ok(found),
         }
     }
@@ -184,6 +238,10 @@ impl fmt::Display for VerifiedStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.store.fmt(f)
     }
+}
+
+fn something_else() -> object_store::Error {
+    transient("a read of the Delta log was answered with something else")
 }
 
 fn unusable(location: &Path, why: impl fmt::Display) -> object_store::Error {

@@ -9,7 +9,6 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use lazyjoin_model::{
@@ -24,17 +23,15 @@ use super::authors::{Author, author};
 use super::commit::{self, OldJob, Replaced};
 use super::definition::Target;
 use super::log::{self, Log};
+use super::opened::{Opened, open};
 use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
-use super::{Newest, blocking, version_url};
+use super::{Newest, blocking, checkpoint, version_url};
 use crate::bucket::Entry;
 use crate::output::{
     Edit, Found, Matches, Named, Notes, Receipt, Standing, intent_for, read_version, refuse_rival,
 };
 use crate::{Bucket, Result};
 
-/// Delta's default. Without checkpoints, reading a table would replay every night's files.
-const CHECKPOINT_INTERVAL: u64 = 10;
-const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(30);
 /// So many jobs of release 0.1 are recorded by one commit, the oldest first. The next records more.
 const OLD_JOBS_MAX: usize = 1000;
 
@@ -58,14 +55,15 @@ pub(crate) async fn prepare(
     write: &Arc<TableWrite>,
 ) -> Result<Found<(Output, Option<Standing>)>> {
     let (table, latest) = (&write.table, bucket.latest_version(&write.table).await?);
-    if let Some(commit) = earlier_run(bucket, write, latest).await? {
+    let opened = Opened::at(bucket, write, latest);
+    if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
     let (old_jobs, losses) = match latest {
-        Some(latest) => look_back(bucket, write, latest).await?,
+        Some(latest) => look_back(&opened, latest).await?,
         None => check_vacant(bucket, table).await.map(|()| Default::default())?,
     };
-    let target = read(bucket, write, latest, |write, log| {
+    let target = opened.read(|write, log| {
         let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0)?;
         let standing = log.filter(|_| write.refreshes.is_some()).map(|log| {
             Result::Ok(Standing {
@@ -77,11 +75,17 @@ pub(crate) async fn prepare(
                 takes_deletes: target.definition.takes_vectors(),
             })
         });
-        Ok((target, log.map(|it| it.identity(&write.table)), standing.transpose()?))
+        let heavy = log.filter(|it| it.is_heavy_with(0)).map(|it| it.outlines.clone());
+        Ok((target, log.map(|it| it.identity(&write.table)), standing.transpose()?, heavy))
     });
-    let (Target { layout, warning, .. }, identity, standing) = target.await?;
+    let (Target { layout, warning, .. }, identity, standing, heavy) = target.await?;
+    opened.close().await?;
     let unchecked = bucket.check_outside_tables(table, table).await?;
     bucket.probe(&table.join(&format!("{DELTA_LOG_FOLDER}/_{}", write.job))).await?;
+    if let Some(version) = latest.filter(|_| heavy.is_some() && !write.is_dry_run) {
+        // The job's later requests then replay nothing, on whichever worker they are made.
+        checkpoint::write(bucket, table, version, heavy).await;
+    }
     let read = identity.zip(latest).and_then(|(table, latest)| read_version(write, table, latest));
     let base = Base { table: identity, first: next(read.or(latest)), is_input: read.is_some() };
     let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
@@ -97,7 +101,8 @@ pub(crate) async fn intend(
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
     let latest = bucket.latest_version(&write.table).await?;
-    if let Some(commit) = earlier_run(bucket, write, latest).await? {
+    let opened = Opened::at(bucket, write, latest);
+    if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
     let (Base { table, first, is_input }, old_jobs) = decode(output)?;
@@ -115,14 +120,14 @@ pub(crate) async fn intend(
     if let Some(latest) = latest.filter(|_| can_be_overwritten(&write.table)) {
         // The last version that the job has seen may have been overwritten since.
         let first = first.saturating_sub(1);
-        let (survey, losses) = survey(bucket, write, [first, first], latest).await?;
+        let (survey, losses) = survey(&opened, [first, first], latest).await?;
         refuse_if_unsafe(bucket, write, &survey, &losses).await?;
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
     }
     let intent = intent_for(next(latest));
     let (own_output, own_edit, own_intent) = (output.clone(), edit.clone(), intent.clone());
     let matches = Matches(*matches);
-    let checked = read(bucket, write, latest, move |write, log| {
+    let checked = opened.read(move |write, log| {
         let target = check_same_table(write, log, &own_output, table)?;
         if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
             return Err(conflict(write, first, "it turned deletion vectors off"));
@@ -135,6 +140,7 @@ pub(crate) async fn intend(
         Ok((changing.unwrap_or_default(), target.definition.partition_keys()?, token, refresh))
     });
     let (changing, partition_keys, token, refresh) = checked.await?;
+    opened.close().await?;
     *replaced_refresh = refresh;
     for version in changing {
         // Two jobs that each replace the whole table take turns, and the later one wins, unless
@@ -203,28 +209,31 @@ pub(crate) async fn publish(
     edit: impl Future<Output = Result<Edit>>,
 ) -> Result<StorageResponse> {
     let (table, version) = (&write.table, intent.version);
-    let (free, mut is_written_now) = (next(bucket.latest_version(table).await?), false);
+    let (free, mut is_due) = (next(bucket.latest_version(table).await?), false);
     if free < version {
         return Err(log::unreadable(format!("it has lost version {}", version - 1)));
     } else if free == version {
         let (edit, intent, output) = (edit.await?, intent.clone(), output.clone());
         let matches = Matches(*matches);
-        let build = move |write: &_, log: Option<&_>| {
+        let build = move |write: &_, log: Option<&Log>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(&output)?;
             check_same_table(write, log, &output, base.table)?;
-            commit::build(write, &intent, log, &edit, &old_jobs, matches)
+            let commit = commit::build(write, &intent, log, &edit, &old_jobs, matches)?;
+            Ok((log.is_some_and(|it| it.is_next_due(commit.len() as u64)), commit))
         };
-        let commit = read(bucket, write, version.checked_sub(1), build).await?;
-        is_written_now = bucket.create(&version_url(table, version), commit).await?;
+        let opened = Opened::at(bucket, write, version.checked_sub(1));
+        let (would_be_due, commit) = opened.read(build).await?;
+        opened.close().await?;
+        is_due = bucket.create(&version_url(table, version), commit).await? && would_be_due;
     }
     let Some(committed) = committed_version(bucket, write, intent).await? else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
     secure(bucket, table, &write.job_name, committed).await?;
-    if is_written_now && version > 0 && version % CHECKPOINT_INTERVAL == 0 {
-        checkpoint(bucket.clone(), table.clone(), version).await;
+    if is_due {
+        checkpoint::write(bucket, table, version, None).await;
     }
     Ok(StorageResponse::Published(committed))
 }
@@ -251,18 +260,19 @@ async fn committed_version(
         // The store's condition is only on the entry's name, which a table that was made again has too.
         let intent = intent.clone();
         let check = move |_: &_, log: Option<&_>| check_intended_table(&intent, log);
-        read(bucket, write, intended.checked_sub(1), check).await?;
+        Opened::at(bucket, write, intended.checked_sub(1)).read(check).await?;
         return Ok(Some(intended));
     }
     // Coordinators that were restored from old disks may not know of this job's later intents.
     if is_proof && latest == Some(intended) {
         return Ok(None);
     }
-    read(bucket, write, latest, |write, log| {
-        let receipt = log.expect("it has a version").receipt(&write.job_name)?;
-        Ok(receipt.filter(|it| it.job == write.job).map(|it| it.commit.version))
-    })
-    .await
+    Opened::at(bucket, write, latest)
+        .read(|write, log| {
+            let receipt = log.expect("it has a version").receipt(&write.job_name)?;
+            Ok(receipt.filter(|it| it.job == write.job).map(|it| it.commit.version))
+        })
+        .await
 }
 
 /// The files that the job's commit has added, and any others of the job that the log names: a table that
@@ -270,15 +280,20 @@ async fn committed_version(
 /// if there is no log, since it may have been removed from files that are still in use.
 pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Named>> {
     let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
-    let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
-    let (bucket, write) = (bucket.clone(), write.clone());
+    let (log, write) = (open(bucket, &write.table, latest).await?, write.clone());
+    let (folder, name) = (format!("{JOB_FOLDER_PREFIX}{}/", write.job), write.job_name);
+    let (receipt, log) = blocking(move || Ok((log.receipt(&name)?, log))).await?;
+    let mut named = Named::default();
+    named.is_final = receipt.is_some();
+    let own = match receipt.filter(|it| it.job == write.job) {
+        Some(Receipt { commit, .. }) => {
+            Some((commit, open(bucket, &write.table, commit.version).await?))
+        }
+        None => None,
+    };
     blocking(move || {
-        let open = |version| Log::in_bucket(&bucket, &write.table, version, action_bytes);
-        let (log, folder) = (open(latest)?, format!("{JOB_FOLDER_PREFIX}{}/", write.job));
-        let (receipt, mut named) = (log.receipt(&write.job_name)?, Named::default());
-        named.is_final = receipt.is_some();
-        if let Some(Receipt { commit, .. }) = receipt.filter(|it| it.job == write.job) {
-            open(commit.version)?.visit_adds(|add| {
+        if let Some((commit, log)) = own {
+            log.visit_adds(|add| {
                 if add.file.path.contains(&folder) {
                     named.add(&add.file.path);
                 }
@@ -300,10 +315,8 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
 
 pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
     let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
-    let action_bytes = bucket.check_commit_sizes(&write.table, latest).await?;
-    let (own_bucket, own) = (bucket.clone(), write.clone());
+    let (log, own) = (open(bucket, &write.table, latest).await?, write.clone());
     let found = blocking(move || {
-        let log = Log::in_bucket(&own_bucket, &own.table, latest, action_bytes)?;
         let commit = log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own));
         Ok((commit, commit.is_none() && log.old_jobs()?.contains(&own.job_name)))
     });
@@ -345,12 +358,9 @@ async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> R
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
-async fn earlier_run(
-    bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    latest: Option<u64>,
-) -> Result<Option<Commit>> {
-    let commit = read(bucket, write, latest, |write, log| {
+async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
+    let Opened { bucket, write, .. } = *opened;
+    let commit = opened.read(|write, log| {
         let Some(log) = log else { return Ok(None) };
         let receipt = log.receipt(&write.job_name)?;
         receipt.map(|it| it.repeated_by(write, log.identity(&write.table))).transpose()
@@ -364,22 +374,19 @@ async fn earlier_run(
 
 /// Checks the history of a table that exists. Returns the jobs of release 0.1 for this job's commit to
 /// record, and the warnings of lost commits.
-async fn look_back(
-    bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    latest: u64,
-) -> Result<(Vec<OldJob>, Vec<String>)> {
+async fn look_back(opened: &Opened<'_>, latest: u64) -> Result<(Vec<OldJob>, Vec<String>)> {
+    let Opened { bucket, write, .. } = *opened;
     let recent = (latest + 1).saturating_sub(RECENT_VERSIONS);
     let first = match write.is_name_generated {
         false => 0,
         true if can_be_overwritten(&write.table) => recent,
         true => latest + 1,
     };
-    let (mut survey, losses) = survey(bucket, write, [first, recent], latest).await?;
+    let (mut survey, losses) = survey(opened, [first, recent], latest).await?;
     let old_jobs = std::mem::take(&mut survey.old_jobs);
     let old_jobs = match write.is_name_generated {
         true => Vec::new(),
-        false => unrecorded_jobs_of_0_1(bucket, write, latest, old_jobs).await?,
+        false => unrecorded_jobs_of_0_1(opened, old_jobs).await?,
     };
     if write.mode == WriteMode::Create {
         return Err(Failure::TableExists(write.table.to_string()).into());
@@ -390,11 +397,11 @@ async fn look_back(
 
 /// Returns a [`Survey`] of these `versions`, and a warning for each reported commit that the table has lost.
 async fn survey(
-    bucket: &Bucket,
-    write: &Arc<TableWrite>,
+    opened: &Opened<'_>,
     versions: [u64; 2],
     latest: u64,
 ) -> Result<(Survey, Vec<String>)> {
+    let Opened { bucket, write, .. } = *opened;
     let Some(records) = records(bucket, &write.table) else {
         return Ok((Survey::of(bucket, &write.table, versions, &[]).await?, Vec::new()));
     };
@@ -405,7 +412,7 @@ async fn survey(
     let (in_doubt, mut lost) = (std::mem::take(&mut survey.in_doubt), Vec::new());
     if !in_doubt.is_empty() {
         let find = |_: &_, log: Option<&Log>| log.expect("it has a version").unreceipted(in_doubt);
-        lost = read(bucket, write, Some(latest), find).await?;
+        lost = opened.read(find).await?;
     }
     Ok((survey, records.review(write, &recorded, &lost).await?))
 }
@@ -426,15 +433,9 @@ async fn refuse_if_unsafe(
 ///
 /// It fails if this job has such a name. 0.1 did not write a job's arguments, so a repeat cannot be told
 /// from another job, and both are refused.
-async fn unrecorded_jobs_of_0_1(
-    bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    latest: u64,
-    mut jobs: Vec<OldJob>,
-) -> Result<Vec<OldJob>> {
-    let recorded =
-        read(bucket, write, Some(latest), |_, log| log.expect("it has a version").old_jobs());
-    let (recorded, job) = (recorded.await?, write.job_name.clone());
+async fn unrecorded_jobs_of_0_1(opened: &Opened<'_>, mut jobs: Vec<OldJob>) -> Result<Vec<OldJob>> {
+    let recorded = opened.read(|_, log| log.expect("it has a version").old_jobs());
+    let (recorded, job) = (recorded.await?, opened.write.job_name.clone());
     if recorded.contains(&job) || jobs.iter().any(|it| it.name == job) {
         return Err(Failure::JobForgotten { job, state: ForgottenState::Committed }.into());
     }
@@ -443,27 +444,6 @@ async fn unrecorded_jobs_of_0_1(
     let mut seen = HashSet::new();
     jobs.retain(|it| seen.len() < OLD_JOBS_MAX && seen.insert(it.name.clone()));
     Ok(jobs)
-}
-
-/// Runs `work` on a thread that may block, with the table as of `version` if there is one.
-async fn read<T: Send + 'static>(
-    bucket: &Bucket,
-    write: &Arc<TableWrite>,
-    version: Option<u64>,
-    work: impl FnOnce(&TableWrite, Option<&Log>) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let action_bytes = match version {
-        Some(version) => bucket.check_commit_sizes(&write.table, version).await?,
-        None => 0,
-    };
-    let (bucket, write) = (bucket.clone(), write.clone());
-    blocking(move || {
-        let log = version
-            .map(|it| Log::in_bucket(&bucket, &write.table, it, action_bytes))
-            .transpose()?;
-        work(&write, log.as_ref())
-    })
-    .await
 }
 
 /// Fails if the folder holds anything but a log and jobs' files. A Delta log over someone's plain
@@ -480,14 +460,6 @@ async fn check_vacant(bucket: &Bucket, table: &Url) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// The version is committed whether or not this succeeds.
-async fn checkpoint(bucket: Bucket, table: Url, version: u64) {
-    let writing = blocking(move || log::write_checkpoint(&bucket, &table, version));
-    if let Ok(Err(fault)) = tokio::time::timeout(CHECKPOINT_WAIT_MAX, writing).await {
-        tracing::warn!(version, %fault, "a Delta table was committed, but not checkpointed");
-    }
 }
 
 fn next(latest: Option<u64>) -> u64 {
